@@ -1,17 +1,12 @@
-//! Flow control for sessions whose streams have nothing to do with each other.
+//! Flow control for sessions whose streams are many and long-lived.
 
 use homing::TransportConfig;
 
-/// What one connection or request may send ahead of its reader, and so in one round trip.
-const STREAM_WINDOW: u32 = 256 << 10;
-
-/// Transport settings for either end of a gateway's session. The session's window has room for
-/// every stream's at once, so that no number of stalled readers can hold up another stream.
+/// Transport settings for either end of a gateway's session. Idle connections keep the windows that
+/// they have borrowed, so each is given a reserve of 256 KiB that is fast enough by itself.
 pub fn transport_config() -> TransportConfig {
-    let config = TransportConfig::default();
     TransportConfig {
-        stream_window: STREAM_WINDOW,
-        session_window: STREAM_WINDOW * (config.max_bidi_streams + config.max_uni_streams),
-        ..config
+        session_window: 33 << 20,
+        ..TransportConfig::default()
     }
 }

@@ -14,9 +14,10 @@ pub struct TransportConfig {
     /// A client pings after this long without sending, to keep its NAT binding.
     pub keep_alive: Option<Duration>,
     pub handshake_timeout: Duration,
-    /// Bytes that the peer may send on one stream ahead of the reader.
+    /// The most bytes that the peer may send on one stream ahead of the reader.
     pub stream_window: u32,
-    /// The same, over all streams.
+    /// The same, over all streams. Most of it is reserved in equal parts for the streams that the
+    /// peer may open, so that unread ones hold up no other. Busy streams borrow from the rest.
     pub session_window: u32,
     /// Bytes that one stream takes from its writer ahead of sending them.
     pub send_buffer: u32,
@@ -42,7 +43,7 @@ impl Default for TransportConfig {
             keep_alive: Some(Duration::from_secs(20)),
             handshake_timeout: Duration::from_secs(10),
             stream_window: 1 << 20,
-            session_window: 4 << 20,
+            session_window: 12 << 20,
             send_buffer: 64 << 10,
             max_bidi_streams: 100,
             max_uni_streams: 16,

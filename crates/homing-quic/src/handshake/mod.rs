@@ -9,6 +9,7 @@ use rustls::quic::{self, KeyChange, Keys};
 pub(crate) use self::crypto_stream::CryptoStream;
 use crate::protection::{DataKeys, initial_keys};
 use crate::recovery::PacketSpace;
+use crate::streams::Windows;
 use crate::time::micros;
 use crate::wire::parameters::Parameters;
 use crate::{ConnectionId, ErrorCode, Space, Time, TransportConfig, TransportError};
@@ -63,13 +64,14 @@ pub(crate) fn local_parameters(
     config: &TransportConfig,
     id: ConnectionId,
 ) -> Parameters {
+    let first_window = Windows::new(config).reserve.into();
     Parameters {
         idle_timeout_ms: micros(config.idle_timeout) / 1000,
         max_udp_payload: crate::MAX_DATAGRAM as u64,
         max_data: config.session_window.into(),
-        max_stream_data_bidi_local: config.stream_window.into(),
-        max_stream_data_bidi_remote: config.stream_window.into(),
-        max_stream_data_uni: config.stream_window.into(),
+        max_stream_data_bidi_local: first_window,
+        max_stream_data_bidi_remote: first_window,
+        max_stream_data_uni: first_window,
         max_streams_bidi: config.max_bidi_streams.into(),
         max_streams_uni: config.max_uni_streams.into(),
         id_limit: id_limit(side, config).into(),

@@ -25,6 +25,16 @@ impl Credit {
         self.used
     }
 
+    pub fn window(&self) -> u32 {
+        self.window
+    }
+
+    /// A narrower window leaves the limit where it is.
+    pub fn set_window(&mut self, window: u32) {
+        self.window = window;
+        self.release(0);
+    }
+
     /// False if that passes the limit.
     pub fn spend(&mut self, amount: u64) -> bool {
         if amount > self.limit - self.used {
@@ -38,7 +48,7 @@ impl Credit {
     /// Raises the limit once that would at least double what the peer has left.
     pub fn release(&mut self, amount: u64) {
         self.released += amount;
-        let gain = self.released + u64::from(self.window) - self.limit;
+        let gain = (self.released + u64::from(self.window)).saturating_sub(self.limit);
         // A single stream is worth a frame; a few bytes are not.
         if gain > u64::from(self.window) >> 10 && gain >= self.limit - self.used {
             self.limit += gain;

@@ -1,5 +1,6 @@
 //! What the peer's frames do to streams.
 
+use super::receive::ReceiveState;
 use super::send::SendState;
 use super::{Dir, StreamId, Streams};
 use crate::frame::Frame;
@@ -46,6 +47,9 @@ impl Streams {
                 stream
                     .receive
                     .on_data(offset, data, fin, &mut self.receive_credit)?;
+                if stream.receive.state == ReceiveState::Open && !stream.receive.size_known {
+                    self.windows.lend(&mut stream.receive.credit);
+                }
             }
             Frame::ResetStream {
                 code, final_size, ..

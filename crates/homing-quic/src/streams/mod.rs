@@ -10,6 +10,7 @@ mod receive;
 pub(crate) mod receive_buffer;
 mod send;
 pub(crate) mod send_buffer;
+mod windows;
 
 use smallvec::SmallVec;
 
@@ -17,6 +18,7 @@ use self::credit::Credit;
 pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
+pub(crate) use self::windows::Windows;
 use crate::TransportConfig;
 use crate::event_queue::EventQueue;
 use crate::wire::parameters::Parameters;
@@ -40,8 +42,7 @@ pub(crate) struct Streams {
     theirs: [TheirStreams; 2],
     /// The first send limit of a two-way stream that the peer opened.
     their_stream_limit: u64,
-    stream_window: u32,
-    session_window: u32,
+    windows: Windows,
     send_buffer: u32,
     pub events: EventQueue,
 }
@@ -85,8 +86,7 @@ impl Streams {
                 accepter_waiting: true,
             }),
             their_stream_limit: 0,
-            stream_window: config.stream_window,
-            session_window: config.session_window,
+            windows: Windows::new(config),
             send_buffer: config.send_buffer.max(1),
             events: EventQueue::default(),
         }
@@ -132,11 +132,11 @@ impl Streams {
         let (send_limit, window) = match (self.is_ours(id), id.dir()) {
             (true, dir) => (
                 Some(self.ours[dir as usize].first_send_limit),
-                (dir == Dir::Bidi).then_some(self.stream_window),
+                (dir == Dir::Bidi).then_some(self.windows.reserve),
             ),
             (false, dir) => (
                 (dir == Dir::Bidi).then_some(self.their_stream_limit),
-                Some(self.stream_window),
+                Some(self.windows.reserve),
             ),
         };
         // Most sessions keep a few streams for hours, so spare capacity is the larger cost.
@@ -162,6 +162,9 @@ impl Streams {
         if receive.reader_waiting && receive.has_news() {
             receive.reader_waiting = false;
             self.events.push(crate::Event::Readable(*id));
+        }
+        if let ReceiveState::Stopped { .. } | ReceiveState::Done = receive.state {
+            self.windows.recall(&mut receive.credit);
         }
         let half_empty = send.buffer.unsent() <= u64::from(self.send_buffer / 2);
         if room.is_some_and(|room| room > 0 && half_empty) {
@@ -200,8 +203,8 @@ impl Streams {
     /// ones are bounded, since a peer can leave one gap unacknowledged for ever.
     fn room(&self, index: usize) -> usize {
         let buffer = &self.table[index].send.buffer;
-        let share = self.session_window as usize / self.table.len();
-        let most = share.max(self.send_buffer as usize);
+        let share = self.windows.shared as usize / self.table.len();
+        let most = share.max(self.send_buffer.max(self.windows.reserve) as usize);
         let unsent_room = (self.send_buffer as usize).saturating_sub(buffer.unsent() as usize);
         unsent_room.min(most.saturating_sub(buffer.len()))
     }

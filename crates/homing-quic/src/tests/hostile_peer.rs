@@ -38,8 +38,12 @@ fn each_breach_closes_the_session_with_its_code() {
         (stream(400, 0, 0), ErrorCode::STREAM_LIMIT_ERROR),
         (stream(4, 1 << 20, 0), ErrorCode::FLOW_CONTROL_ERROR),
         (
-            [4, 8, 12, 16, 20]
-                .map(|id| stream(id, 1_000_000, 0))
+            [4, 8, 12, 16, 20, 24]
+                .map(|id| {
+                    [60_000, 200_000, 1_000_000]
+                        .map(|at| stream(id, at, 0))
+                        .concat()
+                })
                 .concat(),
             ErrorCode::FLOW_CONTROL_ERROR,
         ),
@@ -139,10 +143,8 @@ fn a_peer_that_never_acknowledges_one_packet_cannot_grow_the_send_buffer() {
             world.forge_up(&varints(&[0x02, next - 1, 0, 0, 0]));
         }
     }
-    assert!(
-        taken <= TransportConfig::default().session_window as usize,
-        "{taken}"
-    );
+    // The session's window, less the streams' reserves.
+    assert!(taken < 4_200_000, "{taken}");
 }
 
 #[test]

@@ -93,6 +93,51 @@ fn a_reader_that_stalls_holds_one_window_and_blocks_no_other_stream() {
     assert_eq!(world.server.session().peek(id).unwrap().len(), 10_000);
 }
 
+/// Writes until the stream takes no more, and returns how much the server then holds of it.
+fn fill(world: &mut World, id: StreamId) -> usize {
+    while world.phone.session.write(id, &[7; 1 << 16]).is_ok() {
+        world.run(50);
+    }
+    world.server.session().peek(id).unwrap().len()
+}
+
+#[test]
+fn the_last_stream_flows_while_every_other_is_full_and_unread() {
+    let config = TransportConfig::default();
+    let (mut world, mut id) = manual(config.clone());
+    let mut held = 0;
+    for _ in 2..config.max_bidi_streams {
+        held += fill(&mut world, id);
+        id = world.phone.session.open(Dir::Bidi).unwrap();
+    }
+    assert!(held <= config.session_window as usize, "{held}");
+    for _ in 0..20 {
+        let len = fill(&mut world, id);
+        assert!(len >= 64 << 10, "{len}");
+        world.server.session().consume(id, len);
+        world.run(200);
+    }
+}
+
+#[test]
+fn a_stream_that_ends_leaves_its_wide_window_to_the_next() {
+    let (mut world, mut id) = manual(TransportConfig::default());
+    for round in 0..12 {
+        fill(&mut world, id);
+        world.run(1000);
+        assert_eq!(fill(&mut world, id), 1 << 20, "{round}");
+        if round % 2 == 0 {
+            world.server.session().stop(id, 0);
+        } else {
+            world.phone.session.reset(id, 0);
+            world.run(100);
+            world.server.session().consume(id, usize::MAX);
+            assert_eq!(world.server.session().peek(id), Err(ReadError::Reset(0)));
+        }
+        id = world.phone.session.open(Dir::Bidi).unwrap();
+    }
+}
+
 #[test]
 fn tiny_windows_carry_many_streams_under_loss() {
     let mut setup = Setup::new(20);

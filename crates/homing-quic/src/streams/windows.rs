@@ -1,0 +1,62 @@
+//! How the session's window is divided, so that streams which nobody reads hold up no other.
+//!
+//! Credit cannot be taken back, so the streams' windows must never add up to more than the
+//! session's. Each stream has an equal reserve, and busy ones borrow from what is left.
+
+use super::credit::Credit;
+use crate::TransportConfig;
+
+/// How many streams can have a full window at once.
+const FULL_WINDOWS: u32 = 4;
+
+/// Faster than slow start, yet a stream borrows only in proportion to what it has carried.
+const GROWTH: u32 = 4;
+
+#[derive(Debug)]
+pub(crate) struct Windows {
+    /// The window that every stream starts with.
+    pub reserve: u32,
+    /// The part of the session's window that is not reserved.
+    pub shared: u32,
+    largest: u32,
+    unlent: u32,
+}
+
+impl Windows {
+    pub fn new(config: &TransportConfig) -> Self {
+        let (session, largest) = (config.session_window, config.stream_window);
+        let streams = config
+            .max_bidi_streams
+            .saturating_add(config.max_uni_streams)
+            .max(1);
+        let reserved = session - largest.saturating_mul(FULL_WINDOWS).min(session / 2);
+        let reserve = (reserved / streams).max(1).min(largest);
+        let shared = session.saturating_sub(reserve.saturating_mul(streams));
+        Self {
+            reserve,
+            shared,
+            largest,
+            unlent: shared,
+        }
+    }
+
+    /// Widens the window of a stream that has carried half of it.
+    #[inline]
+    pub(super) fn lend(&mut self, stream: &mut Credit) {
+        let window = stream.window();
+        let wanted = window.saturating_mul(GROWTH).min(self.largest);
+        let loan = self.unlent.min(wanted - window);
+        if loan > 0 && stream.used() > u64::from(window / 2) {
+            self.unlent -= loan;
+            stream.set_window(window + loan);
+        }
+    }
+
+    /// For a stream that will hold no more bytes.
+    pub(super) fn recall(&mut self, stream: &mut Credit) {
+        if stream.window() > self.reserve {
+            self.unlent += stream.window() - self.reserve;
+            stream.set_window(self.reserve);
+        }
+    }
+}
