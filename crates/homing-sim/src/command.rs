@@ -116,6 +116,9 @@ struct PlayArgs {
     /// Make none of the scenario's faults: you make them, at most this many seconds late
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     outside_faults: Option<Duration>,
+    /// Tell the checkers that you have made the links inside the fleet lose packets
+    #[arg(long)]
+    lossy_fleet: bool,
     #[command(flatten)]
     rig: Rig,
 }
@@ -214,6 +217,7 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
     plan.faults = args
         .outside_faults
         .map_or(Faults::Ours, |slack| Faults::Outside { slack });
+    plan.lossy_fleet = args.lossy_fleet;
     plan.fleet_files = Some(args.fleet);
     real::play(&plan, None)?.save(&args.results)?;
     Ok(ExitCode::SUCCESS)
@@ -251,6 +255,7 @@ impl Rig {
             fleet_files: None,
             balancer_threads: self.balancer_threads.unwrap_or(balancer_threads.max(1)),
             store_photos: self.store_photos,
+            lossy_fleet: false,
             settings: self.settings,
             traced: self.trace.unwrap_or_default(),
         };

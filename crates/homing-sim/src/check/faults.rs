@@ -21,6 +21,8 @@ pub(super) struct FaultLog {
     backends: Vec<Vec<Span>>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
+    /// The links between balancers and backends were made to lose packets.
+    pub lossy_links: bool,
 }
 
 impl FaultLog {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use homing_quic::StreamId;
 
 use super::faults::FaultLog;
+use super::holes::Holes;
 use super::results::Class;
 use super::session::Session;
 use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
@@ -45,6 +46,7 @@ pub(super) struct Handover {
     slowest: (Duration, Duration),
     losses: u32,
     blackout: bool,
+    pub holes: Holes,
 }
 
 /// One packet's trip.
@@ -93,6 +95,7 @@ impl Handover {
             slowest: (Duration::ZERO, Duration::ZERO),
             losses: 0,
             blackout: false,
+            holes: Holes::default(),
         }
     }
 
@@ -121,6 +124,9 @@ impl Handover {
             self.slowest.0 = self.slowest.0.max(leg.took);
             self.address = self.address.or(from);
             self.first_heard.get_or_insert(leg);
+            if let Some(number) = note.number {
+                self.holes.reached_fleet(number.into());
+            }
         }
         if self.address.is_some() && note.proves.contains(&self.address) {
             self.proof.get_or_insert(leg);
@@ -206,7 +212,8 @@ impl Handover {
         }
         let finished = matches!(outcome, Outcome::Echoed | Outcome::NextMove);
         let excess = stall.saturating_sub(self.path.base_rtt);
-        class.met_loss += u64::from(self.losses > 0);
+        let met_loss = self.losses > 0 || faults.lossy_links && self.holes.count() != (0, 0);
+        class.met_loss += u64::from(met_loss);
         if finished {
             class.stall.record(stall);
             class.excess.record(excess);
@@ -221,10 +228,16 @@ impl Handover {
             class.excess.record_infinite();
             class.beyond_network.record_infinite();
         }
-        let describe = || format!("{session}: {outcome:?} after {}, {self}", Millis(stall));
+        let describe = || {
+            let via = session
+                .balancer
+                .map(|number| format!(" by balancer {number}"));
+            let (via, stall) = (via.unwrap_or_default(), Millis(stall));
+            format!("{session}{via}: {outcome:?} after {stall}, {self}")
+        };
         let rank = if finished { excess } else { Duration::MAX };
         results.slowest_handovers.offer(rank, self.began, describe);
-        if self.losses == 0 && !(held && session.may_lack_ids()) {
+        if !(met_loss || held && session.may_lack_ids()) {
             let fault = self.lateness(at);
             results.check(Promise::P8, self.began, fault.is_none(), || {
                 format!("{}: {}", fault.unwrap_or_default(), describe())
@@ -310,6 +323,10 @@ impl fmt::Display for Handover {
             Millis(self.path.base_rtt),
             self.losses
         )?;
+        let (up, down) = self.holes.count();
+        if up + down > 0 {
+            write!(f, ", and inside the fleet {up} up and {down} down")?;
+        }
         let arrival = |leg: Option<Leg>| leg.map(|leg| leg.arrived);
         let steps = [
             ("heard", arrival(self.first_heard)),

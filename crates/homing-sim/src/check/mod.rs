@@ -9,6 +9,7 @@ mod distribution;
 mod facts;
 mod faults;
 mod handover;
+mod holes;
 mod ids;
 pub mod results;
 mod session;
@@ -86,6 +87,12 @@ impl Judge {
     /// The fleet has this many nodes at time 0.
     pub fn expect_fleet(&mut self, balancers: u32, backends: u32) {
         self.faults.size = Some((balancers, backends));
+    }
+
+    /// Links inside the fleet were made to lose packets. A handover whose packet numbers show such
+    /// a loss is then held to the percentile, like one that the phone's network robs.
+    pub fn expect_loss_in_fleet(&mut self) {
+        self.faults.lossy_links = true;
     }
 
     /// Adds the shard's next phone. `number` names it in the whole scenario.

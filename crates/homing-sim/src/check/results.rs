@@ -12,8 +12,10 @@ use crate::scenario::GroupId;
 /// The length of one step of [`Results::timeline`].
 pub const STEP: Duration = Duration::from_millis(100);
 
-/// How many cases are kept of each promise's violations, and of the slowest handovers and closes.
+/// How many of the slowest handovers and closes are kept.
 const CASES_KEPT: usize = 10;
+/// How many of each promise's violations are kept in words: enough to trace each in a bad run.
+const VIOLATIONS_KEPT: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
@@ -95,7 +97,7 @@ pub struct Verdict {
     /// How many things were judged. A promise with none was not put to the test.
     pub checked: u64,
     pub violations: u64,
-    /// The earliest few.
+    /// The earliest.
     pub first: Vec<Case>,
 }
 
@@ -184,6 +186,7 @@ pub struct Step {
     pub total_stall: Duration,
     pub longest_stall: Duration,
     pub attack_packets: u64,
+    pub violations: u64,
 }
 
 impl Results {
@@ -194,7 +197,7 @@ impl Results {
             ours.violations += theirs.violations;
             ours.first.extend(theirs.first);
             ours.first.sort_by_key(|case| case.at);
-            ours.first.truncate(CASES_KEPT);
+            ours.first.truncate(VIOLATIONS_KEPT);
         }
         self.sessions.merge(&other.sessions);
         self.photos.merge(&other.photos);
@@ -291,9 +294,10 @@ impl Results {
         at: Duration,
         what: impl FnOnce() -> String,
     ) {
+        self.step(at).violations += 1;
         let verdict = &mut self.verdicts[promise as usize];
         verdict.violations += 1;
-        if verdict.first.len() < CASES_KEPT {
+        if verdict.first.len() < VIOLATIONS_KEPT {
             verdict.first.push(Case { at, what: what() });
         }
     }
@@ -397,5 +401,6 @@ impl Step {
         self.total_stall += other.total_stall;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.attack_packets += other.attack_packets;
+        self.violations += other.violations;
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Session {
     /// The fleet has had proof of one of its addresses.
     pub validated: bool,
     pub next_update: u64,
+    /// One more than the highest number of the owner's packets that left the fleet.
+    pub next_packet: u64,
     /// The balancer that its last packet was given to.
     pub balancer: Option<u32>,
     /// How long its last packets took, up and down.
@@ -68,6 +70,7 @@ impl Session {
             challenges: Vec::new(),
             validated: false,
             next_update: 0,
+            next_packet: 0,
             balancer: None,
             transit: (Duration::ZERO, Duration::ZERO),
             last_heard: at,

@@ -18,17 +18,17 @@ const CHALLENGES_KEPT: usize = 64;
 
 /// One session's keys.
 pub trait Decrypt {
-    /// The frames of a datagram's 1-RTT packet, decrypted in place.
-    fn payload<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<&'a [u8]>;
+    /// The number and the frames of a datagram's 1-RTT packet, decrypted in place.
+    fn open<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<(u64, &'a [u8])>;
 
     /// The first ID that the server issued, once the handshake is done.
     fn first_server_id(&self) -> Option<ConnectionId>;
 }
 
 impl Decrypt for Connection {
-    fn payload<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    fn open<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
         self.inspect(direction, datagram)
-            .map(|packet| packet.payload)
+            .map(|packet| (packet.number, packet.payload))
     }
 
     fn first_server_id(&self) -> Option<ConnectionId> {
@@ -81,10 +81,9 @@ impl Judge {
             || datagram.len() < LONGER_THAN_AN_ACK
         {
             note.elicits = false;
-            for frame in frames(keys, Direction::Sent, datagram, &mut self.scratch)
-                .into_iter()
-                .flatten()
-            {
+            let packet = open(keys, Direction::Sent, datagram, &mut self.scratch);
+            note.number = packet.as_ref().map(|(number, _)| *number as u32);
+            for frame in packet.into_iter().flat_map(|(_, frames)| frames) {
                 // Between Homing's ends a path response is itself an answer, and gets none.
                 note.elicits |=
                     frame.is_ack_eliciting() && !matches!(frame, Frame::PathResponse(_));
@@ -212,7 +211,8 @@ impl Judge {
             let Some(keys) = keys.connection(id) else {
                 continue;
             };
-            let Some(frames) = frames(keys, Direction::Received, datagram, &mut self.scratch)
+            let Some((number, frames)) =
+                open(keys, Direction::Received, datagram, &mut self.scratch)
             else {
                 continue;
             };
@@ -223,7 +223,9 @@ impl Judge {
             session.answered();
             if let Some(handover) = &mut handover {
                 handover.left_fleet(at, to);
+                handover.holes.left_fleet(session.next_packet..number);
             }
+            session.next_packet = session.next_packet.max(number + 1);
             note.session = Some(id);
             note.read_on_arrival = is_long_header(datagram);
             let mut forbidden = None;
@@ -232,6 +234,7 @@ impl Judge {
                     (Frame::PathChallenge(_) | Frame::NewConnectionId { .. }, _) => {
                         note.read_on_arrival = true
                     }
+                    (Frame::Ack(ack), Some(handover)) => handover.holes.acknowledged(&ack),
                     (
                         Frame::Stream {
                             id, offset, data, ..
@@ -305,9 +308,9 @@ impl Judge {
             self.ids
                 .issued(at, &mut session.ids, 0, first, &mut self.results);
         }
-        for frame in frames(keys, Direction::Received, datagram, &mut self.scratch)
+        for frame in open(keys, Direction::Received, datagram, &mut self.scratch)
             .into_iter()
-            .flatten()
+            .flat_map(|(_, frames)| frames)
         {
             match frame {
                 Frame::NewConnectionId { sequence, id, .. } => {
@@ -342,16 +345,17 @@ impl Judge {
     }
 }
 
-/// The frames of a datagram's 1-RTT packet, if these keys open it.
-fn frames<'a>(
+/// The number and the frames of a datagram's 1-RTT packet, if these keys open it.
+fn open<'a>(
     keys: &impl Decrypt,
     direction: Direction,
     datagram: &[u8],
     scratch: &'a mut Vec<u8>,
-) -> Option<std::iter::Flatten<Frames<'a>>> {
+) -> Option<(u64, std::iter::Flatten<Frames<'a>>)> {
     scratch.clear();
     scratch.extend_from_slice(datagram);
-    Some(Frames::new(keys.payload(direction, scratch)?).flatten())
+    let (number, payload) = keys.open(direction, scratch)?;
+    Some((number, Frames::new(payload).flatten()))
 }
 
 fn remember(

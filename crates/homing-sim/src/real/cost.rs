@@ -20,6 +20,10 @@ pub struct Usage {
     pub simulator: RoleUsage,
     /// The share of all the machine's cores that was busy in its busiest second.
     pub peak_busy: f64,
+    /// CPU seconds that a virtual machine was ready to use and its host withheld.
+    pub stolen: f64,
+    /// The most of them in one second, and when that second ended.
+    pub peak_stolen: (f64, Duration),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,8 +44,10 @@ pub struct Meter {
     ticks: FxHashMap<u32, u64>,
     /// Balancers, backends and the simulator.
     roles: [Tally; 3],
-    busy_and_all_ticks: (u64, u64),
-    peak_busy: f64,
+    /// The machine's ticks so far: busy, stolen and all.
+    machine_ticks: [u64; 3],
+    /// The figures of the whole machine.
+    machine: Usage,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,8 +65,8 @@ impl Meter {
             measured: Duration::ZERO,
             ticks: FxHashMap::default(),
             roles: Default::default(),
-            busy_and_all_ticks: (0, 0),
-            peak_busy: 0.0,
+            machine_ticks: [0; 3],
+            machine: Usage::default(),
         }
     }
 
@@ -88,11 +94,11 @@ impl Meter {
             }
             tally.most_pages = tally.most_pages.max(pages);
         }
-        self.sample_machine();
+        self.sample_machine(now);
         self.sampled = Some(now);
     }
 
-    fn sample_machine(&mut self) {
+    fn sample_machine(&mut self, now: Duration) {
         let Ok(procfs::KernelStats { total: cpu, .. }) = procfs::KernelStats::current() else {
             return;
         };
@@ -102,11 +108,19 @@ impl Meter {
             .sum::<u64>();
         let busy = cpu.user + cpu.nice + cpu.system + others;
         let all = busy + cpu.idle + cpu.iowait.unwrap_or(0);
-        let (busy_before, all_before) =
-            std::mem::replace(&mut self.busy_and_all_ticks, (busy, all));
-        if self.sampled.is_some() && all > all_before {
-            let share = busy.saturating_sub(busy_before) as f64 / (all - all_before) as f64;
-            self.peak_busy = self.peak_busy.max(share);
+        let ticks = [busy, cpu.steal.unwrap_or(0), all];
+        let before = std::mem::replace(&mut self.machine_ticks, ticks);
+        let [busy, stolen, all] = [0, 1, 2].map(|n| ticks[n].saturating_sub(before[n]) as f64);
+        if self.sampled.is_some() && all > 0.0 {
+            let (machine, stolen) = (
+                &mut self.machine,
+                stolen / procfs::ticks_per_second() as f64,
+            );
+            machine.peak_busy = machine.peak_busy.max(busy / all);
+            machine.stolen += stolen;
+            if stolen > machine.peak_stolen.0 {
+                machine.peak_stolen = (stolen, now);
+            }
         }
     }
 
@@ -136,7 +150,7 @@ impl Meter {
             balancers,
             backends,
             simulator,
-            peak_busy: self.peak_busy,
+            ..self.machine
         }
     }
 }

@@ -70,6 +70,8 @@ pub struct Plan {
     pub fleet_files: Option<PathBuf>,
     pub balancer_threads: u32,
     pub store_photos: bool,
+    /// Someone has made the links between balancers and backends lose packets.
+    pub lossy_fleet: bool,
     /// `KEY=VALUE` settings for every node.
     pub settings: Vec<String>,
     /// The phones whose every packet is printed.
@@ -144,6 +146,9 @@ impl Plan {
         if self.store_photos {
             shard.keep_receipts();
         }
+        if self.lossy_fleet {
+            shard.judge().expect_loss_in_fleet();
+        }
         let (checker, notices) = mpsc::channel();
         let aliases = Aliases::new(&self.scenario, index, shards);
         Ok((
@@ -167,6 +172,7 @@ impl Plan {
             host,
             shards: self.shards(),
             all_shards: self.layout.shards,
+            lossy_fleet: self.lossy_fleet,
             ..Share::default()
         }
     }

@@ -14,7 +14,7 @@ use crate::check::Results;
 use crate::report::{Cost, FleetResults, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 1\n";
+const FORMAT: &[u8] = b"homing results 2\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
@@ -26,6 +26,8 @@ pub struct Share {
     pub all_shards: u32,
     pub results: Results,
     pub usage: Usage,
+    /// The checkers were told that links inside the fleet lose packets.
+    pub lossy_fleet: bool,
     pub at_phones: Traffic,
     pub at_edge: Traffic,
     pub rotations: Vec<Rotation>,
@@ -54,7 +56,7 @@ impl Share {
             let bytes = fs::read(path)?;
             let body = bytes
                 .strip_prefix(FORMAT)
-                .context("it is not from `homing sim play`")?;
+                .context("it is not from this version of `homing sim play`")?;
             anyhow::Ok(postcard::from_bytes(body)?)
         };
         read().with_context(|| format!("cannot read {}", path.display()))
@@ -161,6 +163,16 @@ fn notes(shares: &[Share]) -> Vec<String> {
             busiest.usage.peak_busy * 100.0
         ),
     ];
+    let stolen = |share: &&Share| share.usage.peak_stolen.0;
+    let robbed = shares.iter().max_by(|a, b| stolen(a).total_cmp(&stolen(b)));
+    if let Some(robbed) = robbed.filter(|share| stolen(share) > 0.0) {
+        let (most, at) = robbed.usage.peak_stolen;
+        notes.push(format!(
+            "Virtual machines' hosts withheld {:.1} s of CPU time. The most in one second was {most:.2} s, from {} by {at:.0?}.",
+            shares.iter().map(|share| share.usage.stolen).sum::<f64>(),
+            robbed.host
+        ));
+    }
     let balancers = total(shares, |usage| usage.balancers).dropped;
     let backends = total(shares, |usage| usage.backends).dropped;
     let simulator = phones.dropped + edges.dropped;
@@ -168,6 +180,9 @@ fn notes(shares: &[Share]) -> Vec<String> {
         notes.push(format!(
             "Full sockets dropped {balancers} datagrams at balancers, {backends} at backends and {simulator} in the simulator."
         ));
+    }
+    if shares.iter().any(|share| share.lossy_fleet) {
+        notes.push("Links inside the fleet were declared lossy, so P8 leaves out the handovers that lost a packet there.".into());
     }
     if edges.up > 0 {
         notes.push(format!(

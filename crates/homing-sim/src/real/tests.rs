@@ -9,7 +9,7 @@ use homing_udp::SendBatch;
 use super::alias::Aliases;
 use super::bundle::{self, Bundle, Entry};
 use super::{Layout, Share, merge, schedule};
-use crate::check::{Fault, Node};
+use crate::check::{Fault, Node, Promise};
 use crate::scenario::Scenario;
 
 fn scenario(network: &str, events: &str) -> Scenario {
@@ -143,6 +143,22 @@ fn a_merge_refuses_missing_repeated_and_foreign_results() {
     assert!(refusal(vec![share(&ours, "a", 0), share(&ours, "a", 0)]).contains("twice"));
     assert!(refusal(vec![share(&ours, "a", 0), share(&other, "b", 1)]).contains("different runs"));
     assert!(refusal(vec![share(&other, "a", 0), share(&other, "b", 1)]).contains("not of ours"));
+}
+
+#[test]
+fn a_late_simulator_says_that_it_proves_nothing() {
+    let scenario = scenario("", "");
+    let summary = |late_ms| {
+        let mut late = share(&scenario, "a", 0);
+        late.results
+            .check(Promise::P8, Duration::ZERO, true, String::new);
+        late.results.lateness.record(Duration::from_millis(late_ms));
+        let verdict = merge("ours", &scenario, vec![late, share(&scenario, "b", 1)]);
+        verdict.unwrap().report.to_string()
+    };
+    assert!(summary(19).ends_with("No promise was broken.\n"));
+    assert!(summary(21).contains("P8 Handover                unproven"));
+    assert!(summary(21).contains("This run proves nothing about P2 and P8"));
 }
 
 #[test]

@@ -11,6 +11,8 @@ use crate::scenario::{EventKind, FaultKind, Scenario, Target};
 
 /// The most points on one line.
 const POINTS: usize = 240;
+/// The most cases in one list.
+const CASES_SHOWN: usize = 10;
 
 /// What the charts need beyond the report's figures.
 #[derive(Debug)]
@@ -46,7 +48,7 @@ impl Report {
                     table.facts { @for (label, fact) in self.facts() { tr { th { (label) } td { (fact) } } } }
                     @for (heading, cases) in self.cases() {
                         h2 { (heading) }
-                        ul.cases { @for case in cases { li { (case) } } }
+                        ul.cases { @for case in cases.iter().take(CASES_SHOWN) { li { (case) } } }
                     }
                 }
             }

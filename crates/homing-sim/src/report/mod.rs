@@ -9,12 +9,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::check::results::{Attack, Case, Class, Handovers, Slowest, Traffic};
+use crate::check::results::{Attack, Case, Class, Handovers, STEP, Slowest, Traffic};
 use crate::check::{Distribution, Promise, Results};
 use crate::scenario::{MoveKind, Scenario};
 
 /// A run that offered less than this share of some scheduled rate was overloaded.
 const LEAST_SHARE: f64 = 0.95;
+
+/// P2 and P8 allow a round trip as packets really met it, the simulator's lateness included. Past
+/// this lateness at p99.9, a tenth of P8's allowance, that could hide the fleet's own.
+const MOST_LATENESS_MS: f64 = 20.0;
 
 /// What only the engine can measure.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +56,8 @@ pub struct Report {
     /// How many things were judged for each promise.
     pub checks: BTreeMap<Promise, u64>,
     pub first_violations: BTreeMap<Promise, Vec<Incident>>,
+    /// Only the seconds that had any.
+    pub violations_by_second: BTreeMap<u64, u64>,
     pub sessions: SessionFigures,
     pub photos: PhotoFigures,
     pub handover: HandoverFigures,
@@ -148,6 +154,8 @@ pub struct OfferedFigures {
     pub share: f64,
     pub by_load: BTreeMap<String, f64>,
     pub overloaded: bool,
+    /// The simulator ran too late to show that P2 and P8 were kept.
+    pub late: bool,
     pub lateness_ms: Percentiles,
 }
 
@@ -185,6 +193,7 @@ impl Report {
                     (*promise, verdict.first.iter().map(Incident::from).collect())
                 })
                 .collect(),
+            violations_by_second: violations_by_second(&results),
             sessions: SessionFigures {
                 peak,
                 started: results.sessions.started,
@@ -262,11 +271,13 @@ impl OfferedFigures {
             })
             .collect();
         let share = by_load.values().copied().fold(1.0, f64::min);
+        let lateness_ms = Percentiles::from(&results.lateness);
         Self {
             share,
             by_load,
             overloaded: share < LEAST_SHARE,
-            lateness_ms: (&results.lateness).into(),
+            late: lateness_ms.p999 > MOST_LATENESS_MS,
+            lateness_ms,
         }
     }
 }
@@ -328,6 +339,13 @@ fn handovers(results: &Results, wanted: &dyn Fn(&Class) -> bool) -> Handovers {
 
 fn incidents(slowest: &Slowest) -> Vec<Incident> {
     slowest.0.iter().map(|(_, case)| case.into()).collect()
+}
+
+fn violations_by_second(results: &Results) -> BTreeMap<u64, u64> {
+    let steps = (1.0 / STEP.as_secs_f64()).round() as usize;
+    let seconds = results.timeline.chunks(steps);
+    let counts = seconds.map(|second| second.iter().map(|step| step.violations).sum());
+    (0..).zip(counts).filter(|(_, count)| *count > 0).collect()
 }
 
 fn peak_sessions(results: &Results) -> u64 {

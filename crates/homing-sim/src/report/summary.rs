@@ -23,16 +23,24 @@ impl Report {
     pub(super) fn headline(&self) -> String {
         let broken = self.violations.iter().filter(|(_, count)| **count > 0);
         let broken: Vec<_> = broken.map(|(promise, _)| format!("{promise:?}")).collect();
+        let offered = &self.offered;
         let verdict = match broken.as_slice() {
+            [] if offered.overloaded || offered.late => "No violation was seen.".to_owned(),
             [] => "No promise was broken.".to_owned(),
             _ => format!("BROKEN: {}.", broken.join(", ")),
         };
-        match self.offered.overloaded {
-            true => format!(
-                "{verdict} The simulator was overloaded: it offered only {:.1}% of a scheduled rate.",
-                self.offered.share * 100.0
-            ),
-            false => verdict,
+        if offered.overloaded {
+            format!(
+                "{verdict} This run proves nothing: the simulator was overloaded, and offered only {:.1}% of a scheduled rate.",
+                offered.share * 100.0
+            )
+        } else if offered.late {
+            format!(
+                "{verdict} This run proves nothing about P2 and P8: the simulator itself ran {} ms late at p99.9.",
+                millis(offered.lateness_ms.p999)
+            )
+        } else {
+            verdict
         }
     }
 
@@ -43,6 +51,9 @@ impl Report {
                 "untested",
                 "nothing in this run put it to the test".to_owned(),
             ),
+            (0, _) if self.offered.late && matches!(promise, Promise::P2 | Promise::P8) => {
+                ("unproven", "the simulator ran late".to_owned())
+            }
             (0, checks) => ("kept", format!("checks: {}", grouped(checks))),
             (violations, _) => ("BROKEN", format!("violations: {}", grouped(violations))),
         }

@@ -262,6 +262,36 @@ fn p8_catches_either_half_of_a_handover_being_late() {
 }
 
 #[test]
+fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
+    // The phone's probe is packet 1. The backend numbers its challenge and acknowledges the probe,
+    // or else only the next packet, and is late with the echo.
+    let broken = |declared: bool, challenge: u8, acknowledged: [u8; 2]| {
+        let mut run = Run::new();
+        if declared {
+            run.judge.expect_loss_in_fleet();
+        }
+        run.move_away();
+        for number in [1, 2] {
+            let mut packet = run.packet(PROBE);
+            packet[0] |= number;
+            run.send_datagram(&packet);
+        }
+        let [least, largest] = acknowledged;
+        let ack = [0x02, largest, 0, 0, largest - least];
+        run.deliver(AWAY, &[&[0x40 | challenge], &ack[..], CHALLENGE].concat());
+        run.send(RESPONSE).wait(500);
+        run.deliver(AWAY, &[&[0x41 + challenge], PROBE].concat());
+        run.judge.probe_echoed(run.now, PHONE, 0);
+        run.broken()
+    };
+    assert_eq!(broken(true, 0, [1, 2]), [Promise::P8]);
+    for (challenge, acknowledged) in [(1, [1, 2]), (0, [2, 2])] {
+        assert_eq!(broken(true, challenge, acknowledged), []);
+        assert_eq!(broken(false, challenge, acknowledged), [Promise::P8]);
+    }
+}
+
+#[test]
 fn handovers_are_timed_and_classed_as_the_scenario_format_says() {
     let class = |run: &mut Run| run.results().handovers.into_values().next().unwrap();
     let timed = class(Run::new().move_away().hand_over(0, 10));

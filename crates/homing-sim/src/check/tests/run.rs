@@ -27,9 +27,11 @@ pub const PROBE: &[u8] = &[0x0e, 4, 31, 1, 0xff];
 pub struct Clear;
 
 impl Decrypt for Clear {
-    fn payload<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    /// The first byte's low six bits are the packet's number.
+    fn open<'a>(&self, direction: Direction, datagram: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
         let header = if direction == Direction::Sent { 18 } else { 1 };
-        datagram.get(header..).filter(|_| datagram[0] == 0x40)
+        let payload = datagram.get(header..).filter(|_| datagram[0] >> 6 == 1)?;
+        Some((u64::from(datagram[0] & 0x3f), payload))
     }
 
     fn first_server_id(&self) -> Option<ConnectionId> {
