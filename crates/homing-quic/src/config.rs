@@ -73,9 +73,9 @@ pub struct ServerConfig {
     /// Must allow TLS 1.3 and name its ALPN protocols. Set `send_tls13_tickets` to 1.
     pub tls: Arc<rustls::ServerConfig>,
     pub transport: Arc<TransportConfig>,
-    /// Past this many, new sessions are refused.
+    /// Past this many, new sessions are refused. One address gets at most four times what is left.
     pub max_sessions: usize,
-    /// Past this many unfinished handshakes, new ones are dropped.
+    /// Past this many unfinished handshakes, new ones are dropped. They are shared likewise.
     pub max_handshakes: usize,
     /// Past this many handshakes from unproven addresses, a new one gets a Retry. 0 means always.
     pub retry_above: usize,

@@ -3,6 +3,7 @@
 use rand_chacha::rand_core::RngCore;
 use rustls::Side;
 
+use super::shares::is_spent;
 use super::stateless::{Token, refusal};
 use super::{Listener, Slot};
 use crate::handshake::HandshakeIds;
@@ -42,9 +43,12 @@ impl<I: IdIssuer> Listener<I> {
             &header.destination,
             &datagram[header.token.clone()],
         );
+        let origin = route.remote.into();
+        let handshakes = self.proven_handshakes.held(origin);
+        let sessions = self.sessions.held(origin) + handshakes;
         let refused = match token {
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
-            _ if self.slots.len() >= self.config.max_sessions => {
+            _ if is_spent(sessions, self.slots.len(), self.config.max_sessions) => {
                 Some((ErrorCode::CONNECTION_REFUSED, DropReason::Overloaded))
             }
             Token::Invalid => Some((ErrorCode::INVALID_TOKEN, DropReason::Unauthentic)),
@@ -54,7 +58,12 @@ impl<I: IdIssuer> Listener<I> {
             {
                 return self.send_retry(now, route, header).map(|()| None);
             }
-            _ if self.handshakes.len() >= self.config.max_handshakes => {
+            _ if is_spent(
+                handshakes,
+                self.handshakes.len(),
+                self.config.max_handshakes,
+            ) =>
+            {
                 return Err(DropReason::Overloaded);
             }
             _ => None,
@@ -110,7 +119,10 @@ impl<I: IdIssuer> Listener<I> {
             session.set_observer(observer);
         }
         self.handshakes.insert(name, key);
-        self.unproven += usize::from(retry.is_none());
+        match retry {
+            Some(_) => self.proven_handshakes.add(origin),
+            None => self.unproven += 1,
+        }
         self.slots
             .insert(Slot::new(session, serial, name, retry.is_some()));
         Ok(Some(key))

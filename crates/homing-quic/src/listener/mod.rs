@@ -5,6 +5,7 @@ mod directory;
 mod local_issuer;
 mod lookahead;
 mod renewal;
+mod shares;
 mod stateless;
 mod timer_wheel;
 
@@ -19,6 +20,7 @@ use slab::Slab;
 use self::directory::Directory;
 pub use self::local_issuer::LocalIssuer;
 use self::renewal::Renewal;
+use self::shares::{Origin, Shares};
 pub use self::stateless::stateless_reset;
 use self::stateless::{RetryKey, version_negotiation};
 use self::timer_wheel::TimerWheel;
@@ -69,6 +71,8 @@ struct Slot {
     first_block: Option<Serial>,
     /// While the handshake lasts, with whether a Retry has proven its address.
     handshake: Option<Box<(HandshakeName, bool)>>,
+    /// Where the session was opened from. It counts there wherever it moves.
+    origin: Origin,
     /// The application has been, or will be, told of it and has not released it.
     held: bool,
     awaits_send: bool,
@@ -81,6 +85,7 @@ impl Slot {
             session: Box::new(session),
             first_block: Some(first_block),
             handshake: Some(Box::new((name, proven))),
+            origin: name.1.into(),
             held: false,
             awaits_send: false,
             awaits_report: false,
@@ -97,6 +102,8 @@ pub struct Listener<I> {
     /// Clients choose these keys, so the hash is a keyed one (CVE-2025-23020).
     handshakes: HashMap<HandshakeName, u32>,
     unproven: usize,
+    proven_handshakes: Shares,
+    sessions: Shares,
     to_send: VecDeque<u32>,
     to_report: VecDeque<u32>,
     replies: VecDeque<(Route, Vec<u8>)>,
@@ -122,6 +129,8 @@ impl<I: IdIssuer> Listener<I> {
             directory: Directory::new(issuer),
             handshakes: HashMap::new(),
             unproven: 0,
+            proven_handshakes: Shares::default(),
+            sessions: Shares::default(),
             to_send: VecDeque::new(),
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
@@ -329,6 +338,7 @@ impl<I: IdIssuer> Listener<I> {
         self.stats.new_addresses += u64::from(slot.session.take_address_claims());
         if slot.handshake.is_some() && slot.session.is_confirmed() {
             slot.held = true;
+            self.sessions.add(slot.origin);
             self.stats.sessions += 1;
             self.stats.sessions_started += 1;
             self.end_handshake(key);
@@ -397,7 +407,10 @@ impl<I: IdIssuer> Listener<I> {
                 .issued_ids
                 .release_all(&mut self.directory.for_session(key, None));
             self.directory.forget(first);
-            self.stats.sessions -= u64::from(slot.handshake.is_none());
+            if slot.handshake.is_none() {
+                self.stats.sessions -= 1;
+                self.sessions.remove(slot.origin);
+            }
             self.end_handshake(key);
         }
         if !self.slots[key as usize].held {
@@ -408,7 +421,11 @@ impl<I: IdIssuer> Listener<I> {
     fn end_handshake(&mut self, key: u32) {
         if let Some((name, proven)) = self.slots[key as usize].handshake.take().as_deref() {
             self.handshakes.remove(name);
-            self.unproven -= usize::from(!proven);
+            if *proven {
+                self.proven_handshakes.remove(name.1.into());
+            } else {
+                self.unproven -= 1;
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! A client and a server on a virtual clock, with a network between them.
 
+mod admission;
 mod attacks;
 mod endurance;
 mod handshake;
