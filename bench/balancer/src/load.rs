@@ -68,7 +68,7 @@ impl Shape {
 
 pub struct Load {
     pub shape: Shape,
-    /// For each client address, the start of its frames.
+    /// The starts of the frames, in the order of sending.
     pub starts: Vec<[u8; START_LEN]>,
     frame_len: usize,
 }
@@ -138,6 +138,11 @@ impl Load {
                 frame.get(at).copied().unwrap_or(0)
             }));
         }
+        // Squaring gives every address a turn, and the busiest 1% of sessions 10% of the packets.
+        let turns = 2 * addresses;
+        let turn = |turn: usize| starts[turn * turn * addresses / (turns * turns)];
+        let mut starts: Vec<_> = (0..turns).map(turn).collect();
+        rng.shuffle(&mut starts);
         Ok(Self {
             shape,
             starts,
@@ -147,23 +152,54 @@ impl Load {
 
     /// Sends `rate` blank frames a second through one generator until `stop`, and returns how many.
     pub fn generate(&self, generator: u8, rate: f64, stop: &AtomicBool) -> Result<u64> {
-        let socket = Socket::bind(([10, 3, generator, 1], 0).into(), Options::default())?;
-        let envelope = Envelope::to(([10, 3, generator, 2], 9).into());
-        let (mut batch, mut sent, mut owed, mut last) = (SendBatch::new(), 0, 0.0, Instant::now());
+        let mut generator = Generator::new(generator, self.frame_len)?;
+        let (mut sent, mut owed, mut last) = (0, 0.0, Instant::now());
         while !stop.load(Relaxed) {
             let elapsed = last.elapsed();
             if elapsed >= TICK {
                 last += elapsed;
                 // One that was held up does not flood to catch up.
                 owed = f64::min(owed + rate * elapsed.as_secs_f64(), MAX_RUN as f64);
-                while owed >= 1.0 {
-                    batch.space(self.frame_len - HEADERS_LEN);
-                    batch.commit(envelope, self.frame_len - HEADERS_LEN);
-                    owed -= 1.0;
-                }
-                sent += socket.send(&mut batch).datagrams;
+                sent += generator.send_run(owed as usize);
+                owed = owed.fract();
             }
         }
         Ok(sent)
+    }
+
+    /// Sends about `count` blank frames through one generator, at once.
+    pub fn send(&self, generator: u8, count: usize) -> Result<()> {
+        let mut generator = Generator::new(generator, self.frame_len)?;
+        for _ in 0..count / MAX_RUN {
+            generator.send_run(MAX_RUN);
+        }
+        Ok(())
+    }
+}
+
+/// A socket whose datagrams reach `inject` in `rig.bpf.c`.
+struct Generator {
+    socket: Socket,
+    envelope: Envelope,
+    batch: SendBatch,
+    len: usize,
+}
+
+impl Generator {
+    fn new(index: u8, frame_len: usize) -> Result<Self> {
+        Ok(Self {
+            socket: Socket::bind(([10, 3, index, 1], 0).into(), Options::default())?,
+            envelope: Envelope::to(([10, 3, index, 2], 9).into()),
+            batch: SendBatch::new(),
+            len: frame_len - HEADERS_LEN,
+        })
+    }
+
+    fn send_run(&mut self, count: usize) -> u64 {
+        for _ in 0..count {
+            self.batch.space(self.len);
+            self.batch.commit(self.envelope, self.len);
+        }
+        self.socket.send(&mut self.batch).datagrams
     }
 }

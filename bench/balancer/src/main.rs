@@ -1,21 +1,34 @@
 //! Homing's balancers beside nginx and nftables, on one rig and one load. Start it with `./run`.
 //! `docs/performance-balancer.md` has the method and the figures.
 
+mod cores;
+mod fed;
 mod load;
-mod measure;
+mod looped;
+mod programs;
 mod rig;
 mod subject;
 mod summary;
 #[path = "../../../crates/homing-balancer/tests/support/mod.rs"]
 mod support;
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 
+use crate::fed::{Fed, Ring};
 use crate::load::{Load, Shape};
-use crate::rig::Rig;
+use crate::looped::Looped;
 use crate::subject::Subject;
-use crate::summary::Figures;
+use crate::summary::{Figures, median};
+
+const THREADS: usize = 8;
+
+/// One thread, eight threads and eight balancers take this many short turns, so that the
+/// machine's drift falls on all alike.
+const TURNS: usize = 7;
+const TURN: Duration = Duration::from_millis(250);
 
 #[derive(Parser)]
 struct Arguments {
@@ -37,7 +50,7 @@ struct Arguments {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "peak,lossless,replies,threads"
+        default_value = "peak,lossless,replies,looped,threads"
     )]
     measures: Vec<Measure>,
 }
@@ -50,7 +63,9 @@ enum Measure {
     Lossless,
     /// Homing's peak from workers to phones
     Replies,
-    /// Homing's peak on 8 cores, at the first size; it takes 24 in all
+    /// Packets a second on one core that also makes and checks the load, with no other core involved
+    Looped,
+    /// Homing's rate on 8 threads over that on one, beside 8 separate balancers, at the first size
     Threads,
 }
 
@@ -73,26 +88,22 @@ fn main() -> Result<()> {
         }
     }
     for &size in &arguments.sizes {
-        let peak = |subject| name(subject, size, "peak k/s");
         for (homing, peer) in [
             (Subject::Sockets, Subject::Nginx),
             (Subject::Xdp, Subject::Nftables),
         ] {
-            figures.derive_ratio(
-                format!("{homing:?}/{peer:?} {size} B"),
-                &peak(homing),
-                &peak(peer),
-            );
-            figures.derive_ratio(
-                format!("{homing:?} 8/1 cores"),
-                &name(homing, size, "8 cores k/s"),
-                &peak(homing),
-            );
+            for measure in ["peak", "looped"] {
+                let rate = |subject| name(subject, size, &format!("{measure} k/s"));
+                let ratio = format!("{homing:?}/{peer:?} {size} B {measure}");
+                figures.derive_ratio(ratio, &rate(homing), &rate(peer));
+            }
         }
     }
     figures.print();
     Ok(())
 }
+
+type Record<'a> = &'a mut dyn FnMut(&str, f64);
 
 fn take_turn(
     arguments: &Arguments,
@@ -101,71 +112,73 @@ fn take_turn(
     figures: &mut Figures,
 ) -> Result<()> {
     let wants = |measure| arguments.measures.contains(&measure);
-    let mut record = |figure: &str, value| figures.record(name(subject, size, figure), value);
-    let shape = if subject.is_homing() {
-        Shape::ToOwners
-    } else {
-        Shape::ToAnyWorker
-    };
+    let record: Record = &mut |figure, value| figures.record(name(subject, size, figure), value);
+    let keys = support::keys(support::secrets(), load::range());
+    let addresses = arguments.addresses.min(subject.max_addresses()?);
+    let load = |shape| Load::new(shape, size, addresses, &keys);
+    let from_phones = load(match subject.is_homing() {
+        true => Shape::ToOwners,
+        false => Shape::ToAnyWorker,
+    })?;
     if wants(Measure::Peak) || wants(Measure::Lossless) {
-        on_rig(arguments, subject, shape, size, 1, |rig, load| {
-            let peak = measure::peak(rig, load)?;
-            record("peak k/s", peak / 1e3);
-            if wants(Measure::Lossless) {
-                let lossless = measure::lossless(rig, load, peak)?;
-                let half = measure::trial(rig, load, lossless.max(2000.0) / 2.0, 1000)?;
-                record("lossless k/s", lossless / 1e3);
-                record("p50 us", half.median_delay_us);
-                record("p99 us", half.p99_delay_us);
-            }
-            Ok(())
-        })?;
+        let peak = Fed::start(subject, &from_phones, Ring::Veth)?.peak()?;
+        record("peak k/s", peak / 1e3);
+        if wants(Measure::Lossless) && subject != Subject::Mirror {
+            let fed = Fed::start(subject, &from_phones, Ring::Deep)?;
+            loss_and_delay(fed, peak, &load(Shape::ToAnyWorker)?, record)?;
+        }
     }
     if subject.is_homing() && wants(Measure::Replies) {
-        record(
-            "replies k/s",
-            on_rig(arguments, subject, Shape::Replies, size, 1, measure::peak)? / 1e3,
-        );
+        let peak = Fed::start(subject, &load(Shape::Replies)?, Ring::Veth)?.peak()?;
+        record("replies k/s", peak / 1e3);
     }
-    if (subject.is_homing() || subject == Subject::Mirror)
-        && wants(Measure::Threads)
-        && size == arguments.sizes[0]
-    {
-        record(
-            "8 cores k/s",
-            on_rig(arguments, subject, shape, size, 8, measure::peak)? / 1e3,
-        );
+    if wants(Measure::Looped) {
+        let mut looped = Looped::start(subject, &from_phones, &cores::allowed()?[..1], 1)?;
+        let rates: Result<Vec<_>> = (0..TURNS).map(|_| looped.rate(TURN)).collect();
+        record("looped k/s", median(&mut rates?) / 1e3);
+    }
+    if subject.is_homing() && wants(Measure::Threads) && size == arguments.sizes[0] {
+        scaling(subject, &from_phones, record)?;
     }
     Ok(())
 }
 
-fn on_rig<T>(
-    arguments: &Arguments,
-    subject: Subject,
-    shape: Shape,
-    size: usize,
-    threads: usize,
-    measure: impl FnOnce(&Rig, &Load) -> Result<T>,
-) -> Result<T> {
-    let mut rig = Rig::new(threads)?;
-    let load = Load::new(
-        shape,
-        size,
-        arguments.addresses.min(subject.max_addresses()?),
-        &support::keys(support::secrets(), load::range()),
-    )?;
-    rig.set_load(&load)?;
-    let running = subject.start(&mut rig)?;
-    let result = measure(&rig, &load)?;
-    if let Some(balancer) = &running.homing {
-        let counters = balancer.counters();
-        let all = counters.forwarded.iter().chain(&counters.dropped);
-        eprintln!(
-            "  {:?}",
-            all.filter(|(_, count)| *count > 0).collect::<Vec<_>>()
-        );
+/// The added delay is the balancer's less the mirror's, at the same rate.
+fn loss_and_delay(fed: Fed, peak: f64, mirrored: &Load, record: Record) -> Result<()> {
+    let lossless = fed.lossless(peak)?;
+    let half = lossless.max(2000.0) / 2.0;
+    let balanced = fed.trial(half, 1000)?;
+    drop(fed);
+    let mirrored = Fed::start(Subject::Mirror, mirrored, Ring::Deep)?.trial(half, 1000)?;
+    record("lossless k/s", lossless / 1e3);
+    record(
+        "added p50 us",
+        balanced.median_delay_us - mirrored.median_delay_us,
+    );
+    record("p99 us", balanced.p99_delay_us);
+    Ok(())
+}
+
+/// Eight balancers of one thread each show what the machine itself allows.
+fn scaling(subject: Subject, load: &Load, record: Record) -> Result<()> {
+    let all = cores::allowed()?;
+    let cores = all.get(..THREADS).context("scaling needs eight cores")?;
+    let mut setups = [
+        Looped::start(subject, load, &cores[..1], 1)?,
+        Looped::start(subject, load, cores, THREADS)?,
+        Looped::start(subject, load, cores, 1)?,
+    ];
+    let mut rates = [const { Vec::new() }; 3];
+    for _ in 0..TURNS {
+        for (setup, rates) in setups.iter_mut().zip(&mut rates) {
+            rates.push(setup.rate(TURN)?);
+        }
     }
-    Ok(result)
+    let [one, threads, copies] = rates.map(|mut rates| median(&mut rates));
+    record("1 thread k/s", one / 1e3);
+    record("8 threads/1", threads / one);
+    record("8 copies/1", copies / one);
+    Ok(())
 }
 
 fn name(subject: Subject, size: usize, figure: &str) -> String {

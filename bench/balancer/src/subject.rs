@@ -17,8 +17,9 @@ use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
 
+use crate::cores::pin;
 use crate::load::{self, PUBLIC, TUNNEL, WORKER_PORT, WORKERS};
-use crate::rig::{Rig, pin};
+use crate::rig::Rig;
 use crate::support;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -45,6 +46,10 @@ impl Subject {
         matches!(self, Self::Sockets | Self::Xdp)
     }
 
+    pub fn uses_sockets(self) -> bool {
+        matches!(self, Self::Nginx | Self::Sockets)
+    }
+
     /// nginx needs a descriptor for each client, so it gets fewer clients where that is limited.
     pub fn max_addresses(self) -> Result<usize> {
         let (_, descriptors) = getrlimit(Resource::RLIMIT_NOFILE)?;
@@ -60,7 +65,10 @@ impl Subject {
         let dir = running.dir.insert(TempDir::new()?).path().to_owned();
         let workers = (0..WORKERS).map(load::worker);
         match self {
-            Self::Mirror => rig.reflect()?,
+            Self::Mirror => {
+                let arm = [rig.arm.name.clone()];
+                rig.inside.enter(|| rig.programs.attach("reflect", &arm))?;
+            }
             Self::Nftables => {
                 let map: Vec<_> = workers
                     .enumerate()
@@ -97,7 +105,7 @@ impl Subject {
                 let (_, descriptors) = getrlimit(Resource::RLIMIT_NOFILE)?;
                 setrlimit(Resource::RLIMIT_NOFILE, descriptors, descriptors)?;
                 running.nginx = Some(rig.inside.enter(|| {
-                    pin(0, &rig.cores.balancer)?;
+                    pin(0, &rig.cores)?;
                     let mut nginx = Command::new("nginx");
                     nginx
                         .args(["-e", "stderr", "-c", "nginx.conf", "-p"])
@@ -109,11 +117,10 @@ impl Subject {
             }
             Self::Sockets | Self::Xdp => {
                 let mut config = support::config(PUBLIC.into(), TUNNEL.into(), load::range(), &dir);
-                config.threads =
-                    NonZeroUsize::new(rig.cores.balancer.len()).context("no threads")?;
-                config.xdp = (self == Self::Xdp).then(|| rig.arm.clone());
+                config.threads = NonZeroUsize::new(rig.cores.len()).context("no threads")?;
+                config.xdp = (self == Self::Xdp).then(|| rig.arm.name.clone());
                 let balancer = running.homing.insert(rig.inside.enter(|| {
-                    pin(0, &rig.cores.balancer)?;
+                    pin(0, &rig.cores)?;
                     anyhow::Ok(Balancer::start(config)?)
                 })?);
                 let socket = rig
@@ -132,7 +139,6 @@ impl Subject {
                 });
             }
         }
-        rig.place_arm_queues()?;
         Ok(running)
     }
 }

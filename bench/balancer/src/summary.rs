@@ -34,9 +34,7 @@ impl Figures {
     pub fn print(self) {
         println!("figure: median (range)");
         for (name, mut values) in self.0 {
-            values.sort_by(f64::total_cmp);
-            let last = values.len() - 1;
-            let median = (values[last / 2] + values[last.div_ceil(2)]) / 2.0;
+            let (median, last) = (median(&mut values), values.len() - 1);
             println!(
                 "{name}: {} ({}-{})",
                 rounded(median),
@@ -45,6 +43,13 @@ impl Figures {
             );
         }
     }
+}
+
+/// Leaves `values` sorted.
+pub fn median(values: &mut [f64]) -> f64 {
+    values.sort_by(f64::total_cmp);
+    let last = values.len() - 1;
+    (values[last / 2] + values[last.div_ceil(2)]) / 2.0
 }
 
 fn rounded(value: f64) -> String {

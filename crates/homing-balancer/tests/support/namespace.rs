@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
+use std::sync::Arc;
 use std::thread;
 
 use nix::sched::{CloneFlags, setns, unshare};
 
-pub struct Namespace(File);
+#[derive(Clone)]
+pub struct Namespace(Arc<File>);
 
 impl Namespace {
     pub fn new() -> Self {
@@ -15,7 +17,7 @@ impl Namespace {
             unshare(CloneFlags::CLONE_NEWNET).expect("making a network namespace needs root");
             File::open("/proc/thread-self/ns/net").unwrap()
         };
-        let namespace = Self(thread::spawn(create).join().unwrap());
+        let namespace = Self(thread::spawn(create).join().unwrap().into());
         namespace.shell("ip link set lo up");
         namespace
     }
