@@ -1,4 +1,4 @@
-"""Judges a record, then shows that each check catches the faults planted for it."""
+"""Judges one story's record, then shows that each check catches the faults planted for it."""
 
 import argparse
 import gc
@@ -6,74 +6,58 @@ import multiprocessing
 import sys
 from pathlib import Path
 
-from . import (
-    addresses,
-    admission,
-    delivery,
-    endings,
-    handover,
-    identity,
-    operations,
-    photos,
-    routing,
-)
 from .plants import PLANTS
 from .record import Record
+from .suites import SUITES
 from .verdict import Check, Verdict, judge
 
-MODULES = (
-    admission,
-    delivery,
-    endings,
-    routing,
-    identity,
-    addresses,
-    handover,
-    photos,
-    operations,
-)
 SHOWN = 4
 
 
 def report(name: str, promise: str | None, verdict: Verdict) -> None:
-    print(f"{'FAIL' if verdict.faults else 'ok  '} {name}: {promise}")
+    result = (
+        "FAIL" if verdict.faults else "VOID" if verdict.too_many_excused() else "ok"
+    )
+    print(f"{result:4} {name}: {promise}")
     margin = verdict.least_margin
     spare = "" if margin is None else f", least margin {margin * 1000:.0f} ms"
     print(f"       {verdict.cases} cases, {len(verdict.faults)} faults{spare}")
     for text in verdict.faults[:SHOWN]:
         print(f"       fault: {text}")
+    for reason, count in verdict.outside.items():
+        print(f"       {count} outside the promise: {reason}")
     if verdict.excused:
         print(
             f"       {len(verdict.excused)} not judged, such as: {verdict.excused[0]}"
         )
 
 
-def faults_after_planting(index: int) -> int:
+def faults_after_planting(index: int) -> set[str]:
     """Runs in a forked process, so the planted fault touches only its copy of the record."""
-    check, plant = PLANTS[index]
+    check, plant = plants[index]
     try:
         plant(record)
     except (StopIteration, IndexError):
-        return 0
+        return set()
     verdict = judge(check, record)
-    return len(verdict.faults) if verdict.cases else 0
+    return set(verdict.faults) if verdict.cases else set()
 
 
 def missed_plants(verdicts: dict[Check, Verdict]) -> list[str]:
-    """Plants are judged with no allowance for lateness, so excused cases count as found before."""
+    """A plant is caught if it adds to what is found with no allowance for lateness."""
     record["late"].clear()
     record["overflow"].clear()
     record["backlog"].clear()
-    with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
-        found = pool.map(faults_after_planting, range(len(PLANTS)), chunksize=1)
-    before = {check: len(v.faults) + len(v.excused) for check, v in verdicts.items()}
-    pairs = zip(PLANTS, found, strict=True)
-    missed = [
-        plant.__name__ for (check, plant), count in pairs if count <= before[check]
-    ]
-    return missed + [
-        f"(none for {c.__name__})" for c in verdicts if c not in dict(PLANTS)
-    ]
+    with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
+        found = pool.map(faults_after_planting, range(len(plants)), chunksize=1)
+    before = {
+        check: set(judge(check, record).faults if v.faults or v.excused else [])
+        for check, v in verdicts.items()
+    }
+    pairs = zip(plants, found, strict=True)
+    missed = [plant.__name__ for (check, plant), new in pairs if new <= before[check]]
+    planted = {check for _, check, _ in PLANTS}
+    return missed + [f"(none for {c.__name__})" for c in verdicts if c not in planted]
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -81,9 +65,8 @@ parser.add_argument("folder", type=Path)
 # The record is millions of objects that all live to the end.
 gc.disable()
 record = Record(parser.parse_args().folder)
-verdicts = {
-    check: judge(check, record) for module in MODULES for check in module.CHECKS
-}
+plants = [(check, plant) for story, check, plant in PLANTS if story == record.story]
+verdicts = {check: judge(check, record) for check in SUITES[record.story]}
 for check, verdict in verdicts.items():
     report(check.__name__, check.__doc__, verdict)
 late = [event.by for event in record["late"] + record["backlog"]]
@@ -96,7 +79,7 @@ print(
     flush=True,
 )
 missed = missed_plants(verdicts)
-failed = sum(bool(verdict.faults) for verdict in verdicts.values())
-print(f"Planted faults: {len(PLANTS)}, missed: {', '.join(missed) or 'none'}.")
+failed = sum(bool(v.faults) or v.too_many_excused() for v in verdicts.values())
+print(f"Planted faults: {len(plants)}, missed: {', '.join(missed) or 'none'}.")
 print(f"Checks: {len(verdicts)}, failed: {failed}.")
 sys.exit(bool(failed or missed))

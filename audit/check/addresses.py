@@ -3,11 +3,10 @@
 from collections import Counter
 
 from .frames import HANDSHAKE, INITIAL
-from .record import FORGED, Record
+from .record import FORGED, NEVER, Record
 from .sessions import Session, acknowledgements, each
 from .verdict import Verdict
 
-NEVER = float("inf")
 PROBING = {"ACK", "PATH_CHALLENGE", "PATH_RESPONSE", "NEW_CONNECTION_ID"}
 REPLAY_MEMORY = 1.2
 
@@ -115,11 +114,3 @@ def old_replays_are_ignored(record: Record, verdict: Verdict) -> None:
         if age > REPLAY_MEMORY + 0.1:
             text = f"a replay {age:.1f} s old was answered {record.at(event.t)}"
             verdict.require(event.outer not in replied, text)
-
-
-CHECKS = [
-    no_amplifier,
-    challenge_first,
-    services_see_proven_addresses,
-    old_replays_are_ignored,
-]

@@ -1,5 +1,6 @@
 """Who is let in."""
 
+from .frames import HANDSHAKE, RETRY
 from .record import Record
 from .verdict import Verdict
 
@@ -35,4 +36,15 @@ def certificates_demanded(record: Record, verdict: Verdict) -> None:
                 )
 
 
-CHECKS = [bad_tokens, certificates_demanded]
+def retry_comes_first(record: Record, verdict: Verdict) -> None:
+    """Retry: with `backend.always_retry`, no address is sent a handshake before it has had a Retry"""
+    retried = set()
+    for event in record["down"]:
+        kinds = {kind for kind, _ in event.long}
+        if RETRY in kinds:
+            retried.add(event.outer.partition(":")[0])
+        elif HANDSHAKE in kinds:
+            verdict.require(
+                event.outer.partition(":")[0] in retried,
+                f"{event.outer} got no Retry {record.at(event.t)}",
+            )

@@ -87,6 +87,3 @@ def web_requests(record: Record, verdict: Verdict) -> None:
     for event in record["answered"]:
         right = event.status == "200" and event.digest == asked[event.path]
         verdict.require(right, f"{event.path}: wrong response, status {event.status}")
-
-
-CHECKS = [exactly_once, acknowledged_is_readable, no_false_fin, web_requests]

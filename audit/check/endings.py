@@ -1,12 +1,16 @@
-"""P2, P3 and draining: which sessions end, how, and how soon."""
+"""P2 and P3: which sessions end, how, and how soon."""
 
-from ..record.plan import DRAIN_SECONDS
-from .record import Record
+from collections.abc import Iterator
+from itertools import pairwise
+from types import SimpleNamespace as Event
+
+from .record import NEVER, Record
 from .sessions import Session, each
 from .verdict import Verdict
 
-NEVER = float("inf")
-NOT_ELICITING = {"ACK", "CONNECTION_CLOSE"}
+# Silence brings a verdict after 10 s. From these times on, a packet should and must find it given.
+VERDICT_DUE, VERDICT_OVERDUE = 10.5, 12
+KEEP_ALIVE = 20
 
 
 def end_of(record: Record, session: Session) -> float:
@@ -26,53 +30,77 @@ def nothing_hangs(record: Record, verdict: Verdict) -> None:
         verdict.require(number in done, f"{phone} never finished")
 
 
-def explicit_close(record: Record, verdict: Verdict, what: str) -> None:
+def bereaved(
+    record: Record, verdict: Verdict, what: str
+) -> Iterator[tuple[Session, Event, float]]:
+    """Checks how each session ended that lost its owner, and yields those owed a deadline too."""
     for session in record.echoes:
         phone, events = record.phones[session.phone], record.streams[session.stream]
         fault = next((f for f in record.faults(session) if f.what == what), None)
-        if not fault or phone.loss or phone.moves in ("dead", "exhaust"):
-            continue
-        died = next(
-            e.t for e in record["exited"] if e.node == fault.node and e.t > fault.since
-        )
         ended = end_of(record, session)
-        if ended < died or events["eof"]:
+        if not fault or ended < fault.since:
             continue
         reasons = [event.reason for event in events["ended"]]
-        verdict.require(
-            reasons == ["Reset"], f"{session} lost its owner and ended as {reasons}"
+        typed = reasons == ["Reset"] or (not reasons and events["eof"])
+        typed = typed or (
+            reasons == ["OutOfIds"] and phone.moves in ("dead", "exhaust")
         )
-        if what == "vanish" and (phone.own or ended < died + 15):
-            verdict.in_time(died, ended, 15, f"closing {session}")
+        verdict.require(typed, f"{session} lost its owner and ended as {reasons}")
+        if phone.loss or phone.moves in ("dead", "exhaust"):
+            verdict.outside["its network loses packets"] += 1
+        elif not events["eof"]:
+            yield session, fault, ended
+
+
+def answerable(record: Record, session: Session, after: float) -> Iterator[Event]:
+    """A phone's packets that reached a running balancer, from an address that it then kept."""
+    paths = record.paths(session.phone)
+    moves = [e.t for e in [*paths, *record["moved"]] if e.phone == session.phone]
+    ended = end_of(record, session)
+    for event in sorted((p.event for p in session.up), key=lambda e: e.sent):
+        if event.kind != "up" or event.sent <= after:
             continue
-        if what == "vanish":
-            # A stock client's back-off has no cap. It must be told when it next asks.
-            died += 12
-        asking = (
-            p.event for p in session.up if {f.name for f in p.frames} - NOT_ELICITING
+        due = min(ended, event.sent + record.round_trip(event.outer) + 1)
+        failed = any(
+            record.public.get(fault.node) == event.balancer
+            and fault.what in ("kill", "vanish")
+            and fault.since < due
+            and event.t < fault.t
+            for fault in record["fault"]
         )
-        if not (packet := next((e for e in asking if e.sent > died), None)):
-            continue
-        paths = record.paths(session.phone)
-        bound = 1 + next(
-            path.round_trip for path in paths if path.outer == packet.outer
-        )
-        # A reset that is on its way to an address just left is lost, and P2 assumes no loss.
-        moves = [*paths, *(e for e in record["moved"] if e.phone == session.phone)]
-        if not any(
-            packet.sent < move.t < min(ended, packet.sent + bound) for move in moves
-        ):
-            verdict.in_time(packet.sent, ended, bound, f"closing {session}")
+        if not failed and not any(event.sent < move < due for move in moves):
+            yield event
+
+
+def reset_promptly(
+    record: Record, verdict: Verdict, session: Session, packet: Event
+) -> None:
+    bound = record.round_trip(packet.outer) + 1
+    verdict.in_time(packet.sent, end_of(record, session), bound, f"closing {session}")
 
 
 def dead_process(record: Record, verdict: Verdict) -> None:
-    """P2: a dead process's sessions are reset within a round trip + 1 s of their next packet"""
-    explicit_close(record, verdict, "kill")
+    """P2: a dead process's sessions are reset within a round trip + 1 s of their very next packet"""
+    for session, fault, _ in bereaved(record, verdict, "kill"):
+        if packet := next(answerable(record, session, record.exit(fault).t), None):
+            reset_promptly(record, verdict, session, packet)
 
 
 def lost_machine(record: Record, verdict: Verdict) -> None:
-    """P2: a silent machine's sessions are reset within 15 s"""
-    explicit_close(record, verdict, "vanish")
+    """P2: a silent machine's sessions are reset within 15 s if they send, or else when they next do"""
+    for session, fault, ended in bereaved(record, verdict, "vanish"):
+        phone, due = record.phones[session.phone], fault.since + 15
+        later = list(answerable(record, session, fault.since + VERDICT_DUE))
+        sending = (phone.own and not phone.listens) or any(
+            event.sent + record.round_trip(event.outer) < due for event in later
+        )
+        packet = next(
+            (e for e in later if e.sent > fault.since + VERDICT_OVERDUE), None
+        )
+        if sending or ended <= due or not packet:
+            verdict.in_time(fault.since, ended, 15, f"closing {session}")
+        else:
+            reset_promptly(record, verdict, session, packet)
 
 
 def slow_is_not_dead(record: Record, verdict: Verdict) -> None:
@@ -89,9 +117,7 @@ def slow_is_not_dead(record: Record, verdict: Verdict) -> None:
         ):
             continue
         errors += [(event.t, event.error) for event in events["broke"]]
-        hung_up = next(
-            (p.event.t for p, _ in each(session.up, "CONNECTION_CLOSE")), NEVER
-        )
+        hung_up = session.first("CONNECTION_CLOSE", up=True)
         for packet, frame in each(session.down, "CONNECTION_CLOSE"):
             if packet.event.t < hung_up:
                 errors.append((packet.event.t, f"close {frame.numbers} {frame.data!r}"))
@@ -120,13 +146,7 @@ def no_live_token(record: Record, verdict: Verdict) -> None:
     """Resets: no datagram, to anyone, carries the reset token of an ID that is still good"""
     disclosed = {e.data[-16:]: e.t for e in reversed(record["down"]) if not e.opened}
     for session in record.sessions:
-        closes = [
-            packet.event.sent for packet, _ in each(session.up, "CONNECTION_CLOSE")
-        ]
-        closes += [
-            packet.event.t for packet, _ in each(session.down, "CONNECTION_CLOSE")
-        ]
-        closed = min(closes, default=NEVER)
+        closed = min(session.first("CONNECTION_CLOSE", up) for up in (True, False))
         # Latest first, by when they were sent: a packet can be recorded after one sent later.
         newest_first = sorted(session.up, key=lambda packet: -packet.event.sent)
         retirements = each(newest_first, "RETIRE_CONNECTION_ID")
@@ -140,45 +160,26 @@ def no_live_token(record: Record, verdict: Verdict) -> None:
                 )
 
 
-def draining(record: Record, verdict: Verdict) -> None:
-    """Draining: a node exits with 0 in time, takes no new session, and our client loses nothing"""
-    for fault in (fault for fault in record["fault"] if fault.what == "drain"):
-        gone = next(
-            e for e in record["exited"] if e.node == fault.node and e.t > fault.since
-        )
-        verdict.require(
-            gone.code == 0, f"{fault.node} drained and exited with {gone.code}"
-        )
-        verdict.in_time(
-            fault.since, gone.t, DRAIN_SECONDS + 1.5, f"draining {fault.node}"
-        )
-        unready = record.next_status(fault.node, fault.since, ready=False)
-        verdict.in_time(
-            fault.since, unready, 0.5, f"unreadiness of draining {fault.node}"
-        )
-        for session in record.sessions:
-            if fault not in record.faults(session):
-                continue
-            opened = record.issued[record.first_id(session)]
-            verdict.in_time(fault.since, opened, 0.5, f"refusing {session} in a drain")
-            phone, events = record.phones[session.phone], record.streams[session.stream]
-            if end_of(record, session) > fault.since and phone.moves not in (
-                "dead",
-                "exhaust",
-            ):
-                if phone.own and not phone.loss:
-                    verdict.require(not events["broke"], f"{session} broke in a drain")
-                for event in events["ended"]:
-                    typed = event.reason.startswith(("Application { code: 0,", "Reset"))
-                    verdict.require(typed, f"{session} was drained with {event.reason}")
+def outlasts_partitions(record: Record, verdict: Verdict) -> None:
+    """P3: a session whose owner was out of some balancer's reach carries data afterwards"""
+    for session in record.echoes:
+        events = record.streams[session.stream]
+        for fault in record.faults(session):
+            if events["wrote"][0].t < fault.since:
+                resumed = any(e.t > fault.t for e in events["read"] + events["eof"])
+                verdict.require(
+                    resumed,
+                    f"{session} never recovered from a {fault.what} {record.at(fault.since)}",
+                )
 
 
-CHECKS = [
-    nothing_hangs,
-    dead_process,
-    lost_machine,
-    slow_is_not_dead,
-    survives_darkness,
-    no_live_token,
-    draining,
-]
+def keeps_alive(record: Record, verdict: Verdict) -> None:
+    """Client: ours sends at least every 20 s"""
+    for session in record.sessions:
+        if record.phones[session.phone].own:
+            times = sorted(packet.event.sent for packet in session.up)
+            for before, after in pairwise(times):
+                if after - before > KEEP_ALIVE / 2:
+                    verdict.in_time(
+                        before, after, KEEP_ALIVE + 0.1, f"a ping on {session}"
+                    )

@@ -6,11 +6,10 @@ from dataclasses import dataclass
 from itertools import accumulate
 from types import SimpleNamespace as Event
 
-from .record import Record, overlaps
+from .record import NEVER, Record, overlaps
 from .sessions import Session
 from .verdict import Verdict
 
-NEVER = float("inf")
 SLACK = 0.2
 
 
@@ -127,4 +126,23 @@ def racing_stalls_nothing(record: Record, verdict: Verdict) -> None:
                 verdict.in_time(write.t, echoed, bound, f"an echo on {session}")
 
 
-CHECKS = [uplink, downlink, racing_stalls_nothing]
+def stood_by(move: Move) -> bool:
+    """Whether the phone had answered a challenge on the new path, under the ID that it moved with."""
+    there = [p for p in move.session.up if p.event.outer == move.path.outer]
+    wire = next((p.destination for p in there if p.event.sent >= move.t), None)
+    answers = (p for p in there if p.has("PATH_RESPONSE") and p.event.sent < move.t)
+    return any(wire in (None, packet.destination) for packet in answers)
+
+
+def standby_echo(record: Record, verdict: Verdict) -> None:
+    """P8: onto a standby path that has answered, an echo takes one round trip + 200 ms at most"""
+    for move in clear_moves(record):
+        if record.phones[move.session.phone].moves == "standby":
+            events = record.streams[move.session.stream]
+            if not stood_by(move):
+                verdict.outside["the path had not yet answered under its ID"] += 1
+                continue
+            index = bisect_left(events["wrote"], move.wrote, key=lambda event: event.t)
+            echoed = arrivals(events["wrote"], events["read"])[index]
+            bound = move.path.round_trip + SLACK
+            verdict.in_time(move.wrote, echoed, bound, f"an echo on {move}")

@@ -1,14 +1,11 @@
-"""P5 and P9, key rotation and the replacement of the secret: all that shows in connection IDs."""
+"""P5 and P9: what shows in connection IDs."""
 
 from collections import defaultdict
 from itertools import pairwise
 
-from .record import Record, overlaps
+from .record import Record
 from .sessions import each
 from .verdict import Verdict
-
-KEYS_KEPT = 6
-NEWS_SPREADS = 2.0
 
 
 def never_issued_twice(record: Record, verdict: Verdict) -> None:
@@ -91,77 +88,3 @@ def dead_paths(record: Record, verdict: Verdict) -> None:
                     event.t > burst.t for event in events["read"] + events["eof"]
                 )
                 verdict.require(alive, f"{session} did not outlast 16 dead paths")
-
-
-def rotations(record: Record) -> list[float]:
-    return [event.t for event in record.commands("keys rotate") if event.code == 0]
-
-
-def rotation(record: Record, verdict: Verdict) -> None:
-    """Rotation: new IDs use the new key, whatever disk a backend has, and no key in use is dropped"""
-    first = min(meaning.epoch for meaning in record.meanings.values())
-    times = rotations(record)
-    verdict.require(times, "no rotation succeeded")
-    for event in record.commands("keys rotate"):
-        verdict.require(
-            event.code in (0, 1) and event.output, f"keys rotate: {event.output}"
-        )
-    for session in record.sessions:
-        outages = record.outages(session)
-        for _, frame in each(session.down, "NEW_CONNECTION_ID"):
-            wire = frame.data[:-16]
-            t, epoch = record.issued[wire], record.meanings[wire].epoch
-            missed = times[epoch - first :]
-            if missed and not overlaps(outages, missed[0], t):
-                verdict.in_time(
-                    missed[0],
-                    t,
-                    NEWS_SPREADS,
-                    f"ceasing to mint epoch {epoch} for {session}",
-                )
-        if not record.death(session):
-            for wire, t in {p.destination: p.event.sent for p in session.up}.items():
-                behind = (
-                    first
-                    + sum(when < t for when in times)
-                    - record.meanings[wire].epoch
-                )
-                verdict.require(
-                    behind <= KEYS_KEPT, f"{session} held a dropped key {record.at(t)}"
-                )
-
-
-def secret_replacement(record: Record, verdict: Verdict) -> None:
-    """Secret: retiring waits until no phone uses the old one, which is then worthless"""
-    early, *_, last = record.commands("keys retire-secret")
-    verdict.require(
-        early.code == 1, "the old secret was retired before the new was installed"
-    )
-    verdict.require(last.code == 0, f"the old secret was never retired: {last.output}")
-    for session in record.sessions:
-        old = (
-            p.event.sent
-            for p in session.up
-            if record.meanings[p.destination].old_secret
-        )
-        used = max(old, default=0.0)
-        verdict.require(
-            used < last.t, f"{session} used the old secret {record.at(used)}"
-        )
-    for event in record.commands("status"):
-        admitted = event.code == 0
-        verdict.require(
-            admitted != event.config.startswith("old"),
-            f"status with {event.config}: {event.output}",
-        )
-
-
-CHECKS = [
-    never_issued_twice,
-    unlinkable,
-    unforgeable,
-    one_id_one_path,
-    dead_paths,
-    rotation,
-    secret_replacement,
-]

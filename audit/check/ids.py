@@ -3,6 +3,7 @@
 import re
 import socket
 import struct
+from collections import defaultdict
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -11,7 +12,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 LENGTH = 17
 LABELS = 7
-EPOCHS = 42
+EPOCHS = 84
 
 
 class Meaning(NamedTuple):
@@ -24,29 +25,23 @@ class Meaning(NamedTuple):
 
 
 class Opener:
-    def __init__(self, secret_file: str) -> None:
-        old, new = map(bytes.fromhex, re.findall("[0-9a-f]{64}", secret_file))
-        self.keys = [
-            (
-                epoch,
-                secret is old,
-                Cipher(id_key(secret, epoch), modes.ECB()).decryptor(),
-            )
-            for secret in (old, new)
-            for epoch in range(EPOCHS)
-        ]
+    def __init__(self, secret_files: str) -> None:
+        secrets = dict.fromkeys(re.findall("[0-9a-f]{64}", secret_files))
+        self.keys = defaultdict(list)
+        for epoch in range(EPOCHS):
+            for index, secret in enumerate(map(bytes.fromhex, secrets)):
+                key = Cipher(id_key(secret, epoch), modes.ECB()).decryptor()
+                first_byte = epoch % LABELS << 5 | LENGTH - 1
+                self.keys[first_byte].append((epoch, index == 0, key))
 
     def open(self, wire: bytes) -> Meaning | None:
-        for epoch, old, key in self.keys:
-            if len(wire) == LENGTH and wire[0] == epoch % LABELS << 5 | LENGTH - 1:
-                host, port, zero, *nonce = struct.unpack(
-                    "!4sHHII", key.update(wire[1:])
+        for epoch, old, key in self.keys[wire[0]] if len(wire) == LENGTH else []:
+            host, port, zero, *nonce = struct.unpack("!4sHHII", key.update(wire[1:]))
+            if zero == 0 and host[:3] == bytes([127, 0, 2]):
+                incarnation, counter = nonce
+                return Meaning(
+                    socket.inet_ntoa(host), port, incarnation, counter, epoch, old
                 )
-                if zero == 0 and host[:3] == bytes([127, 0, 2]):
-                    incarnation, counter = nonce
-                    return Meaning(
-                        socket.inet_ntoa(host), port, incarnation, counter, epoch, old
-                    )
         return None
 
 

@@ -1,11 +1,16 @@
 """What an operator is promised, and whether the record itself is sound."""
 
+import time
 from collections import defaultdict
 
-from .record import FROM_PHONES, Record
+from .record import FROM_PHONES, NEVER, Record, overlaps
+from .sessions import each
 from .verdict import Verdict
 
 MIB = 1 << 20
+HOARDED_STREAMS = 8
+# A gateway's window, the phone's unsent bytes, TCP's two buffers, and the service's own.
+UNREAD_PER_STREAM = (256 + 64 + 2 * 64 + 192) << 10
 BAD_KEY = "no_such_key"
 
 
@@ -16,6 +21,11 @@ def record_is_whole(record: Record, verdict: Verdict) -> None:
         verdict.require(
             "Traceback" not in record.logs[event.name], f"see logs/{event.name}"
         )
+    for event in record["started"]:
+        if event.stale_clock:
+            year = time.gmtime(event.t - 365 * 86_400).tm_year
+            stale = f'"timestamp":"{year}-' in record.logs[event.node]
+            verdict.require(stale, f"{event.node}'s clock was not set back")
     for event in record.datagrams:
         if event.kind in FROM_PHONES and event.short:
             verdict.require(
@@ -58,11 +68,31 @@ def bounded_memory(record: Record, verdict: Verdict) -> None:
             limit = 4 if node in record.public else 32
             verdict.require(growth < limit, f"{node} grew by {growth:.1f} MiB")
     for event in record["hoarded"]:
-        # The session's 4 MiB window, and for each of 8 streams its unsent bytes and TCP's buffers.
         verdict.require(
-            event.total < 4 * MIB + 8 * MIB / 2,
+            event.total < HOARDED_STREAMS * UNREAD_PER_STREAM,
             f"the fleet took {event.total} unread bytes",
         )
 
 
-CHECKS = [record_is_whole, nodes_stay_up, bad_settings, bounded_memory]
+def closes_are_logged(record: Record, verdict: Verdict) -> None:
+    """Runbook: a session that ends leaves one line, with its identifier, in its backend's log"""
+    for session in record.sessions:
+        packets = (p.event for p, _ in each(session.up, "CONNECTION_CLOSE"))
+        closed = next((event.t for event in packets if event.kind == "up"), NEVER)
+        confirmed = session.first("HANDSHAKE_DONE") < closed
+        if (
+            confirmed
+            and closed + 3 < record["survivor"][0].t
+            and not overlaps(record.outages(session), closed, closed + 3)
+        ):
+            line = f'"session closed","session":"{record.first_id(session).hex()}"'
+            count = record.logs[session.owner.host].count(line)
+            verdict.require(count == 1, f"{session} has {count} lines in the log")
+
+
+def mixed_fleet_is_whole(record: Record, verdict: Verdict) -> None:
+    """Upgrade: `homing status` of either version lists every node, during the upgrade and after it"""
+    for event in record.commands("status"):
+        for node in (survivor.node for survivor in record["survivor"]):
+            listed = event.code == 0 and f"{node}:" in event.output
+            verdict.require(listed, f"{node} is missing from: {event.output}")

@@ -76,4 +76,24 @@ def synced_before_receipt(record: Record, verdict: Verdict) -> None:
             )
 
 
-CHECKS = [receipts, stored_once, synced_before_receipt]
+def nothing_left_over(record: Record, verdict: Verdict) -> None:
+    """Courier: uploads that a kill cut off are removed when a backend starts"""
+    started = max(e.t for e in record["started"] if e.node not in record.public)
+    left = [name for name, t in record.incoming.items() if t < started - 1]
+    verdict.require(not left, f"{left} are still in incoming/")
+
+
+def earlier_photos_are_known(record: Record, verdict: Verdict) -> None:
+    """Courier: this code gives a receipt for a photo that the last release stored, and refuses a different one"""
+    release = record["started"][0].binary
+    newer = (e for e in reversed(record["started"]) if e.binary != release)
+    upgraded = max({event.node: event.t for event in newer}.values())
+    first_drain = min(fault.since for fault in record["fault"])
+    earlier = {stored_name(e) for e in record["receipt"] if e.t < first_drain}
+    for event in record["receipt"] + record["refused"]:
+        if event.t > upgraded + 1 and stored_name(event) in earlier:
+            refused = event.kind == "refused"
+            verdict.require(
+                refused == event.file.endswith("-other"),
+                f"{event.file} got a wrong answer: {event.kind}",
+            )

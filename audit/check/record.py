@@ -3,6 +3,7 @@
 import json
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Container
 from functools import cached_property
 from pathlib import Path
 from types import SimpleNamespace as Event
@@ -13,9 +14,11 @@ from .sessions import Session, each
 
 FROM_PHONES = ("up", "swallowed")
 FORGED = ("raced", "replayed", "altered")
-SLOW_LIMIT = 8.0
+# P3's 8 s, and the time that it takes to begin and end a fault.
+SLOW_LIMIT = 8.3
 # Our client's probe timeout backs off to 2 s, so a fault is felt for this long afterwards.
 RECOVERY = 2.5
+NEVER = float("inf")
 
 
 class Record:
@@ -39,6 +42,7 @@ class Record:
                 event.data = bytes.fromhex(event.data)
             if hasattr(event, "stream"):
                 self.streams[event.stream][event.kind].append(event)
+        self.story: str = self["story"][0].name
         self.datagrams = [
             e for e in events if e.kind in (*FROM_PHONES, *FORGED, "down")
         ]
@@ -46,7 +50,7 @@ class Record:
         for event in self.datagrams:
             event.phone, event.opened = phone_at.get(event.outer), False
             event.long, event.short = frames.long_headers(event.data)
-        self.opener = ids.Opener((folder / "both.secret").read_text())
+        self.opener = ids.Opener("".join(event.file for event in self["secrets"]))
         key_log = "".join(file.read_text() for file in folder.glob("*.keys"))
         own = {number for number, phone in self.phones.items() if phone.own}
         self.sessions = sessions.rebuild(self.datagrams, key_log, own, self.opener)
@@ -54,6 +58,10 @@ class Record:
         self.stored = {
             str(file.relative_to(folder)): file.read_bytes()
             for file in (folder / "fleet/photos/v1/photos").glob("*/*")
+        }
+        self.incoming = {
+            file.name: file.stat().st_mtime
+            for file in (folder / "fleet/photos/v1/incoming").glob("*")
         }
         self.syscalls = [
             line
@@ -120,7 +128,7 @@ class Record:
                     break
         return found
 
-    def death(self, session: Session, before: float = float("inf")) -> Event | None:
+    def death(self, session: Session, before: float = NEVER) -> Event | None:
         """The last fault that entitles a session to end."""
         for fault in reversed(self.faults(session)):
             too_slow = fault.what != "sever" and fault.t - fault.since > SLOW_LIMIT
@@ -140,9 +148,7 @@ class Record:
 
     def next_status(self, node: str, after: float, ready: bool) -> float:
         changes = (e for e in self["status"] if e.node == node and e.t > after)
-        return next(
-            (e.t for e in changes if (e.status == "ready") == ready), float("inf")
-        )
+        return next((e.t for e in changes if (e.status == "ready") == ready), NEVER)
 
     @cached_property
     def public(self) -> dict[str, str]:
@@ -156,9 +162,7 @@ class Record:
         for fault in self["fault"]:
             if fault.node in self.public and fault.what != "drain":
                 withdrawn = self.next_status(fault.node, fault.since, ready=False)
-                until = min(
-                    withdrawn, self.next_status(fault.node, fault.t, ready=True)
-                )
+                until = min(withdrawn, fault.t + 1)
                 if any(
                     p.event.kind == "up"
                     and p.event.balancer == self.public[fault.node]
@@ -172,6 +176,14 @@ class Record:
 
     def paths(self, phone: int) -> list[Event]:
         return [event for event in self["path"] if event.phone == phone]
+
+    def round_trip(self, outer: str) -> float:
+        return float(next(p.round_trip for p in self["path"] if p.outer == outer))
+
+    def exit(self, fault: Event) -> Event:
+        return next(
+            e for e in self["exited"] if e.node == fault.node and e.t > fault.since
+        )
 
     def lateness(self, start: float, end: float) -> float:
         """How much of a span the recorders, and the worst-off node, lost waiting for a core."""
@@ -191,12 +203,17 @@ class Record:
         waits = (e.by for e in self["backlog"] if start < e.t and e.t - e.by < end)
         return float(max(waits, default=0))
 
-    def overflowed(self, start: float, end: float) -> bool:
-        """Whether the kernel dropped datagrams while no node was paused to explain it."""
+    def overflowed(self, start: float, end: float, hosts: Container[str] = ()) -> bool:
+        """Whether a running program's socket dropped datagrams, at one of `hosts` if any are given."""
         pauses = [fault for fault in self["fault"] if fault.what == "pause"]
         return any(
             start < event.t < end + 0.5
-            and not any(fault.since < event.t < fault.t + 0.5 for fault in pauses)
+            and (not hosts or event.host in hosts)
+            and not any(
+                event.host in (fault.node, self.public.get(fault.node))
+                and fault.since < event.t < fault.t + 0.5
+                for fault in pauses
+            )
             for event in self["overflow"]
         )
 

@@ -1,13 +1,16 @@
 """P4: balancers route what they take."""
 
 from collections.abc import Iterator
+from types import SimpleNamespace as Event
 
-from .record import Record, overlaps
+from .record import NEVER, Record, overlaps
 from .sessions import Packet, Session, acknowledgements, each
 from .verdict import Verdict
 
-# Time for a balancer to notice that it cannot hear an owner, and to find a relay.
-RELAY_SETUP = 3.0
+# A balancer looks for a relay after 1.2 s of silence, and has to ask.
+RELAY_SETUP = 1.5
+# How far apart two packets can arrive, by different balancers, and still change places.
+OVERTAKING = 0.05
 
 
 def serving_since(record: Record) -> dict[str, list[tuple[float, float]]]:
@@ -16,30 +19,58 @@ def serving_since(record: Record) -> dict[str, list[tuple[float, float]]]:
     for event in record["status"]:
         if event.status == "ready" and event.node in record.public:
             faults = (
-                f for f in record["fault"] if f.node == event.node and f.since > event.t
+                f
+                for f in record["fault"]
+                if f.node == event.node and f.since > event.t and f.what != "mute"
             )
             # A draining balancer goes on forwarding for 2 s.
             ends = (fault.since + 1.5 * (fault.what == "drain") for fault in faults)
-            until = min(ends, default=float("inf"))
+            until = min(ends, default=NEVER)
             spans.setdefault(record.public[event.node], []).append(
                 (event.t, until - 0.3)
             )
     return spans
 
 
-def retirements(session: Session) -> dict[bytes, float]:
-    """When the retirement of each ID first reached a balancer."""
+def retirements(session: Session) -> dict[bytes, Event]:
+    """The first datagram to bring each ID's retirement to a balancer."""
     given = each(session.down, "NEW_CONNECTION_ID")
     wires = {0: session.up[0].destination} | {
         f.numbers[0]: f.data[:-16] for _, f in given
     }
     arrived = (packet for packet in reversed(session.up) if packet.event.kind == "up")
     return {
-        wires[f.numbers[0]]: p.event.t for p, f in each(arrived, "RETIRE_CONNECTION_ID")
+        wires[f.numbers[0]]: p.event for p, f in each(arrived, "RETIRE_CONNECTION_ID")
     }
 
 
-def owed_packets(record: Record) -> Iterator[tuple[Session, Packet, float, bool]]:
+def seeking_a_relay(record: Record, session: Session, event: Event) -> bool:
+    """Whether a packet's balancer had just lost its link to the owner, or may have lost its relay."""
+    for cut in record.faults(session):
+        if cut.what == "sever" and record.public[cut.peer] == event.balancer:
+            starts = [cut.since] + [
+                fault.since
+                for fault in record["fault"]
+                if fault.node in record.public
+                and fault.what in ("kill", "pause", "cut", "vanish")
+                and cut.since < fault.since < cut.t + RELAY_SETUP
+            ]
+            if any(-OVERTAKING < event.t - t < RELAY_SETUP for t in starts):
+                return True
+    return False
+
+
+def overtaken(event: Event, retirement: Event | None, relayed: bool) -> bool:
+    """Whether a packet's ID may have been retired by the time that it reached the owner."""
+    if retirement is None or retirement is event:
+        return False
+    apart = relayed or retirement.balancer != event.balancer
+    return bool(retirement.t < event.t + OVERTAKING * apart)
+
+
+def owed_packets(
+    record: Record, verdict: Verdict
+) -> Iterator[tuple[Session, Packet, float, bool]]:
     """Each packet that a serving balancer took for a running owner: that balancer's age, and
     whether the owner acknowledged the packet."""
     serving = serving_since(record)
@@ -47,50 +78,60 @@ def owed_packets(record: Record) -> Iterator[tuple[Session, Packet, float, bool]
         # An attacked ID's packets may be dropped by the flood guard.
         if record.phones[session.phone].attacked or not session.down:
             continue
-        acknowledged = acknowledgements(session.down)
-        last = max(acknowledged, default=0)
+        acknowledged, retired = acknowledgements(session.down), retirements(session)
+        faults = record.faults(session)
+        severed = [(f.since, f.t + RELAY_SETUP) for f in faults if f.what == "sever"]
         failing = [
-            (f.since - 1, f.since + RELAY_SETUP if f.what == "sever" else f.t + 1)
-            for f in record.faults(session)
+            (f.since - 1, NEVER if f.what in ("kill", "vanish") else f.t + 1)
+            for f in faults
+            if f.what not in ("sever", "drain")
         ]
-        # While packets are relayed, any balancer that fails may be the relay.
-        failing += [
-            (fault.since - 0.3, fault.since + RELAY_SETUP)
-            for cut in record.faults(session)
-            for fault in record["fault"]
-            if cut.what == "sever"
-            and fault.node in record.public
-            and cut.since < fault.since < cut.t + RELAY_SETUP
-        ]
-        retired = retirements(session)
+        failing += [(record.exit(f).t - 1, NEVER) for f in faults if f.what == "drain"]
+        if death := record.death(session):
+            failing += [(death.since - 1, NEVER)] * (death.what in ("pause", "cut"))
+        closes = (session.first("CONNECTION_CLOSE", up) for up in (True, False))
+        over, last = min(*closes, session.up[-1].event.t), max(acknowledged, default=0)
         for packet in session.up:
             event = packet.event
-            # A later packet may overtake this one, and retire its ID.
-            if retired.get(packet.destination, float("inf")) < event.t + 0.05:
-                continue
-            if event.kind != "up" or packet.number > last or not packet.has("STREAM"):
+            if event.kind != "up" or not packet.has("STREAM"):
                 continue
             ages = [event.t - a for a, b in serving[event.balancer] if a < event.t < b]
             # The first flight may arrive before the keys that open it.
             settled = event.t > session.down[0].event.t and not event.long
-            if ages and settled and not overlaps(failing, event.t, event.t):
-                yield session, packet, min(ages), packet.number in acknowledged
+            if not ages or not settled or overlaps(failing, event.t, event.t):
+                continue
+            if packet.number in acknowledged:
+                yield session, packet, min(ages), True
+            elif packet.number > last and event.t > over - 1:
+                verdict.outside["sent in its session's last second"] += 1
+            elif overtaken(
+                event,
+                retired.get(packet.destination),
+                overlaps(severed, event.t, event.t),
+            ):
+                verdict.outside["its ID was retired"] += 1
+            elif seeking_a_relay(record, session, event):
+                verdict.outside["its balancer was looking for a relay"] += 1
+            else:
+                yield session, packet, min(ages), False
 
 
 def routes(record: Record, verdict: Verdict, oldest: float) -> None:
-    for session, packet, age, arrived in owed_packets(record):
+    tunnels = {public: node for node, public in record.public.items()}
+    for session, packet, age, arrived in owed_packets(record, verdict):
         event = packet.event
         if age < oldest:
             text = f"{event.balancer} lost packet {packet.number} of {session} {record.at(event.t)}"
-            if not arrived and record.overflowed(event.t, event.t):
-                verdict.excused.append(f"{text}, while the kernel dropped datagrams")
+            hosts = event.balancer, tunnels[event.balancer], session.owner.host
+            if not arrived and record.overflowed(event.t, event.t, hosts):
+                verdict.excused.append(f"{text}, while a socket on its way overflowed")
             else:
                 verdict.require(arrived, text)
 
 
 def any_balancer_routes(record: Record, verdict: Verdict) -> None:
     """P4: the owner acknowledges every packet that a ready balancer took, relayed if need be"""
-    routes(record, verdict, float("inf"))
+    routes(record, verdict, NEVER)
 
 
 def fresh_balancer_routes(record: Record, verdict: Verdict) -> None:
@@ -124,11 +165,3 @@ def lacking_a_secret_is_unready(record: Record, verdict: Verdict) -> None:
                 not lost,
                 f"{start.node} was ready {record.at(ready)} without the secret of {session}",
             )
-
-
-CHECKS = [
-    lacking_a_secret_is_unready,
-    any_balancer_routes,
-    fresh_balancer_routes,
-    isolated_is_unready,
-]

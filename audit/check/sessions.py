@@ -77,6 +77,12 @@ class Session:
         first = next(starts, b"")[:16]
         self.stream = first.decode() if first.startswith(b"echo") else ""
 
+    def first(self, name: str, up: bool = False) -> float:
+        """When the fleet first sent such a frame, or the phone did."""
+        packets = each(self.up if up else self.down, name)
+        times = (p.event.sent if up else p.event.t for p, _ in packets)
+        return float(min(times, default=float("inf")))
+
     def __str__(self) -> str:
         return f"phone {self.phone}'s session {self.stream or self.up[0].destination.hex()} on {self.owner.host}"
 

@@ -1,4 +1,4 @@
-"""Records one run into a folder. `audit/run` starts this inside namespaces of its own."""
+"""Records one story into a folder. `audit/run` starts this inside namespaces of its own."""
 
 import argparse
 import asyncio
@@ -7,14 +7,26 @@ import os
 import subprocess
 import sys
 from contextlib import suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
+from typing import NamedTuple
 
-from . import plan, story, watch
-from .fleet import CONFIG, Fleet, must
+from . import trials, watch
+from .fleet import Fleet
+from .node import CONFIG
 from .notes import note, note_lateness
+from .shell import must
+from .stories import STORIES
+from .stories.story import Stage, Story
 
 WIND_DOWN_SECONDS = 20
+
+
+class Programs(NamedTuple):
+    homing: str
+    phone: str
+    released_homing: str
+    released_phone: str
 
 
 class Recorder:
@@ -45,15 +57,16 @@ class Recorder:
         self.process.kill()
 
 
-async def record(binary: str, phone_binary: str, full: bool) -> None:
-    for folder in ("logs", "sent", "syscalls", "tokens"):
+async def record(story: Story, programs: Programs, full: bool) -> None:
+    for folder in ("sent", "syscalls", "tokens"):
         Path(folder).mkdir()
-    phones = plan.cast(2 if full else 1)
+    phones = [replace(each, number=n) for n, each in enumerate(story.cast(full), 1)]
     Path("phones.json").write_text(json.dumps([asdict(phone) for phone in phones]))
     services = Recorder("services")
-    replays = "800" if full else "400"
+    replays = str(story.replays[full])
     router = Recorder("router", sys.executable, "-m", "audit.record.router", replays)
-    fleet = Fleet(binary)
+    binary = programs.released_homing if story.starts_released else programs.homing
+    fleet = Fleet(binary, story.balancers, story.backends, story.overrides)
     await fleet.create()
     for driver in (f"driver-{each.number}" for each in phones if each.app == "photos"):
         token = await must(binary, "token", "--config", CONFIG, driver)
@@ -71,10 +84,15 @@ async def record(binary: str, phone_binary: str, full: bool) -> None:
         for node in fleet.nodes:
             await node.until_ready()
         await asyncio.sleep(1)
-        own = Recorder("own_phones", phone_binary, SSLKEYLOGFILE="own.keys")
-        stock = Recorder("stock_phones")
-        await story.play(fleet, full, router.order)
-        await asyncio.gather(own.stop(), stock.stop())
+        clients = {"own": programs.phone}
+        if any(phone.released for phone in phones):
+            clients["released"] = programs.released_phone
+        callers = [
+            Recorder(f"{kind}_phones", program, kind, SSLKEYLOGFILE=f"{kind}.keys")
+            for kind, program in clients.items()
+        ] + [Recorder("stock_phones")]
+        await story.play(Stage(fleet, full, router.order, programs.homing))
+        await asyncio.gather(*(caller.stop() for caller in callers))
         await asyncio.sleep(0.5)
         for watcher in watchers:
             watcher.cancel()
@@ -91,14 +109,23 @@ async def record(binary: str, phone_binary: str, full: bool) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=["short", "full"])
-    for name in ("folder", "homing", "phone"):
+    parser.add_argument("story", choices=[*STORIES, "trials"])
+    for name in ("folder", *Programs._fields):
         parser.add_argument(name, type=os.path.abspath)
     options = parser.parse_args()
     if os.getpid() != 1:
         parser.error("this changes firewall rules, so start it with audit/run")
     os.chdir(options.folder)
+    Path("logs").mkdir()
+    programs = Programs(*(getattr(options, name) for name in Programs._fields))
     with open("director.jsonl", "w") as sys.stdout:
-        asyncio.run(record(options.homing, options.phone, options.mode == "full"))
+        note("story", name=options.story)
+        if options.story == "trials":
+            asyncio.run(trials.record(programs.homing))
+        else:
+            asyncio.run(
+                record(STORIES[options.story], programs, options.mode == "full")
+            )
     sys.stdout = sys.__stdout__
 
 

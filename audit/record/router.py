@@ -26,6 +26,7 @@ IP_PKTINFO = 8
 SO_TIMESTAMP = 29
 # A wait this long in the router's own sockets is a full link queue.
 BACKLOG = 0.1
+NAT_MEMORY = 0.8
 NAT_PORTS = (20001, 20002)
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
@@ -119,6 +120,8 @@ class Router:
     def from_phone(self, data: bytes, inner: Address) -> None:
         phone = self.phones[int(inner[0].rpartition(".")[2])]
         path = self.mapping(phone, inner)
+        if phone.forgotten:
+            path.expires = time.time() + NAT_MEMORY
         facts = {"phone": phone.number, "inner": text(inner), "sent": time.time()}
         if inner[0].startswith(plan.DEAD_NETWORK) or self.drops(phone):
             note("swallowed", outer=text(path.outer), data=data.hex(), **facts)
@@ -151,7 +154,8 @@ class Router:
             self.loop.call_later(path.round_trip / 2, self.to_phone, path, data)
 
     def to_phone(self, path: Mapping, data: bytes) -> None:
-        if self.by_inner[path.inner] is path:
+        forgotten = path.phone.forgotten and time.time() > path.expires
+        if self.by_inner[path.inner] is path and not forgotten:
             self.front.sendto(data, path.inner)
 
     async def forge(self) -> None:

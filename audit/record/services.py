@@ -8,9 +8,13 @@ import os
 import socket
 import struct
 import sys
+from contextlib import suppress
 
 from . import plan
 from .notes import note, note_lateness, until_input_closes
+
+PHONES = plan.load()
+TRICKLE = 0.04
 
 
 async def proxied_peer(reader: asyncio.StreamReader) -> str:
@@ -21,8 +25,20 @@ async def proxied_peer(reader: asyncio.StreamReader) -> str:
     return f"{socket.inet_ntoa(host)}:{port}"
 
 
+async def read_while_trickling(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, owed: bytearray
+) -> bytes:
+    """The next bytes to arrive. Meanwhile, those owed go back one at a time."""
+    while owed:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TRICKLE):
+                return await reader.read(65536)
+        writer.write(bytes([owed.pop(0)]))
+    return await reader.read(65536)
+
+
 async def echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    stream = ""
+    stream, owed = "", bytearray()
     try:
         peer = await proxied_peer(reader)
         data = await reader.readexactly(16)
@@ -30,11 +46,16 @@ async def echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> No
             await asyncio.sleep(3600)
         stream = data.decode(errors="replace")
         note("accepted", stream=stream, peer=peer)
+        listens = PHONES[int(stream[4:8])].listens
         while data:
             note("served", stream=stream, data=data.hex())
-            writer.write(data)
-            data = await reader.read(65536)
+            if listens:
+                owed += data
+            else:
+                writer.write(data)
+            data = await read_while_trickling(reader, writer, owed)
         note("service_eof", stream=stream)
+        writer.write(owed)
     except (OSError, asyncio.IncompleteReadError):
         note("service_broke", stream=stream)
     writer.close()

@@ -5,13 +5,14 @@ import itertools
 import socket
 import time
 from collections import defaultdict
-from typing import TextIO
+from typing import Any, TextIO
 
 from aioquic.h3.connection import H3Connection
 from aioquic.h3.events import DataReceived, HeadersReceived
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
+from aioquic.tls import SessionTicket
 
 from . import plan
 
@@ -24,14 +25,27 @@ class Broken(Exception):
 
 
 class Link:
-    def __init__(self, phone: plan.Phone, alpn: str, key_log: TextIO) -> None:
+    def __init__(
+        self,
+        phone: plan.Phone,
+        alpn: str,
+        key_log: TextIO | None = None,
+        **settings: Any,
+    ) -> None:
         config = QuicConfiguration(
-            alpn_protocols=[alpn], server_name="localhost", secrets_log_file=key_log
+            alpn_protocols=[alpn],
+            server_name="localhost",
+            secrets_log_file=key_log,
+            **settings,
         )
         config.load_verify_locations("fleet/ca.pem")
         self.phone = phone
+        self.tickets: list[SessionTicket] = []
+        self.resumed = False
         self.loop = asyncio.get_running_loop()
-        self.quic = QuicConnection(configuration=config)
+        self.quic = QuicConnection(
+            configuration=config, session_ticket_handler=self.tickets.append
+        )
         self.http = H3Connection(self.quic) if alpn == "h3" else None
         self.inboxes: dict[int, asyncio.Queue[bytes | Broken]] = defaultdict(
             asyncio.Queue
@@ -127,6 +141,8 @@ class Link:
     def handle(self, event: events.QuicEvent) -> None:
         if isinstance(event, events.PingAcknowledged):
             self.confirmed.set()
+        elif isinstance(event, events.HandshakeCompleted):
+            self.resumed = event.session_resumed
         elif isinstance(event, events.ConnectionTerminated):
             self.reason = describe(event)
             for inbox in self.inboxes.values():

@@ -86,6 +86,8 @@ class StockPhone:
         until = time.time() + self.plan.lifetime
         next_move = time.time() + random.uniform(1.5, 3)
         message = stream.encode()
+        if self.plan.listens:
+            message += random.randbytes(4000)
         while True:
             if self.plan.moves and time.time() > next_move:
                 next_move += random.uniform(1.5, 3)
@@ -99,6 +101,8 @@ class StockPhone:
             self.note("wrote", stream=stream, data=message.hex())
             link.write(0, message)
             await asyncio.sleep(0.1)
+            if self.plan.listens:
+                await self.stopping.wait()
             if self.stopping.is_set() or time.time() > until:
                 break
             message = random.randbytes(random.randrange(1, 100))
@@ -106,12 +110,16 @@ class StockPhone:
         link.write(0, b"", finish=True)
 
     def plan_uploads(self) -> None:
-        """A photo under an awkward name, the same again, and a different one under that name."""
+        """A photo under an awkward name, the same again, and a different one under that name.
+        Then one of the first few again, which an earlier process may have stored."""
         serial = next(self.serials)
         files = [f"sent/{self.driver}-{serial}{suffix}" for suffix in ("", "-other")]
         for file in files:
             Path(file).write_bytes(random.randbytes(random.randrange(1, 30_000)))
         self.uploads = [(f"../Café %2F/{serial}", files[n]) for n in (0, 0, 1)]
+        early = random.randint(1, min(serial, 3))
+        file = f"sent/{self.driver}-{early}" + random.choice(["", "-other"])
+        self.uploads.append((f"../Café %2F/{early}", file))
 
     async def photos(self, link: Link) -> None:
         say_hello(link, 1, Path("tokens", self.driver).read_bytes().strip())

@@ -1,11 +1,14 @@
 """What can be seen of the processes from outside: readiness, memory, and time spent waiting for a core."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from .fleet import Fleet, Node
+from .fleet import Fleet
+from .node import Node
 from .notes import LATE, note
 
 
@@ -49,13 +52,13 @@ async def starvation(fleet: Fleet) -> None:
 
 
 async def kernel_drops() -> None:
-    """Notes when any socket of this namespace overflowed."""
-    seen = 0
+    """Notes which sockets of this namespace overflowed."""
+    seen: dict[str, int] = {}
     while True:
-        lines = Path("/proc/net/snmp").read_text().splitlines()
-        names, values = (line.split() for line in lines if line.startswith("Udp:"))
-        total = int(values[names.index("RcvbufErrors")])
-        if total > seen:
-            note("overflow", count=total - seen)
-        seen = total
+        for line in Path("/proc/net/udp").read_text().splitlines()[1:]:
+            _, local, *_, inode, _, _, drops = line.split()
+            if int(drops) > seen.get(inode, 0):
+                host = socket.inet_ntoa(struct.pack("=I", int(local[:8], 16)))
+                note("overflow", host=host, count=int(drops) - seen.get(inode, 0))
+            seen[inode] = int(drops)
         await asyncio.sleep(0.2)

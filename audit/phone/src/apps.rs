@@ -50,6 +50,9 @@ pub async fn echo(phone: &Phone) -> Result<()> {
 async fn write(phone: &Phone, session: &Session, stream: &str, mut send: SendStream) {
     let until = now() + phone.plan.lifetime;
     let mut message = stream.as_bytes().to_vec();
+    if phone.plan.listens {
+        message.extend(random_bytes(4000));
+    }
     loop {
         let data = hex::encode(&message);
         phone.note("wrote", json!({"stream": stream, "data": data}));

@@ -1,5 +1,6 @@
 //! The audit's phones that use Homing's own client. Run in a record's folder, it prints what they
-//! do and see as JSON lines, and winds them down when its standard input closes.
+//! do and see as JSON lines, and winds them down when its standard input closes. The copy that is
+//! built on the last release is given the argument `released`.
 
 mod apps;
 mod moves;
@@ -23,6 +24,8 @@ struct Plan {
     app: String,
     moves: String,
     lazy: bool,
+    listens: bool,
+    released: bool,
     lifetime: f64,
     interval: f64,
 }
@@ -96,7 +99,9 @@ async fn run(plan: Plan) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let plans: Vec<Plan> = serde_json::from_slice(&std::fs::read("phones.json")?)?;
-    let mut phones: JoinSet<_> = plans.into_iter().filter(|plan| plan.own).map(run).collect();
+    let released = std::env::args().any(|argument| argument == "released");
+    let ours = |plan: &Plan| plan.own && plan.released == released;
+    let mut phones: JoinSet<_> = plans.into_iter().filter(ours).map(run).collect();
     tokio::spawn(note_lateness());
     tokio::spawn(async {
         let _ = tokio::io::stdin().read_u8().await;

@@ -48,7 +48,12 @@ pub async fn roam(phone: &Phone) -> Result<()> {
     };
     phone.client.migrate(sockets.open(LIVE)?.0)?;
     loop {
-        let stay = sleep(Duration::from_millis(fastrand::u64(1500..3000)));
+        let stays = if phone.plan.moves == "hop" {
+            50..900
+        } else {
+            1500..3000
+        };
+        let stay = sleep(Duration::from_millis(fastrand::u64(stays)));
         match phone.plan.moves.as_str() {
             "" => std::future::pending().await,
             "standby" => {
@@ -58,11 +63,11 @@ pub async fn roam(phone: &Phone) -> Result<()> {
                 announce(phone, &inner);
                 lose_path(phone);
             }
-            style @ ("migrate" | "lose") => {
+            style @ ("migrate" | "lose" | "hop") => {
                 stay.await;
                 let (socket, inner) = sockets.open(LIVE)?;
                 announce(phone, &inner);
-                if style == "lose" {
+                if style != "migrate" {
                     lose_path(phone);
                 }
                 phone.client.migrate(socket)?;

@@ -1,37 +1,64 @@
-"""The faults of a run, in order."""
+"""Every kind of fault to a single node, under moves and attack."""
 
 import asyncio
 import random
 import shutil
 import signal
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
-from .fleet import CONFIG, SETTINGS, Fleet
-from .notes import note
-
-# Under the 8 s that a backend is promised, and over the 10 s that would get a backend declared dead.
-SLOW = 7.8
-LONG = 12
-OLD_CONFIG = "old-fleet/homing.toml"
-Orders = Callable[..., None]
+from ..fleet import Fleet
+from ..node import CONFIG
+from ..notes import note
+from ..plan import Phone
+from .story import LONG, OLD_CONFIG, SLOW, Orders, Stage, Story, darkness
 
 
-@contextmanager
-def darkness(tell_router: Orders) -> Iterator[None]:
-    since = time.time()
-    tell_router(dark=True)
-    yield
-    tell_router(dark=False)
-    note("dark", since=since)
+def cast(full: bool) -> list[Phone]:
+    own = [
+        Phone(True, moves="migrate"),
+        Phone(True, moves="lose"),
+        Phone(True, moves="standby"),
+        Phone(True, moves="dead"),
+        Phone(True, moves="exhaust"),
+        Phone(True, moves="lose", attacked=True),
+        Phone(True, moves="migrate", attacked=True, lifetime=9),
+        Phone(True, moves="lose", rebinds=True, loss=0.05),
+        Phone(True, dark=True),
+        Phone(True, interval=7),
+        Phone(True, interval=7, rebinds=True),
+        Phone(True, lazy=True),
+        Phone(True, lazy=True, rebinds=True),
+        Phone(True, lazy=True, moves="lose"),
+        Phone(True, "photos", moves="lose", loss=0.02),
+        Phone(True, "photos", rebinds=True),
+        Phone(False, moves="lose"),
+        Phone(False, moves="lose", heavy=True, lifetime=6),
+        Phone(False, moves="lose", attacked=True),
+        Phone(False, rebinds=True, loss=0.05),
+        Phone(False, deaf=True, loss=0.02),
+        Phone(False, "photos", rebinds=True),
+        Phone(False, "web", rebinds=True, attacked=True),
+    ]
+    either = [
+        Phone(is_own, rebinds=rebinds, attacked=attacked, lifetime=lifetime)
+        for is_own in (True, False)
+        for rebinds, attacked, lifetime in [
+            (True, False, 1e6),
+            (True, True, 1e6),
+            (False, True, 1e6),
+            (False, False, 2.0),
+        ]
+    ]
+    return (own + either) * (1 + full) + [
+        Phone(True, "hoard"),
+        Phone(False, "impostor"),
+    ]
 
 
 async def replace_secret(fleet: Fleet, tell_router: Orders) -> None:
     shutil.copytree("fleet", "old-fleet", ignore=shutil.ignore_patterns("photos"))
-    await fleet.command("keys new-secret")
-    shutil.copy("fleet/fleet.secret", "both.secret")
+    await fleet.add_secret()
     await fleet.command("keys retire-secret")
     note("secret_installing")
     tell_router(deaf=True)
@@ -49,9 +76,7 @@ async def replace_secret(fleet: Fleet, tell_router: Orders) -> None:
         await asyncio.sleep(2)
     await asyncio.sleep(1.5)
     await forgetful.kill(0, "same")
-    deadline = time.time() + 40
-    while await fleet.command("keys retire-secret") and time.time() < deadline:
-        await asyncio.sleep(0.3)
+    await fleet.repeat("keys retire-secret", 40)
     await fleet.reload()
     await asyncio.sleep(0.5)
     await fleet.command("status")
@@ -59,11 +84,11 @@ async def replace_secret(fleet: Fleet, tell_router: Orders) -> None:
 
 
 async def bad_reload(fleet: Fleet) -> None:
-    Path(CONFIG).write_text(SETTINGS + "no_such_key = 1\n")
+    Path(CONFIG).write_text(fleet.settings + "no_such_key = 1\n")
     await fleet.command("check")
     await fleet.reload()
     await asyncio.sleep(0.5)
-    Path(CONFIG).write_text(SETTINGS)
+    Path(CONFIG).write_text(fleet.settings)
     await fleet.reload()
 
 
@@ -117,13 +142,16 @@ async def rarer_faults(fleet: Fleet) -> None:
 async def demand_certificates(fleet: Fleet) -> None:
     """No phone has one, but they hold tickets from when anyone was let in."""
     since = time.time()
-    Path(CONFIG).write_text(SETTINGS.replace("anonymous = true", "anonymous = false"))
+    Path(CONFIG).write_text(
+        fleet.settings.replace("anonymous = true", "anonymous = false")
+    )
     await fleet.reload()
     note("certificates_demanded", since=since)
     await asyncio.sleep(3.5)
 
 
-async def play(fleet: Fleet, full: bool, tell_router: Orders) -> None:
+async def play(stage: Stage) -> None:
+    fleet, full, tell_router = stage.fleet, stage.full, stage.tell_router
     # No backend dies before `dying_backends`, so until then no session may end.
     # Replayed handshakes hold the old secret for 10 s, which only a full run waits for.
     tell_router(attack=full)
@@ -153,3 +181,6 @@ async def play(fleet: Fleet, full: bool, tell_router: Orders) -> None:
     if full:
         await rarer_faults(fleet)
     await demand_certificates(fleet)
+
+
+STORY = Story(cast, play, balancers=4, backends=4, replays=(400, 800))

@@ -1,0 +1,102 @@
+"""Planned restarts."""
+
+from collections import defaultdict
+
+from ..record.plan import DRAIN_SECONDS
+from .endings import end_of
+from .record import NEVER, Record
+from .sessions import Session, each
+from .verdict import Verdict
+
+# A challenge, the request to move, and a handshake.
+ROUND_TRIPS_TO_MOVE = 4
+FIRST_PHOTO_STREAM = 8
+
+
+def draining(record: Record, verdict: Verdict) -> None:
+    """Draining: a node exits with 0 in time, takes no new session, and our client loses nothing"""
+    for fault in (fault for fault in record["fault"] if fault.what == "drain"):
+        gone = record.exit(fault)
+        verdict.require(
+            gone.code == 0, f"{fault.node} drained and exited with {gone.code}"
+        )
+        verdict.in_time(
+            fault.since, gone.t, DRAIN_SECONDS + 1.5, f"draining {fault.node}"
+        )
+        unready = record.next_status(fault.node, fault.since, ready=False)
+        verdict.in_time(
+            fault.since, unready, 0.5, f"unreadiness of draining {fault.node}"
+        )
+        for session in record.sessions:
+            if fault not in record.faults(session):
+                continue
+            opened = record.issued[record.first_id(session)]
+            verdict.in_time(fault.since, opened, 0.5, f"refusing {session} in a drain")
+            phone, events = record.phones[session.phone], record.streams[session.stream]
+            if end_of(record, session) > fault.since and phone.moves not in (
+                "dead",
+                "exhaust",
+            ):
+                if phone.own and not phone.loss:
+                    verdict.require(not events["broke"], f"{session} broke in a drain")
+                for event in events["ended"]:
+                    typed = event.reason.startswith(("Application { code: 0,", "Reset"))
+                    verdict.require(typed, f"{session} was drained with {event.reason}")
+
+
+def next_session_first(record: Record, verdict: Verdict) -> None:
+    """Draining: our client has its next session before the backend ends the old one"""
+    for session in record.sessions:
+        fault, phone = record.death(session), record.phones[session.phone]
+        if not (fault and fault.what == "drain" and phone.own):
+            continue
+        if session.first("CONNECTION_CLOSE", up=True) < fault.since:
+            continue
+        deadline = fault.since + DRAIN_SECONDS
+        heard_in_time = any(
+            fault.since
+            < p.event.sent
+            < deadline - ROUND_TRIPS_TO_MOVE * record.round_trip(p.event.outer) - 0.2
+            for p in session.up
+        )
+        if phone.forgotten and not heard_in_time:
+            verdict.outside["its NAT forgot it, and it sent nothing in time"] += 1
+            continue
+        began, closed = (
+            session.first("HANDSHAKE_DONE"),
+            session.first("CONNECTION_CLOSE"),
+        )
+        if closed < session.first("CONNECTION_CLOSE", up=True):
+            deadline = min(deadline, closed)
+        others = (s for s in record.sessions if s.phone == session.phone)
+        openings = (other.first("HANDSHAKE_DONE") for other in others)
+        opened = min((t for t in openings if t > began), default=NEVER)
+        verdict.in_time(
+            fault.since, opened, deadline - fault.since, f"replacing {session}"
+        )
+
+
+def attempts(record: Record) -> dict[tuple[int, bytes], list[Session]]:
+    """The sessions on which our client began each photo, in order."""
+    found = defaultdict(list)
+    for session in sorted(record.sessions, key=lambda s: s.up[0].event.t):
+        phone = record.phones[session.phone]
+        if phone.own and phone.app == "photos":
+            headers = {
+                frame.data[1 : 1 + frame.data[0]]
+                for _, frame in each(session.up, "STREAM")
+                if frame.numbers[0] >= FIRST_PHOTO_STREAM
+                and frame.numbers[1] == 0
+                and frame.data
+            }
+            for delivery in headers:
+                found[session.phone, delivery].append(session)
+    return found
+
+
+def no_photo_restarts(record: Record, verdict: Verdict) -> None:
+    """Draining: a photo in flight finishes on its old session"""
+    for (_, delivery), (first, *repeats) in attempts(record).items():
+        fault = record.death(first)
+        if fault and fault.what == "drain":
+            verdict.require(not repeats, f"{delivery!r} of {first} was sent again")

@@ -1,0 +1,138 @@
+"""Faults in routing, validation and handovers."""
+
+from collections.abc import Callable
+from types import SimpleNamespace as Event
+
+from .. import addresses, handover, routing
+from ..frames import Frame
+from ..record import Record
+from ..sessions import each
+from ..verdict import Verdict
+from .tools import caught_by, delay, to_forger
+
+
+def lose(record: Record, chosen: Callable[[Event, float], bool]) -> None:
+    """Has the first packet that is chosen, by its balancer's age too, go unacknowledged."""
+    owed = routing.owed_packets(record, Verdict(record))
+    session, lost = next(
+        (s, p) for s, p, age, arrived in owed if arrived and chosen(p.event, age)
+    )
+    for _, frame in each(session.down, "ACK"):
+        frame.acknowledged = [
+            part
+            for span in frame.acknowledged
+            for part in (
+                range(span.start, min(span.stop, lost.number)),
+                range(max(span.start, lost.number + 1), span.stop),
+            )
+            if part
+        ]
+
+
+@caught_by(routing.any_balancer_routes)
+def one_packet_misrouted(record: Record) -> None:
+    lose(record, lambda event, age: True)
+
+
+@caught_by(routing.fresh_balancer_routes)
+def ready_before_it_can_route(record: Record) -> None:
+    lose(record, lambda event, age: age < 1)
+
+
+@caught_by(routing.isolated_is_unready)
+def ready_while_isolated(record: Record) -> None:
+    record["status"][:] = [e for e in record["status"] if e.status != "isolated"]
+
+
+@caught_by(routing.lacking_a_secret_is_unready)
+def ready_without_the_secret(record: Record) -> None:
+    start = next(event for event in record["started"] if event.old_secret)
+    record["status"].insert(
+        0, Event(t=start.t + 0.001, node=start.node, status="ready")
+    )
+
+
+@caught_by(routing.any_balancer_routes)
+def healthy_balancer_loses_a_packet_beside_a_broken_link(record: Record) -> None:
+    cut = next(fault for fault in record["fault"] if fault.what == "sever")
+    lose(
+        record,
+        lambda event, _: (
+            0 < event.t - cut.since < routing.RELAY_SETUP
+            and event.balancer != record.public[cut.peer]
+        ),
+    )
+
+
+@caught_by(routing.any_balancer_routes)
+def session_is_black_holed(record: Record) -> None:
+    for session in record.sessions:
+        for _, frame in each(session.down[len(session.down) // 2 :], "ACK"):
+            frame.acknowledged.clear()
+
+
+@caught_by(addresses.no_amplifier)
+def one_byte_over_three_times(record: Record) -> None:
+    reply = to_forger(record).event
+    exchange = [event for event in record.datagrams if event.outer == reply.outer]
+    credit = sum(len(e.data) * (-1 if e.kind == "down" else 3) for e in exchange)
+    reply.data += bytes(credit + 1)
+
+
+@caught_by(addresses.challenge_first)
+def data_to_a_forger(record: Record) -> None:
+    to_forger(record).frames.append(Frame("STREAM", [0, 0], b"x"))
+
+
+@caught_by(addresses.challenge_first)
+def switch_before_the_answer(record: Record) -> None:
+    for session in record.sessions:
+        for _, frame in each(session.up, "PATH_RESPONSE"):
+            frame.data = bytes(8)
+
+
+@caught_by(addresses.services_see_proven_addresses)
+def service_told_of_a_forger(record: Record) -> None:
+    record["accepted"][0].peer = record["raced"][0].outer
+
+
+@caught_by(addresses.old_replays_are_ignored)
+def replays_remembered_for_long(record: Record) -> None:
+    delay(record, "replayed", 2)
+
+
+@caught_by(handover.uplink)
+def one_move_stalls_the_uplink(record: Record) -> None:
+    moves = handover.clear_moves(record)
+    move = next(move for move in moves if record.phones[move.session.phone].own)
+    for event in record.streams[move.session.stream]["served"]:
+        if event.t >= move.served:
+            event.t = max(event.t, move.wrote + move.path.round_trip + 0.201)
+
+
+@caught_by(handover.downlink)
+def downstream_never_follows(record: Record) -> None:
+    move = next(handover.clear_moves(record))
+    move.session.down = [
+        p for p in move.session.down if p.event.outer != move.path.outer
+    ]
+
+
+@caught_by(handover.racing_stalls_nothing)
+def copies_stall_the_downstream(record: Record) -> None:
+    delay(record, "read", 0.25)
+
+
+@caught_by(handover.downlink)
+def move_never_completes_while_the_machine_is_late(record: Record) -> None:
+    move = next(handover.clear_moves(record))
+    move.session.down = [
+        p for p in move.session.down if p.event.outer != move.path.outer
+    ]
+    for kind in ("late", "backlog", "overflow"):
+        record[kind].append(Event(t=move.t + 0.2, by=1, who="router", host="0.0.0.0"))
+
+
+@caught_by(handover.standby_echo)
+def standby_path_is_challenged_again(record: Record) -> None:
+    delay(record, "read", 0.3)

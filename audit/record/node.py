@@ -1,0 +1,165 @@
+"""A real `homing` process, and the things that can be done to it."""
+
+import asyncio
+import shutil
+import signal
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from . import plan
+from .notes import note
+from .shell import IS_MESSAGE, firewall
+
+CONFIG = "fleet/homing.toml"
+# Each sync is held back, so that a receipt sent without waiting for it would arrive first.
+TRACE = (
+    "strace -D -f --seccomp-bpf -qq -ff -ttt -T -y -s 512 -e signal=none"
+    " -e trace=fsync,fdatasync,rename,renameat,renameat2,link,linkat"
+    " -e inject=fsync,fdatasync:delay_enter=80ms"
+)
+# Every start reads the same wall clock, a year in the past.
+STALE_CLOCK = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME": time.strftime("@%F %T", time.localtime(time.time() - 365 * 86_400)),
+    "DONT_FAKE_MONOTONIC": "1",
+}
+
+
+class Node:
+    process: asyncio.subprocess.Process
+
+    def __init__(
+        self, binary: str, role: str, number: int, settings: list[str]
+    ) -> None:
+        balancer = role == "balancer"
+        self.role = role
+        self.name = f"127.0.{1 if balancer else 2}.{number}"
+        self.public = f"127.0.4.{number}" if balancer else None
+        self.admin = ("127.0.0.4", 9000 + 100 * balancer + number)
+        self.state = Path("state", self.name)
+        self.status = "down"
+        self.binary = binary
+        self.environment: dict[str, str] = {}
+        self.argv = [role, *(f"--set={setting}" for setting in settings)]
+        self.argv += ["--state", str(self.state.resolve())]
+        self.argv += ["--admin", "{}:{}".format(*self.admin)]
+        self.argv += ["--tunnel", f"{self.name}:{4434 if balancer else 5000}"]
+        self.argv += ["--threads", "2" if number == 1 else "1"]
+        if balancer:
+            self.argv += ["--listen", f"{self.public}:{plan.BALANCER_PORT}"]
+
+    async def start(self, disk: str = "same", config: str = CONFIG) -> None:
+        if disk == "damaged":
+            for file in self.state.iterdir():
+                file.write_bytes(file.read_bytes()[:-1] + b"damage")
+        elif disk != "same":
+            shutil.rmtree(self.state, ignore_errors=True)
+        if disk == "old":
+            shutil.copytree(Path("old-state", self.name), self.state)
+        note(
+            "started",
+            node=self.name,
+            public=self.public,
+            disk=disk,
+            old_secret=config != CONFIG,
+            binary=self.binary,
+            stale_clock=bool(self.environment),
+        )
+        self.status = "down"
+        tracer = [] if self.public else [*TRACE.split(), "-o", f"syscalls/{self.name}"]
+        with Path("logs", self.name).open("a") as log:  # noqa: ASYNC230
+            self.process = await asyncio.create_subprocess_exec(
+                *tracer,
+                "env",
+                *(f"{name}={value}" for name, value in self.environment.items()),
+                self.binary,
+                *self.argv,
+                "--config",
+                config,
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    async def until_ready(self) -> None:
+        async with asyncio.timeout(30):
+            while self.status != "ready":
+                await asyncio.sleep(0.05)
+
+    async def get(self, path: str) -> tuple[int, str]:
+        """An admin endpoint's status and body, or 0 if it does not answer within a second."""
+        try:
+            async with asyncio.timeout(1):
+                reader, writer = await asyncio.open_connection(*self.admin)
+                writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
+                head, _, body = (await reader.read()).decode().partition("\r\n\r\n")
+                writer.close()
+                return int(head.split()[1]), body.strip()
+        except (OSError, IndexError):
+            return 0, "down"
+
+    @asynccontextmanager
+    async def fault(self, what: str, peer: str | None = None) -> AsyncIterator[None]:
+        since = time.time()
+        yield
+        note("fault", node=self.name, what=what, since=since, peer=peer)
+
+    def isolated(self) -> list[str]:
+        return [f"ip saddr {self.name}", f"ip daddr {self.name}"]
+
+    async def pause(self, seconds: float) -> None:
+        async with self.fault("pause"):
+            self.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(seconds)
+            self.process.send_signal(signal.SIGCONT)
+
+    async def cut(self, seconds: float) -> None:
+        async with self.fault("cut"), firewall(*self.isolated()):
+            await asyncio.sleep(seconds)
+
+    async def sever(self, peer: "Node", seconds: float, ways: str = "both") -> None:
+        """Breaks one link: `both` ways, or only what comes `in` or goes `out`."""
+        links = {"out": (self.name, peer.name), "in": (peer.name, self.name)}
+        rules = [
+            f"ip saddr {source} ip daddr {target}"
+            for way, (source, target) in links.items()
+            if ways in (way, "both")
+        ]
+        what = "split" if self.public else "sever"
+        async with self.fault(what, peer.name), firewall(*rules):
+            await asyncio.sleep(seconds)
+
+    async def mute(self, seconds: float) -> None:
+        """Drops its heartbeats and other messages, and lets phones' packets through."""
+        rules = [f"{match} {IS_MESSAGE}" for match in self.isolated()]
+        async with self.fault("mute"), firewall(*rules):
+            await asyncio.sleep(seconds)
+
+    async def end(self, how: signal.Signals) -> None:
+        self.process.send_signal(how)
+        code = await asyncio.wait_for(self.process.wait(), 60)
+        note("exited", node=self.name, code=code)
+
+    async def kill(self, seconds: float, disk: str) -> None:
+        async with self.fault("kill"):
+            await self.end(signal.SIGKILL)
+            await asyncio.sleep(seconds)
+            await self.start(disk)
+        await self.until_ready()
+
+    async def vanish(self, seconds: float, disk: str) -> None:
+        """A machine lost in silence: not even ICMP comes back."""
+        async with self.fault("vanish"), firewall(*self.isolated()):
+            await self.end(signal.SIGKILL)
+            await asyncio.sleep(seconds)
+        await self.start(disk)
+        await self.until_ready()
+
+    async def drain(self, next_binary: str | None = None) -> None:
+        async with self.fault("drain"):
+            await self.end(signal.SIGTERM)
+            self.binary = next_binary or self.binary
+            await self.start()
+        await self.until_ready()

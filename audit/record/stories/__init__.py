@@ -1,0 +1,11 @@
+"""Each story has a fleet, a cast of phones and a series of faults of its own."""
+
+from . import deaths, faults, keys, partitions, upgrade
+
+STORIES = {
+    "faults": faults.STORY,
+    "partitions": partitions.STORY,
+    "deaths": deaths.STORY,
+    "keys": keys.STORY,
+    "upgrade": upgrade.STORY,
+}

@@ -1,0 +1,44 @@
+"""What a story is made of."""
+
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from ..fleet import Fleet
+from ..notes import note
+from ..plan import Phone
+
+# The 8 s that a backend is promised, and over the 10 s that would get a backend declared dead.
+SLOW = 8
+LONG = 12
+OLD_CONFIG = "old-fleet/homing.toml"
+Orders = Callable[..., None]
+
+
+@dataclass
+class Stage:
+    fleet: Fleet
+    full: bool
+    tell_router: Orders
+    newest_binary: str
+
+
+@dataclass
+class Story:
+    cast: Callable[[bool], list[Phone]]
+    play: Callable[[Stage], Awaitable[None]]
+    balancers: int
+    backends: int
+    replays: tuple[int, int] = (100, 100)  # a second, in a short run and in a full one
+    overrides: list[str] = field(default_factory=list)
+    starts_released: bool = False
+
+
+@contextmanager
+def darkness(tell_router: Orders) -> Iterator[None]:
+    since = time.time()
+    tell_router(dark=True)
+    yield
+    tell_router(dark=False)
+    note("dark", since=since)

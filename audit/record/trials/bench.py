@@ -1,0 +1,165 @@
+"""The fleet, services and clients that the trials share."""
+
+import asyncio
+import datetime
+import json
+import os
+import signal
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from .. import plan
+from ..node import CONFIG
+from ..shell import must, run
+from ..stock_link import Broken, Link
+
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+Trial = Callable[["Bench"], Awaitable[str]]
+PUBLIC = "{}:{}".format(*plan.PUBLIC)
+STORE = Path("small-disk")
+
+
+class Service:
+    """Hands each connection to the trial, which plays the service itself."""
+
+    def __init__(self, address: tuple[str, int]) -> None:
+        self.address = address
+        self.waiting: asyncio.Queue[Connection] = asyncio.Queue()
+        self.open: list[asyncio.StreamWriter] = []
+
+    async def listen(self) -> None:
+        def arrived(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            self.open.append(writer)
+            self.waiting.put_nowait((reader, writer))
+
+        self.server = await asyncio.start_server(arrived, *self.address, backlog=500)
+
+    def hang_up(self) -> None:
+        self.waiting = asyncio.Queue()
+        while self.open:
+            self.open.pop().transport.abort()
+
+
+class Bench:
+    def __init__(self, binary: str) -> None:
+        self.binary = binary
+        self.tcp, self.web = Service(plan.ECHO_SERVICE), Service(plan.WEB_SERVICE)
+        self.links: list[Link] = []
+
+    async def start(self) -> None:
+        Path("phones.json").write_text("[]")
+        STORE.mkdir()
+        await must("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", str(STORE))
+        await asyncio.gather(self.tcp.listen(), self.web.listen())
+        self.up = await self.spawn(
+            "up",
+            *("--dir", "fleet", "--listen", PUBLIC, "--threads", "1"),
+            *("--forward", "{}:{}".format(*plan.ECHO_SERVICE)),
+            *("--http3", "{}:{}".format(*plan.WEB_SERVICE)),
+            "--set=forward.proxy_protocol=true",
+            "--set=http3.timeout=1s",
+            f"--set=courier.photos={STORE.resolve()}",
+            f"--set=backend.drain={plan.DRAIN_SECONDS}s",
+        )
+        async with asyncio.timeout(30):
+            while not Path("fleet/fleet.json").exists():
+                await asyncio.sleep(0.05)
+        self.nodes: list[dict[str, Any]] = json.loads(
+            Path("fleet/fleet.json").read_text()
+        )["nodes"]
+        self.backends = [node for node in self.nodes if node["role"] == "backend"]
+
+    async def spawn(self, *words: str) -> asyncio.subprocess.Process:
+        with open(f"logs/{words[0]}", "a") as log:  # noqa: ASYNC230
+            return await asyncio.create_subprocess_exec(
+                self.binary,
+                *words,
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    async def homing(self, *words: str) -> tuple[int, str]:
+        return await run(self.binary, *words, "--config", CONFIG)
+
+    def signal_backends(self, number: signal.Signals) -> None:
+        for node in self.backends:
+            os.kill(node["pid"], number)
+
+    async def restart_backends(self, *options: str) -> None:
+        """Starts them as `fleet.json` says, once they have ended."""
+        await asyncio.sleep(0.3)
+        for node in self.backends:
+            node["pid"] = (await self.spawn(*node["argv"][1:], *options)).pid
+        await asyncio.sleep(1.5)
+
+    async def dial(self, alpn: str, certified: bool = True, **settings: Any) -> Link:
+        """A session, once it is confirmed or has been refused."""
+        if certified:
+            settings = {
+                "certificate": certificate("fleet/client.pem"),
+                "private_key": load_pem_private_key(
+                    Path("fleet/client.key").read_bytes(), None
+                ),
+            } | settings
+        link = Link(plan.Phone(False, number=1), alpn, **settings)
+        self.links.append(link)
+        while not link.confirmed.is_set() and link.reason is None:
+            await asyncio.sleep(0.01)
+        return link
+
+    def hang_up(self) -> None:
+        while self.links:
+            self.links.pop().close()
+        self.tcp.hang_up()
+        self.web.hang_up()
+
+    async def stop(self) -> None:
+        self.up.kill()
+        await self.up.wait()
+
+
+def certificate(path: str) -> x509.Certificate:
+    return x509.load_pem_x509_certificate(Path(path).read_bytes())
+
+
+def issue(
+    like: str, seconds: float
+) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    """A new key and certificate from the fleet's root, with the names and uses of another."""
+    model, key = certificate(like), ec.generate_private_key(ec.SECP256R1())
+    root = load_pem_private_key(Path("fleet/ca.key").read_bytes(), None)
+    assert isinstance(root, ec.EllipticCurvePrivateKey)
+    builder = x509.CertificateBuilder(
+        model.issuer,
+        model.subject,
+        key.public_key(),
+        x509.random_serial_number(),
+        model.not_valid_before_utc,
+        datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=seconds),
+        list(model.extensions),
+    )
+    return builder.sign(root, SHA256()), key
+
+
+async def reply(link: Link, stream: int) -> str:
+    """All that a stream brings, or the error that ends it."""
+    try:
+        return (await link.read_all(stream)).decode(errors="replace")
+    except Broken as error:
+        return str(error)
+
+
+async def ending(reader: asyncio.StreamReader) -> str:
+    """How a TCP connection ends."""
+    try:
+        await reader.read()
+    except ConnectionResetError:
+        return "reset"
+    return "FIN"

@@ -1,0 +1,53 @@
+"""The courier application's refusals, on a store of 1 MiB."""
+
+import random
+
+from ..stock_link import Broken, Link
+from ..stock_phones import say_hello
+from .bench import STORE, Bench, Trial
+
+
+async def greeted(bench: Bench) -> Link:
+    _, token = await bench.homing("token", "ann")
+    link = await bench.dial("homing/courier", certified=False)
+    say_hello(link, 1, token.strip().encode())
+    return link
+
+
+async def upload(link: Link, name: bytes, photo: bytes, size: int | None = None) -> str:
+    stream = link.quic.get_next_available_stream_id()
+    header = bytes([len(name)]) + name + (size or len(photo)).to_bytes(8)
+    link.write(stream, header + photo, finish=True)
+    try:
+        return f"a receipt of {len(await link.read_all(stream))} bytes"
+    except Broken as error:
+        return str(error)
+
+
+def stored() -> str:
+    return f"stored {sorted(file.name for file in STORE.glob('v1/photos/*/*'))}"
+
+
+async def photo_is_too_large(bench: Bench) -> str:
+    return await upload(await greeted(bench), b"large", b"x", size=34_000_000)
+
+
+async def photo_has_another_size(bench: Bench) -> str:
+    link = await greeted(bench)
+    answers = [await upload(link, b"odd", b"abc", size) for size in (2, 4)]
+    return ", ".join([*answers, stored()])
+
+
+async def disk_is_full(bench: Bench) -> str:
+    link, photo = await greeted(bench), random.randbytes(300_000)
+    answers = [await upload(link, b"first", photo)]
+    filler = STORE / "filler"
+    with filler.open("wb", buffering=0) as file:
+        file.write(bytes(1 << 20))
+    answers += [await upload(link, name, photo) for name in (b"second", b"first")]
+    answers.append(stored())
+    filler.unlink()
+    return ", ".join([*answers, await upload(link, b"second", photo)])
+
+
+TRIALS: list[Trial] = [photo_is_too_large, photo_has_another_size, disk_is_full]
