@@ -42,4 +42,4 @@ def tickets_allow_early_data(record: Record) -> None:
 
 @caught_by(trials.files_and_limits)
 def session_limit_is_ignored(record: Record) -> None:
-    misanswer(record, "sessions_are_limited", " admitted", "0 admitted")
+    misanswer(record, "sessions_are_limited", "admitted", "more admitted")

@@ -100,7 +100,7 @@ class Bench:
         await asyncio.sleep(1.5)
 
     async def dial(self, alpn: str, certified: bool = True, **settings: Any) -> Link:
-        """A session, once it is confirmed or has been refused."""
+        """A session, once it is confirmed or refused, or has had no answer for 3 s."""
         if certified:
             settings = {
                 "certificate": certificate("fleet/client.pem"),
@@ -110,8 +110,11 @@ class Bench:
             } | settings
         link = Link(plan.Phone(False, number=1), alpn, **settings)
         self.links.append(link)
-        while not link.confirmed.is_set() and link.reason is None:
+        for _ in range(300):
+            if link.confirmed.is_set() or link.reason:
+                return link
             await asyncio.sleep(0.01)
+        link.reason = "no answer"
         return link
 
     def hang_up(self) -> None:

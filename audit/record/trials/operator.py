@@ -96,6 +96,9 @@ async def sessions_are_limited(bench: Bench) -> str:
     bench.signal_backends(signal.SIGKILL)
     await bench.restart_backends("--set=backend.max_sessions=2")
     links = [await bench.dial(ALPN) for _ in range(6)]
+    # By now the balancers know that every worker is full.
+    await asyncio.sleep(1.5)
+    links.append(await bench.dial(ALPN))
     admitted = [link for link in links if link.reason is None]
     working = sum([await echoes(bench, link) for link in admitted])
     return f"{len(admitted)} admitted, {working} working, the rest {sorted({str(link.reason) for link in links if link.reason})}"
