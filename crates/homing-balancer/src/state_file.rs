@@ -1,11 +1,11 @@
 //! The state file, written on a thread of its own so that a slow disk delays no heartbeat.
 
-use std::io::{self, Write};
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::{fs, iter};
 
+use homing_host::{read_state, write_state};
 use tempfile::NamedTempFile;
 
 use crate::Error;
@@ -26,29 +26,19 @@ impl StateFile {
             cause,
         })?;
         let path = dir.join(NAME);
-        let stored = fs::read(&path).inspect_err(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::warn!(
-                    "cannot read {}: {error}; rebuilding it from other nodes",
-                    path.display()
-                );
-            }
-        });
+        let stored = read_state(&path);
 
         let (versions, queue) = mpsc::channel::<Vec<u8>>();
-        let dir = dir.to_owned();
         let writer = thread::Builder::new().name("state".into()).spawn(move || {
             while let Some(newest) = queue
                 .recv()
                 .ok()
                 .and_then(|first| iter::once(first).chain(queue.try_iter()).last())
             {
-                if let Err(error) = replace(&dir, &newest) {
-                    tracing::warn!("cannot write {}: {error}", path.display());
-                }
+                write_state(&path, &newest);
             }
         })?;
-        Ok((Self { versions, writer }, stored.ok()))
+        Ok((Self { versions, writer }, stored))
     }
 
     pub fn write(&self, contents: Vec<u8>) {
@@ -61,12 +51,4 @@ impl StateFile {
         drop(self.versions);
         let _ = self.writer.join();
     }
-}
-
-fn replace(dir: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(dir)?;
-    file.write_all(contents)?;
-    file.as_file().sync_data()?;
-    file.persist(dir.join(NAME))?;
-    Ok(())
 }

@@ -1,11 +1,11 @@
 //! Files that are whole or absent, and secrets that only their owner can read.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use homing_host::replace_file;
 
 #[derive(Clone, Copy)]
 pub enum Readers {
@@ -15,7 +15,7 @@ pub enum Readers {
 
 pub fn write(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
     let allow = |file: &File| file.set_permissions(Permissions::from_mode(readers as u32));
-    replace(path, contents.as_ref(), allow)
+    replace_file(path, contents.as_ref(), allow)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -24,27 +24,12 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Resul
 pub fn rewrite(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let rewrite = || {
         let old = fs::metadata(path)?;
-        replace(&fs::canonicalize(path)?, contents.as_ref(), |file| {
+        replace_file(&fs::canonicalize(path)?, contents.as_ref(), |file| {
             fchown(file, Some(old.uid()), Some(old.gid()))?;
             file.set_permissions(old.permissions())
         })
     };
     rewrite().with_context(|| format!("cannot rewrite {} with its owner kept", path.display()))
-}
-
-/// Replaces the file in one step. Only its writer can read it until `allow` has run.
-fn replace(
-    path: &Path,
-    contents: &[u8],
-    allow: impl FnOnce(&File) -> io::Result<()>,
-) -> io::Result<()> {
-    let folder = path.with_file_name(".");
-    let mut file = tempfile::NamedTempFile::new_in(&folder)?;
-    file.write_all(contents)?;
-    allow(file.as_file())?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use homing_fleet::Secrets;
+use homing_host::SeedNames;
 use homing_route::BackendRange;
 
 use super::{Config, Courier};
@@ -27,23 +28,16 @@ impl Config {
 
     /// The balancers' addresses in the fleet's own IP version. One name that resolves is enough.
     pub async fn seeds(&self) -> Result<Vec<SocketAddr>> {
-        let is_ipv4 = self.fleet.backend_network.addr().is_ipv4();
-        let (mut seeds, mut fault) = (
-            Vec::new(),
-            "no address has the backend network's IP version".to_owned(),
-        );
-        for balancer in &self.fleet.balancers {
-            match balancer.resolve().await {
-                Ok(addresses) => seeds.extend(
-                    addresses
-                        .into_iter()
-                        .filter(|seed| seed.is_ipv4() == is_ipv4),
-                ),
-                Err(error) => fault = format!("cannot resolve {balancer}: {error}"),
-            }
-        }
+        let names = self.fleet.balancers.iter().map(ToString::to_string);
+        let mut names = SeedNames::new(names, self.fleet.backend_network.addr());
+        let look_up = move || (names.look_up().pop(), Vec::from_iter(names.addresses()));
+        let (error, seeds) = tokio::task::spawn_blocking(look_up).await?;
         if seeds.is_empty() {
-            bail!("{}: {fault}", self.origin.at("fleet.balancers"));
+            let key = self.origin.at("fleet.balancers");
+            match error {
+                Some(error) => bail!("{key}: {error}"),
+                None => bail!("{key}: no address has the backend network's IP version"),
+            }
         }
         Ok(seeds)
     }

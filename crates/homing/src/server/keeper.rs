@@ -1,11 +1,11 @@
 //! The chores that may block, kept off the workers: state files and DNS.
 
-use std::io::{self, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{io, thread};
+
+use homing_host::{SeedNames, read_state, write_state};
 
 use super::engine::Engine;
 use super::{FleetConfig, Workers, all_stopped};
@@ -20,13 +20,7 @@ pub(super) struct Keeper {
 
 /// What a worker last stored. Without it the worker catches up from its peers.
 pub(super) fn load(directory: &Path, index: usize) -> Option<Vec<u8>> {
-    let path = state_file(directory, index);
-    let stored = fs::read(&path).inspect_err(|error| {
-        if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(path = %path.display(), %error, "cannot read the state file");
-        }
-    });
-    stored.ok()
+    read_state(&state_file(directory, index))
 }
 
 impl Keeper {
@@ -42,16 +36,13 @@ impl Keeper {
             })?;
         }
         if !fleet.seed_names.is_empty() {
-            let mut found = vec![Vec::new(); fleet.seed_names.len()];
+            let mut names = SeedNames::new(fleet.seed_names, fleet.worker.address.ip());
             repeat("homing-dns", &workers, RESOLVE_EVERY, move |workers| {
-                // A name that fails keeps the addresses that it last had.
-                for (name, known) in fleet.seed_names.iter().zip(&mut found) {
-                    match resolve(name, fleet.worker.address) {
-                        Ok(addresses) => *known = addresses,
-                        Err(error) => tracing::warn!(name, %error, "cannot look up a seed"),
-                    }
+                for error in names.look_up() {
+                    tracing::warn!("{error}");
                 }
-                let seeds = [found.concat(), fleet.worker.seeds.clone()].concat();
+                let fixed = fleet.worker.seeds.iter().copied();
+                let seeds: Vec<_> = names.addresses().chain(fixed).collect();
                 workers.each_member(|worker, now| worker.set_seeds(now, seeds.clone()));
             })?;
         }
@@ -78,33 +69,16 @@ fn repeat(
         .map(drop)
 }
 
-/// Only addresses of the worker's own family can be reached.
-fn resolve(name: &str, worker: SocketAddr) -> io::Result<Vec<SocketAddr>> {
-    let found = name.to_socket_addrs()?;
-    Ok(found
-        .filter(|seed| seed.is_ipv4() == worker.is_ipv4())
-        .collect())
-}
-
 fn save(workers: &Workers, directory: &Path) {
     for (index, hub) in workers.hubs.iter().enumerate() {
         let stored = match &mut hub.state.lock().core.engine {
             Engine::Member(worker) => worker.take_stored(),
             Engine::Alone(_) => None,
         };
-        let path = state_file(directory, index);
-        if let Some(Err(error)) = stored.map(|stored| replace(&path, &stored)) {
-            tracing::warn!(path = %path.display(), %error, "cannot write the state file");
+        if let Some(stored) = stored {
+            write_state(&state_file(directory, index), &stored);
         }
     }
-}
-
-fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let fresh = path.with_extension("new");
-    let mut file = fs::File::create(&fresh)?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(fresh, path)
 }
 
 fn state_file(directory: &Path, index: usize) -> PathBuf {
