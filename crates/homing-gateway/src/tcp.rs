@@ -1,7 +1,7 @@
 //! TCP forwarding: each stream that a client opens is one connection to the service.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use homing::{RecvStream, SendStream, Session};
 use ppp::v2;
@@ -83,8 +83,14 @@ fn proxy_header(session: &Session, public: SocketAddr) -> io::Result<Vec<u8>> {
     header.build()
 }
 
-/// The header has one address family for both ends.
-fn in_one_family(client: SocketAddr, public: SocketAddr) -> (SocketAddr, SocketAddr) {
+/// The header has one address family for both ends. A wildcard stands for any, so it takes the client's.
+fn in_one_family(client: SocketAddr, mut public: SocketAddr) -> (SocketAddr, SocketAddr) {
+    if public.ip().is_unspecified() {
+        public.set_ip(match client.ip().to_canonical() {
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
     let both_v4 = [client, public]
         .iter()
         .all(|it| it.ip().to_canonical().is_ipv4());

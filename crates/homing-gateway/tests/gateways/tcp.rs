@@ -139,7 +139,16 @@ async fn a_dead_service_resets_the_stream_with_its_code() {
 
 #[tokio::test]
 async fn the_proxy_header_names_the_client_and_its_session() {
-    let public: SocketAddr = "192.0.2.1:443".parse().unwrap();
+    assert_proxy_header("192.0.2.1:443", [192, 0, 2, 1]).await;
+}
+
+#[tokio::test]
+async fn the_proxy_header_gives_an_ipv4_client_as_such_on_a_dual_stack_wildcard() {
+    assert_proxy_header("[::]:443", [0; 4]).await;
+}
+
+async fn assert_proxy_header(public: &str, destination: [u8; 4]) {
+    let public: SocketAddr = public.parse().unwrap();
     let rig = Rig::start(TCP_ALPN, move |service, session| {
         TcpGateway::new(service)
             .with_proxy_protocol(public)
@@ -157,7 +166,8 @@ async fn the_proxy_header_names_the_client_and_its_session() {
 
     let expected = [
         b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x31".as_slice(),
-        &[127, 0, 0, 1, 192, 0, 2, 1],
+        &[127, 0, 0, 1],
+        &destination,
         &port.to_be_bytes(),
         &443_u16.to_be_bytes(),
         &[0x05, 0, 34],
