@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use homing_host::replace_file;
+use zeroize::Zeroizing;
 
 #[derive(Clone, Copy)]
 pub enum Readers {
@@ -32,13 +33,18 @@ pub fn rewrite(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     rewrite().with_context(|| format!("cannot rewrite {} with its owner kept", path.display()))
 }
 
+/// Without the byte order mark that some editors put first.
+pub fn unmarked(file: &[u8]) -> &[u8] {
+    file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file)
+}
+
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Group access is allowed, since that is how systemd and Kubernetes hand a service its secrets.
-pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
-    let contents = read(path)?;
+pub fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+    let contents = Zeroizing::new(read(path)?);
     let mode = fs::metadata(path)?.permissions().mode() & 0o777;
     let path = path.display();
     ensure!(

@@ -7,9 +7,7 @@ use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::files;
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use crate::files::{self, unmarked};
 
 /// At least one certificate.
 pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
@@ -48,8 +46,4 @@ pub fn expiry_s(chain: &[CertificateDer<'_>]) -> Result<i64> {
             x509_parser::parse_x509_certificate(der).context("not an X.509 certificate")?;
         Ok(soonest.min(certificate.validity().not_after.timestamp()))
     })
-}
-
-fn unmarked(file: &[u8]) -> &[u8] {
-    file.strip_prefix(BYTE_ORDER_MARK).unwrap_or(file)
 }

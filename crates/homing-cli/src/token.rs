@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use homing_courier::{Name, TokenKey};
 use humantime_serde::re::humantime::parse_duration;
+use zeroize::Zeroizing;
 
 use crate::config::{Config, ConfigArgs};
 use crate::{files, host};
@@ -30,9 +31,9 @@ pub fn key(config: &Config) -> Result<TokenKey> {
         .origin
         .path(config.courier.clone().unwrap_or_default().token_key);
     let read = || -> Result<TokenKey> {
-        let text = String::from_utf8_lossy(&files::read_secret(&path)?).into_owned();
-        let mut secret = [0; 32];
-        hex::decode_to_slice(text.trim_start_matches('\u{feff}').trim(), &mut secret)
+        let file = files::read_secret(&path)?;
+        let mut secret = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(files::unmarked(&file).trim_ascii(), &mut *secret)
             .ok()
             .with_context(|| format!("{} must hold 64 hexadecimal digits", path.display()))?;
         Ok(TokenKey::new(&secret))

@@ -4,6 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk, Salt};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 const MAGIC: &str = "homing-secret";
 const VERSION: &str = "1";
@@ -19,7 +20,7 @@ impl Secrets {
     /// `random` must come from the operating system.
     pub fn new(random: [u8; 32]) -> Self {
         Self {
-            old: Secret::new(random),
+            old: Secret::new(&Zeroizing::new(random)),
             new: None,
         }
     }
@@ -41,9 +42,9 @@ impl Secrets {
         }
         let mut secrets = Vec::new();
         for (line, digits) in lines {
-            let mut bytes = [0; 32];
-            hex::decode_to_slice(digits, &mut bytes).map_err(|_| SecretError::Hex { line })?;
-            secrets.push(Secret::new(bytes));
+            let mut bytes = Zeroizing::new([0; 32]);
+            hex::decode_to_slice(digits, &mut *bytes).map_err(|_| SecretError::Hex { line })?;
+            secrets.push(Secret::new(&bytes));
         }
         match &secrets[..] {
             [old, new] if old == new => Err(SecretError::Repeated),
@@ -58,7 +59,7 @@ impl Secrets {
     /// The text that [`Secrets::parse`] reads.
     pub fn to_file(&self) -> String {
         let line =
-            |secret: &Secret| format!("{} # {}\n", hex::encode(secret.bytes), secret.fingerprint);
+            |secret: &Secret| format!("{} # {}\n", hex::encode(**secret.bytes), secret.fingerprint);
         format!("{MAGIC} {VERSION}\n") + &self.iter().map(line).collect::<String>()
     }
 
@@ -66,7 +67,7 @@ impl Secrets {
     pub fn with_new(&self, random: [u8; 32]) -> Option<Self> {
         self.new.is_none().then(|| Self {
             old: self.old.clone(),
-            new: Some(Secret::new(random)),
+            new: Some(Secret::new(&Zeroizing::new(random))),
         })
     }
 
@@ -124,16 +125,17 @@ pub enum SecretError {
 
 #[derive(Clone)]
 pub(crate) struct Secret {
-    bytes: [u8; 32],
+    /// Boxed, so that moving it leaves no copy behind. The library wipes `extracted`.
+    bytes: Box<Zeroizing<[u8; 32]>>,
     extracted: Prk,
     pub fingerprint: Fingerprint,
 }
 
 impl Secret {
-    fn new(bytes: [u8; 32]) -> Self {
-        let extracted = Salt::new(HKDF_SHA256, b"homing fleet secret 1").extract(&bytes);
+    fn new(bytes: &[u8; 32]) -> Self {
+        let extracted = Salt::new(HKDF_SHA256, b"homing fleet secret 1").extract(bytes);
         Self {
-            bytes,
+            bytes: Box::new(Zeroizing::new(*bytes)),
             fingerprint: Fingerprint(expand(&extracted, "fingerprint", &[])),
             extracted,
         }
