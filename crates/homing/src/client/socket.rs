@@ -11,6 +11,9 @@ use tokio::net::UdpSocket;
 /// A stream's whole window may arrive while the application is busy.
 const KERNEL_QUEUE: usize = 2 << 20;
 
+/// Reads in a row that may each report an ICMP error.
+const READ_TRIES: usize = 16;
+
 pub(super) struct PathSocket {
     socket: UdpSocket,
     state: UdpSocketState,
@@ -77,23 +80,30 @@ impl PathSocket {
         buffers: &mut [IoSliceMut<'_>],
         metas: &mut [RecvMeta],
     ) -> Poll<usize> {
-        let mut failed = false;
-        loop {
-            if ready!(self.socket.poll_recv_ready(cx)).is_err() {
-                return Poll::Pending;
-            }
-            let recv = || self.state.recv((&self.socket).into(), buffers, metas);
-            match self.socket.try_io(Interest::READABLE, recv) {
-                Ok(count) => return Poll::Ready(count),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // An ICMP error is unauthenticated, so it decides nothing.
-                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
-                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
-                // Nor does one of another kind, which a connected socket reports once.
-                Err(_) if !std::mem::replace(&mut failed, true) => {}
-                Err(_) => return Poll::Pending,
+        self.poll_recv_with(cx, || {
+            self.state.recv((&self.socket).into(), buffers, metas)
+        })
+    }
+
+    fn poll_recv_with(
+        &self,
+        cx: &mut Context<'_>,
+        mut recv: impl FnMut() -> io::Result<usize>,
+    ) -> Poll<usize> {
+        while ready!(self.socket.poll_recv_ready(cx)).is_ok() {
+            // An ICMP error is unauthenticated, so it decides nothing. A socket that keeps failing
+            // counts as empty, so that the next datagram wakes the task.
+            let past_errors = || {
+                let mut tries = (0..READ_TRIES).map(|_| recv());
+                let is_empty = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
+                let outcome = tries.find(|outcome| outcome.as_ref().err().is_none_or(is_empty));
+                outcome.unwrap_or(Err(io::ErrorKind::WouldBlock.into()))
+            };
+            if let Ok(count) = self.socket.try_io(Interest::READABLE, past_errors) {
+                return Poll::Ready(count);
             }
         }
+        Poll::Pending
     }
 
     pub fn is_server(&self, address: SocketAddr) -> bool {
@@ -105,5 +115,36 @@ impl PathSocket {
         let mut server = self.server;
         server.set_ip(server.ip().to_canonical());
         server
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_datagram_wakes_the_reader_after_any_number_of_icmp_errors() {
+        for errors in [1, 2, 3 * READ_TRIES] {
+            let udp = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+            let (raw, address) = (udp.try_clone().unwrap(), udp.local_addr().unwrap());
+            let path = PathSocket::new(udp, address).unwrap();
+            let sender = raw.try_clone().unwrap();
+            let reader = tokio::spawn(async move {
+                let mut errors = (0..errors).map(|_| Err(io::ErrorKind::HostUnreachable.into()));
+                let mut recv = || errors.next().unwrap_or_else(|| raw.recv(&mut [0; 8]));
+                poll_fn(|cx| path.poll_recv_with(cx, &mut recv)).await
+            });
+            for _ in 0..1000 {
+                if !reader.is_finished() {
+                    sender.send_to(b"news", address).unwrap();
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            }
+            assert!(reader.is_finished(), "asleep after {errors} errors");
+            assert_eq!(reader.await.unwrap(), 4);
+        }
     }
 }
