@@ -108,6 +108,8 @@ pub struct Backend {
     pub drain: Duration,
     pub max_sessions: NonZeroU32,
     pub always_retry: bool,
+    #[serde(deserialize_with = "values::at_most_50_ms")]
+    pub gather: Duration,
     pub direct_return: Vec<SocketAddr>,
 }
 
@@ -121,6 +123,7 @@ impl Default for Backend {
             drain: Duration::from_secs(30),
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
             always_retry: false,
+            gather: Duration::from_millis(1),
             direct_return: Vec::new(),
         }
     }

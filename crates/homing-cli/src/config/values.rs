@@ -22,6 +22,12 @@ pub fn at_least_a_second<'de, D: Deserializer<'de>>(value: D) -> Result<Duration
     duration.ok_or_else(|| Error::custom("expected a duration of 1s or more"))
 }
 
+pub fn at_most_50_ms<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
+    let duration: Option<Duration> = Some(humantime_serde::deserialize(value)?);
+    let duration = duration.filter(|duration| *duration <= Duration::from_millis(50));
+    duration.ok_or_else(|| Error::custom("expected a duration of 50ms or less"))
+}
+
 /// An IP address or a DNS name, with a port.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]

@@ -101,6 +101,7 @@ impl Service for Backend {
         };
         let server = ServerBuilder::new(offer.load().server.clone(), handler)
             .qlog_dir(debug_output(config, config.log.qlog.as_ref(), "QLOGDIR"))
+            .gather(config.backend.gather)
             .join(fleet)?;
         Ok(Self { server, offer })
     }

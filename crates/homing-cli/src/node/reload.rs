@@ -106,6 +106,7 @@ fn fixed_at_start(old: &Config, new: &Config) -> Vec<&'static str> {
         balancer.shared,
         backend.tunnel,
         backend.threads,
+        backend.gather,
         backend.direct_return,
         log.format,
         log.qlog

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::clock::Clock;
 
-const PERIOD: Duration = Duration::from_millis(64);
+const BEATS_A_PERIOD: u32 = 64;
 /// How many of the 64 bits make a period busy. About 64 sessions set this many.
 const CROWD: u32 = 40;
 /// A shorter nap is not worth its system call.
@@ -21,6 +21,7 @@ const SHORTEST: Duration = Duration::from_micros(100);
 pub(super) struct Nap {
     /// A bit for each session heard in this period, by a hash of its key.
     heard: u64,
+    period: Duration,
     period_ends: Time,
     beat: Arc<Mutex<Beat>>,
 }
@@ -48,6 +49,7 @@ impl Nap {
         });
         Self {
             heard: 0,
+            period: beat * BEATS_A_PERIOD,
             period_ends: Time::ZERO,
             beat: shared,
         }
@@ -56,9 +58,9 @@ impl Nap {
     pub fn note(&mut self, now: Time, keys: impl Iterator<Item = u32>) {
         if now >= self.period_ends {
             if std::mem::take(&mut self.heard).count_ones() >= CROWD {
-                self.beat.lock().busy_until = self.period_ends + 2 * PERIOD;
+                self.beat.lock().busy_until = self.period_ends + 2 * self.period;
             }
-            self.period_ends = now + PERIOD;
+            self.period_ends = now + self.period;
         }
         for key in keys {
             let mixed = key.wrapping_mul(0x9e37_79b9);
@@ -71,12 +73,13 @@ impl Nap {
 mod tests {
     use super::*;
 
-    fn naps_with(sessions: u32) -> bool {
+    /// A packet comes every `gap` microseconds.
+    fn naps_with(beat_ms: u64, gap: u64, sessions: u32) -> bool {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let mut nap = Nap::install(&mut runtime, Clock::start(), Duration::from_millis(1));
+        let mut nap = Nap::install(&mut runtime, Clock::start(), Duration::from_millis(beat_ms));
         let mut now = Time::ZERO;
         for key in 0..2000 {
-            now += Duration::from_micros(100);
+            now += Duration::from_micros(gap);
             nap.note(now, std::iter::once(key % sessions));
         }
         now < nap.beat.lock().busy_until
@@ -85,8 +88,14 @@ mod tests {
     #[test]
     fn only_a_crowd_brings_naps() {
         assert_eq!(
-            [1, 32, 128, 5000].map(naps_with),
+            [1, 32, 128, 5000].map(|sessions| naps_with(1, 100, sessions)),
             [false, false, true, true]
         );
+    }
+
+    #[test]
+    fn a_longer_beat_gathers_thinner_traffic() {
+        assert!(!naps_with(1, 4000, 5000));
+        assert!(naps_with(8, 4000, 5000));
     }
 }
