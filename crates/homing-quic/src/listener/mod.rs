@@ -2,6 +2,7 @@
 
 mod admission;
 mod directory;
+mod lobby;
 mod local_issuer;
 mod lookahead;
 mod renewal;
@@ -18,6 +19,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use slab::Slab;
 
 use self::directory::Directory;
+use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
 use self::renewal::Renewal;
 use self::shares::{Origin, Shares};
@@ -104,6 +106,7 @@ pub struct Listener<I> {
     unproven: usize,
     proven_handshakes: Shares,
     sessions: Shares,
+    lobby: Option<Lobby>,
     to_send: VecDeque<u32>,
     to_report: VecDeque<u32>,
     replies: VecDeque<(Route, Vec<u8>)>,
@@ -131,6 +134,7 @@ impl<I: IdIssuer> Listener<I> {
             unproven: 0,
             proven_handshakes: Shares::default(),
             sessions: Shares::default(),
+            lobby: None,
             to_send: VecDeque::new(),
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
@@ -313,6 +317,9 @@ impl<I: IdIssuer> Listener<I> {
             ),
             Header::Long(header) => match self.owner(&header.destination) {
                 None if header.space == Space::Initial => {
+                    if let Some(lobby) = &mut self.lobby {
+                        return lobby.enter(route, ecn, datagram);
+                    }
                     let Some(key) = self.admit(now, route, &header, datagram)? else {
                         return Ok(());
                     };

@@ -7,6 +7,7 @@ mod handshake;
 mod hostile_ids;
 mod hostile_peer;
 mod id_pools;
+mod lobby;
 mod moves;
 mod random;
 mod recovery;

@@ -100,8 +100,8 @@ impl ServerBuilder {
         self
     }
 
-    /// A worker that hears from over 1,000 sessions a second wakes only this often, which saves
-    /// much of its CPU and delays each datagram by up to this long. The default is 1 ms.
+    /// A worker that hears from more than one session in each such span wakes only this often. That
+    /// saves much of its CPU and delays each datagram by up to this long. The default is 1 ms.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
         self
@@ -159,6 +159,7 @@ impl ServerBuilder {
         self.qlog_dir.iter().try_for_each(create_dir)?;
         let (mut hubs, mut all_sockets) = (Vec::new(), Vec::new());
         for (mut engine, sockets) in parts {
+            with_listener!(&mut engine, it => it.put_sessions_first());
             if let Some(directory) = &self.qlog_dir {
                 with_listener!(&mut engine, it => it.set_observers(qlog::observers(directory)));
             }

@@ -137,7 +137,9 @@ impl Driver {
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.dirty = false;
         let engine = &mut state.core.engine;
-        let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets));
+        let caught_up = !(self.intake.is_mid_batch() || self.intake.is_readable());
+        let waiting = with_listener!(&mut *engine, it => it.admit_waiting(now, caught_up));
+        let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         self.deadline = if more { now } else { engine.next_timeout() };
         self.dispatch(&mut state, now);
         let current = state.core.engine.state();

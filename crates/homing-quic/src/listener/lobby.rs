@@ -1,0 +1,66 @@
+//! Where first packets wait until the worker has time for them.
+//!
+//! A handshake costs as much as fifty packets of a session. Served in the order of arrival, more
+//! of them than the worker can take would fill its socket, and hold up every session.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Listener;
+use crate::wire::header::MIN_DATAGRAM;
+use crate::{DropReason, Ecn, IdIssuer, Route, Time};
+
+/// A few tenths of a second's work.
+const MAX_WAITING_BYTES: usize = 2048 * MIN_DATAGRAM;
+/// About a millisecond's work, which is what a session's packet may wait behind.
+const A_TURN: usize = 8;
+/// A worker that never has time to spare still takes a turn this often.
+const LONGEST_GAP: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Lobby {
+    waiting: VecDeque<(Route, Ecn, Box<[u8]>)>,
+    bytes: usize,
+    next_turn: Time,
+}
+
+impl Lobby {
+    pub fn enter(&mut self, route: Route, ecn: Ecn, datagram: &[u8]) -> Result<(), DropReason> {
+        if datagram.len() < MIN_DATAGRAM {
+            return Err(DropReason::Malformed);
+        }
+        if self.bytes + datagram.len() > MAX_WAITING_BYTES {
+            return Err(DropReason::Overloaded);
+        }
+        self.bytes += datagram.len();
+        self.waiting.push_back((route, ecn, datagram.into()));
+        Ok(())
+    }
+}
+
+impl<I: IdIssuer> Listener<I> {
+    /// From now on, `receive` keeps the first packets of handshakes for
+    /// [`admit_waiting`](Self::admit_waiting), and drops those that find too many waiting.
+    pub fn put_sessions_first(&mut self) {
+        self.lobby.get_or_insert_default();
+    }
+
+    /// Serves a few of the first packets that wait, and says whether more do. Call it after each
+    /// batch of datagrams, with whether that batch emptied the socket.
+    pub fn admit_waiting(&mut self, now: Time, caught_up: bool) -> bool {
+        let Some(mut lobby) = self.lobby.take_if(|lobby| !lobby.waiting.is_empty()) else {
+            return false;
+        };
+        if caught_up || now >= lobby.next_turn {
+            lobby.next_turn = now + LONGEST_GAP;
+            let count = lobby.waiting.len().min(A_TURN);
+            for (route, ecn, mut datagram) in lobby.waiting.drain(..count) {
+                lobby.bytes -= datagram.len();
+                if let Err(reason) = self.deliver(now, route, ecn, &mut datagram) {
+                    self.stats.dropped[reason as usize] += 1;
+                }
+            }
+        }
+        !self.lobby.insert(lobby).waiting.is_empty()
+    }
+}

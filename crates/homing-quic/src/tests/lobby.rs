@@ -1,0 +1,51 @@
+use super::world::*;
+use crate::*;
+
+/// A connected world, whose server has since been sent the first flights of `phones` more phones.
+/// Each flight is two datagrams.
+fn rushed_by(phones: u16) -> World {
+    let mut setup = Setup::new(20);
+    setup.server.retry_above = usize::MAX;
+    let config = setup.client_config();
+    let mut world = setup.connect();
+    world.server.listener.put_sessions_first();
+    let mut phone = Connection::connect(world.now, &config, 0, [3; 32]).unwrap();
+    let mut buffer = [0; MAX_DATAGRAM];
+    let flight: Vec<_> = std::iter::from_fn(|| {
+        let len = phone.poll_transmit(world.now, &mut buffer)?.len;
+        Some(buffer[..len].to_vec())
+    })
+    .collect();
+    assert_eq!(flight.len(), 2);
+    for port in 1..=phones {
+        for mut datagram in flight.clone() {
+            let from = ([198, 51, 100, 9], port).into();
+            world.server.receive(world.now, from, &mut datagram);
+        }
+    }
+    world
+}
+
+fn handshakes(world: &World) -> u64 {
+    world.server.listener.stats().handshakes_in_progress
+}
+
+#[test]
+fn a_session_passes_a_rush_and_the_excess_is_dropped() {
+    let mut world = rushed_by(1500);
+    assert_eq!(world.echo(32), 20);
+    assert_eq!(handshakes(&world), 0);
+    while world.server.listener.admit_waiting(world.now, true) {}
+    let dropped = world.server.listener.stats().dropped[DropReason::Overloaded as usize];
+    assert_eq!((handshakes(&world), dropped), (1024, 2 * (1500 - 1024)));
+}
+
+#[test]
+fn a_worker_that_never_catches_up_still_admits_a_few() {
+    let mut world = rushed_by(100);
+    for millis in 0..100 {
+        let now = world.now.after(millis * 1000);
+        assert!(world.server.listener.admit_waiting(now, false));
+    }
+    assert_eq!(handshakes(&world), 20);
+}
