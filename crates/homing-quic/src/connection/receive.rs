@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
-use crate::paths::{Arrival, ProbeData};
+use crate::paths::{Arrival, ProbeData, Repeat};
 use crate::protection::Opened;
 use crate::recovery::{Delivery, Fate, Novelty, SentFrame, Settled};
 use crate::wire::header::{Header, MIN_DATAGRAM};
@@ -228,7 +228,12 @@ impl Connection {
         let misplaced = |what| Err(ErrorCode::PROTOCOL_VIOLATION.because(what));
         match frame {
             Frame::Padding | Frame::Ping => {}
-            Frame::Ack(ack) => self.on_ack(now, space, &ack)?,
+            Frame::Ack(ack) => {
+                self.on_ack(now, space, &ack)?;
+                if space == Space::Data {
+                    self.on_receipt(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
+                }
+            }
             Frame::Crypto { offset, data } => self.on_crypto(now, space, offset, data)?,
             Frame::Close {
                 application,
@@ -245,6 +250,7 @@ impl Connection {
                 return misplaced("a frame that only a server sends");
             }
             Frame::HandshakeDone => self.confirm(now),
+            Frame::PathResponse(data) => self.on_receipt(|sent| sent.challenge == Some(data)),
             Frame::Drain => {
                 if self.drain_request.replace(Delivery::Acked).is_none() {
                     self.streams.events.push(Event::Draining);
@@ -268,6 +274,13 @@ impl Connection {
             frame => self.streams.on_frame(frame)?,
         }
         Ok(())
+    }
+
+    /// A client's copies always go: what arrived may have been a racer's, from another address.
+    fn on_receipt(&mut self, covers: impl Fn(&Repeat) -> bool) {
+        if self.paths.is_server() {
+            self.gate.cancel_needless_copies(covers);
+        }
     }
 
     fn on_ack(&mut self, now: Time, space: Space, ack: &Ack<'_>) -> Result<(), TransportError> {

@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Destination, Paths, Probe};
+use crate::paths::{Cargo, Destination, Paths, Probe, Repeat};
 use crate::recovery::{Delivery, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -103,6 +103,9 @@ impl Connection {
         } else {
             Plan::default()
         };
+        if plan.bulk {
+            self.paths.on_bulk(now);
+        }
         let ack_due = self.data.received.ack_due() <= now;
         let has_data_packet = plan.small || plan.bulk || plan.ping || ack_due || !probe.is_empty();
         if self.confirmed && !has_data_packet {
@@ -129,14 +132,26 @@ impl Connection {
         if !self.confirmed {
             self.drop_initial_keys_if_done();
         }
-        let copies = if repeated { self.config.move_copies } else { 1 };
+        let repeat = self.repeat_last(repeated, &probe);
         self.gate.pass(
             now,
             &mut self.paths,
             (active.route, Cargo::Data),
             &buffer[..len],
-            copies,
+            repeat,
         )
+    }
+
+    /// For the 1-RTT packet that was just sealed.
+    fn repeat_last(&self, repeated: bool, probe: &Probe) -> Repeat {
+        if !repeated {
+            return Repeat::NEVER;
+        }
+        Repeat {
+            times: self.config.move_copies,
+            number: self.data.sent.next_number.saturating_sub(1),
+            challenge: probe.challenge,
+        }
     }
 
     fn plan(&mut self, now: Time, route: Route, probe: &Probe) -> Plan {
@@ -266,11 +281,7 @@ impl Connection {
         source: Option<&dyn IdSource>,
     ) -> Option<Transmit> {
         let id = self.peer_ids.get(to.id)?;
-        let copies = if probe.repeated {
-            self.config.move_copies.max(1)
-        } else {
-            1
-        };
+
         let mut datagram = Datagram::new(buffer, MIN_DATAGRAM.min(to.allowance));
         datagram.pad_to = if probe.padded { MIN_DATAGRAM } else { 0 };
         self.draft(&mut datagram, Space::Data, &id, |session, out| {
@@ -295,12 +306,13 @@ impl Connection {
         } else {
             Cargo::Probes
         };
+        let repeat = self.repeat_last(probe.repeated, probe);
         self.gate.pass(
             now,
             &mut self.paths,
             (to.route, cargo),
             &buffer[..len],
-            copies,
+            repeat,
         )
     }
 
@@ -343,7 +355,7 @@ impl Connection {
             &mut self.paths,
             (active.route, Cargo::Data),
             &buffer[..len],
-            1,
+            Repeat::NEVER,
         )
     }
 }

@@ -43,8 +43,25 @@ pub(crate) enum Cargo {
     Data,
 }
 
+/// How often to send a datagram, and what would show that the first has arrived.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Repeat {
+    pub times: u8,
+    pub number: u64,
+    pub challenge: Option<u64>,
+}
+
+impl Repeat {
+    pub const NEVER: Self = Self {
+        times: 1,
+        number: 0,
+        challenge: None,
+    };
+}
+
 #[derive(Debug)]
 struct Copy {
+    of: Repeat,
     due: Time,
     route: Route,
     cargo: Cargo,
@@ -60,21 +77,22 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    /// Lets a datagram out if its address may have it, and sends it `copies` times in all.
+    /// Lets a datagram out if its address may have it, and queues its copies.
     pub fn pass(
         &mut self,
         now: Time,
         paths: &mut Paths,
         (route, cargo): (Route, Cargo),
         datagram: &[u8],
-        copies: u8,
+        repeat: Repeat,
     ) -> Option<Transmit> {
         if !paths.permit(route, cargo, datagram.len()) {
             return None;
         }
-        for copy in (1..u64::from(copies)).take(MAX_WAITING - self.waiting.len()) {
+        for copy in (1..u64::from(repeat.times)).take(MAX_WAITING - self.waiting.len()) {
             let due = now.after(copy * COPY_GAP);
             self.waiting.push(Copy {
+                of: repeat,
                 due,
                 route,
                 cargo,
@@ -101,8 +119,13 @@ impl Gate {
             if self.waiting.is_empty() {
                 self.waiting = Vec::new();
             }
-            if let Some(transmit) = self.pass(now, paths, (copy.route, copy.cargo), &copy.bytes, 1)
-            {
+            if let Some(transmit) = self.pass(
+                now,
+                paths,
+                (copy.route, copy.cargo),
+                &copy.bytes,
+                Repeat::NEVER,
+            ) {
                 buffer[..transmit.len].copy_from_slice(&copy.bytes);
                 return Some(transmit);
             }
@@ -115,6 +138,14 @@ impl Gate {
             .map(|copy| copy.due)
             .min()
             .unwrap_or(Time::NEVER)
+    }
+
+    /// Drops the copies of packets that have arrived.
+    pub fn cancel_needless_copies(&mut self, has_arrived: impl Fn(&Repeat) -> bool) {
+        self.waiting.retain(|copy| !has_arrived(&copy.of));
+        if self.waiting.is_empty() {
+            self.cancel_copies();
+        }
     }
 
     pub fn cancel_copies(&mut self) {

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::challenge::SessionKey;
 pub(crate) use self::client::ClientPaths;
-pub(crate) use self::gate::{Cargo, Gate};
+pub(crate) use self::gate::{Cargo, Gate, Repeat};
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
 use crate::event_queue::EventQueue;
@@ -204,6 +204,14 @@ impl Paths {
             Self::Client(paths) => paths.is_answered(),
             #[cfg(feature = "server")]
             Self::Server(_) => true,
+        }
+    }
+
+    #[cfg_attr(not(feature = "server"), allow(unused_variables))]
+    pub fn on_bulk(&mut self, now: Time) {
+        #[cfg(feature = "server")]
+        if let Self::Server(paths) = self {
+            paths.on_bulk(now);
         }
     }
 

@@ -57,6 +57,13 @@ impl ServerPaths {
         self.budget = None;
     }
 
+    /// Bulk data is leaving, so the path's size now matters.
+    pub(super) fn on_bulk(&mut self, now: Time) {
+        if self.size_checks_left == SIZE_CHECKS {
+            self.check_at = now;
+        }
+    }
+
     pub(super) fn route(&self) -> Route {
         self.route
     }
@@ -315,11 +322,8 @@ impl ServerPaths {
         self.reply_ids.activate(claim.id, context.ids);
         self.owed = candidate.owed;
         self.last_answer = Some(now);
-        (self.size_checks_left, self.check_at) = if context.homing {
-            (0, Time::NEVER)
-        } else {
-            (SIZE_CHECKS, now)
-        };
+        self.check_at = Time::NEVER;
+        self.size_checks_left = if context.homing { 0 } else { SIZE_CHECKS };
         let took = now - candidate.first_heard;
         context.events.push(Event::Path(PathEvent::Moved {
             local: self.route.local,

@@ -75,7 +75,7 @@ fn a_rebinding_in_mid_transfer_is_challenged_and_the_transfer_completes() {
 }
 
 #[test]
-fn a_rebinding_by_one_minimal_packet_draws_a_small_challenge_and_then_a_padded_one() {
+fn a_rebinding_by_one_minimal_packet_draws_a_small_challenge_and_bulk_data_a_padded_one() {
     let mut setup = Setup::new(60);
     setup.client.extensions = false;
     let mut world = setup.connect();
@@ -83,13 +83,13 @@ fn a_rebinding_by_one_minimal_packet_draws_a_small_challenge_and_then_a_padded_o
     world.forge_up(&[0x01]);
     assert_eq!(world.network.totals[&address].0, 38);
     world.run(1000);
-    let sizes: Vec<_> = world
-        .server
-        .sent_to(address, is_challenge)
-        .iter()
-        .map(|sent| sent.1)
-        .collect();
-    assert_eq!(sizes, [33, 33, 1200]);
+    let sizes = |world: &World| -> Vec<_> {
+        let challenges = world.server.sent_to(address, is_challenge);
+        challenges.iter().map(|sent| sent.1).collect()
+    };
+    assert_eq!(sizes(&world), [33, 33]);
+    world.echo(50_000);
+    assert_eq!(sizes(&world), [33, 33, 1200]);
     assert_eq!(
         world
             .server
@@ -232,4 +232,20 @@ fn an_address_that_was_left_is_validated_again() {
     world.run(100);
     world.link().address = first;
     assert_eq!(world.echo(32), 120);
+}
+
+#[test]
+fn a_server_repeats_only_what_may_be_lost_and_would_come_too_late() {
+    for (rtt_ms, challenges, echoes) in [(1, 1, 1), (20, 2, 1), (60, 2, 2)] {
+        let mut world = Setup::new(rtt_ms).connect();
+        let address = world.rebind();
+        world.echo(32);
+        world.run(1000);
+        let count = |wanted| world.server.sent_to(address, wanted).len();
+        assert_eq!(
+            (count(is_challenge), count(is_stream)),
+            (challenges, echoes),
+            "{rtt_ms} ms"
+        );
+    }
 }
