@@ -87,6 +87,9 @@ pub(crate) struct IssuedIds {
     retire_by: Option<Time>,
     /// The client has acted on the Retire Prior To, whether or not it has retired every old ID.
     moved_on: bool,
+    /// The listener has called for the old IDs to be replaced. A move alone does not, or a storm
+    /// after a rotation would carry a whole pool for each phone.
+    renewal_due: bool,
     pool: u32,
 }
 
@@ -110,6 +113,8 @@ impl IssuedIds {
 
     pub fn set_pool(&mut self, pool: u32) {
         (self.pool, self.refill_at) = (pool, Some(Time::ZERO));
+        // The call may have come during the handshake.
+        self.renewal_due = true;
     }
 
     /// Less the one in use.
@@ -133,29 +138,30 @@ impl IssuedIds {
     /// Asks for the IDs to be replaced if they are of an old generation.
     pub fn renew(&mut self, generation: u32) {
         if self.pool > 0 && self.is_outdated(generation) {
-            self.refill_at = Some(Time::ZERO);
+            (self.refill_at, self.renewal_due) = (Some(Time::ZERO), true);
         }
     }
 
-    /// Fills the pool, and gives back the blocks that are spent. If that takes a new generation,
-    /// the client has `patience` microseconds to retire the older IDs.
+    /// Fills the pool, and gives back the blocks that are spent. In a renewal, the
+    /// client has `patience` microseconds to retire the older IDs.
     pub fn refill(&mut self, now: Time, source: &mut dyn IdSource, patience: u64) {
         if self.refill_at.is_none_or(|at| at > now) {
             return;
         }
         self.refill_at = None;
         // RFC 9000 §5.1.2: one Retire Prior To at a time.
-        let outdated = self.is_outdated(source.generation());
-        if outdated && self.retire_by.is_none() && self.add_block(source) {
+        let generation = source.generation();
+        self.renewal_due &= self.is_outdated(generation);
+        if self.renewal_due && self.retire_by.is_none() && self.add_block(source) {
             self.retire_prior_to = self.next_sequence;
             (self.retire_by, self.moved_on) = (Some(now.after(patience)), false);
-            self.issue_clock = Time::ZERO;
+            (self.issue_clock, self.renewal_due) = (Time::ZERO, false);
         }
         for _ in self.held_from(self.retire_prior_to)..self.pool {
             let full = self
                 .blocks
                 .last()
-                .is_none_or(|block| block.issued == ID_BLOCK);
+                .is_none_or(|block| block.issued == ID_BLOCK || block.base.generation < generation);
             let too_fast = self.issue_clock > now.after(ISSUE_BURST * ISSUE_INTERVAL);
             if too_fast || (full && !self.add_block(source)) {
                 self.refill_at = Some(now.after(ISSUE_INTERVAL));

@@ -265,3 +265,24 @@ fn a_client_that_takes_new_ids_but_never_retires_one_old_one_keeps_its_session()
     assert_eq!(world.server.listener.oldest_generation(), Some(1));
     assert_eq!(world.server.session().close_reason(), None);
 }
+
+#[test]
+fn a_move_after_a_rotation_gets_one_id_and_the_renewal_replaces_the_rest() {
+    let mut world = Setup::new(20).connect();
+    world.run(1000);
+    world.server.listener.issuer_mut().rotate();
+    let local = world.hard_move(20);
+    world.echo(32);
+    world.run(1000);
+    let sent = world.server.sent_to(world.address(local), |frame| {
+        matches!(frame, frame::Frame::NewConnectionId { .. })
+    });
+    assert!(matches!(sent[..], [(_, ..200)]), "{sent:?}");
+    assert_eq!(world.server.listener.oldest_generation(), Some(0));
+    world
+        .server
+        .listener
+        .renew_ids(world.now, Duration::from_millis(100));
+    world.run(1000);
+    assert_eq!(world.server.listener.oldest_generation(), Some(1));
+}
