@@ -2,15 +2,17 @@
 //!
 //! A session's four expanded keys take 2.5 kB, and fetching them from memory takes longer than
 //! expanding them again. So a session holds 16 bytes for each, and a thread keeps the few that it
-//! used last in expanded form. The ciphers themselves are those of `aws-lc-rs` and `aes`.
+//! used last in expanded form. The ciphers themselves are `ring`'s, which expands a
+//! key without allocating.
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::LocalKey;
 
-use aes::Aes128Enc;
-use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use ring::aead::quic::{AES_128, HeaderProtectionKey};
+use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use ring::error::Unspecified;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
@@ -34,10 +36,11 @@ pub(crate) static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     }
 });
 
+type Cache<T> = RefCell<[Option<(u64, T)>; EXPANDED_KEYS]>;
+
 thread_local! {
-    /// By `PacketKey::serial`, which, unlike the key, may show in the timing of memory accesses.
-    static EXPANDED: RefCell<[Option<(u64, LessSafeKey)>; EXPANDED_KEYS]> =
-        const { RefCell::new([const { None }; _]) };
+    static PACKET_KEYS: Cache<LessSafeKey> = const { RefCell::new([const { None }; _]) };
+    static HEADER_KEYS: Cache<HeaderProtectionKey> = const { RefCell::new([const { None }; _]) };
 }
 
 /// The provider to build rustls's settings with. Any other works too, with larger sessions.
@@ -62,17 +65,14 @@ struct Compact;
 
 impl quic::Algorithm for Compact {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn quic::PacketKey> {
-        static SERIAL: AtomicU64 = AtomicU64::new(0);
-        let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
         Box::new(PacketKey {
-            key: raw(&key),
+            key: RawKey::new(&key),
             iv,
-            serial,
         })
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn quic::HeaderProtectionKey> {
-        Box::new(HeaderKey(raw(&key)))
+        Box::new(HeaderKey(RawKey::new(&key)))
     }
 
     fn aead_key_len(&self) -> usize {
@@ -80,35 +80,42 @@ impl quic::Algorithm for Compact {
     }
 }
 
-fn raw(key: &AeadKey) -> Zeroizing<[u8; KEY_LEN]> {
-    Zeroizing::new(
-        key.as_ref()
-            .try_into()
-            .expect("rustls follows `aead_key_len`"),
-    )
-}
-
-struct PacketKey {
-    key: Zeroizing<[u8; KEY_LEN]>,
-    iv: Iv,
+struct RawKey {
+    bytes: Zeroizing<[u8; KEY_LEN]>,
+    /// Names it in a cache. Unlike the key, it may show in the timing of memory accesses.
     serial: u64,
 }
 
-impl PacketKey {
-    fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
-        let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv, number).0);
-        EXPANDED.with_borrow_mut(|keys| {
-            let place = &mut keys[self.place()];
-            place.take_if(|(serial, _)| *serial != self.serial);
-            let (_, key) = place.get_or_insert_with(|| {
-                let key = UnboundKey::new(&AES_128_GCM, &*self.key);
-                (
-                    self.serial,
-                    LessSafeKey::new(key.expect("the key has the right length")),
-                )
-            });
-            act(key, nonce)
+impl RawKey {
+    fn new(key: &AeadKey) -> Self {
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
+        let bytes = key.as_ref().try_into();
+        Self {
+            bytes: Zeroizing::new(bytes.expect("rustls follows `aead_key_len`")),
+            serial: SERIAL.fetch_add(1, Ordering::Relaxed),
+        }
+    }
+
+    fn expanded<T, R>(
+        &self,
+        cache: &'static LocalKey<Cache<T>>,
+        expand: impl FnOnce(&[u8]) -> Result<T, Unspecified>,
+        act: impl FnOnce(&T) -> R,
+    ) -> R {
+        cache.with_borrow_mut(|keys| match &mut keys[self.place()] {
+            Some((serial, key)) if *serial == self.serial => act(key),
+            place => {
+                let key = expand(&*self.bytes).expect("the key has the right length");
+                act(&place.insert((self.serial, key)).1)
+            }
         })
+    }
+
+    fn forget<T>(&self, cache: &'static LocalKey<Cache<T>>) {
+        // It fails only while the thread ends, which drops every expanded key anyway.
+        let _ = cache.try_with(|keys| {
+            keys.borrow_mut()[self.place()].take_if(|(serial, _)| *serial == self.serial);
+        });
     }
 
     fn place(&self) -> usize {
@@ -116,12 +123,23 @@ impl PacketKey {
     }
 }
 
+struct PacketKey {
+    key: RawKey,
+    iv: Iv,
+}
+
+impl PacketKey {
+    fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
+        let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv, number).0);
+        let expand = |bytes: &[u8]| UnboundKey::new(&AES_128_GCM, bytes).map(LessSafeKey::new);
+        self.key
+            .expanded(&PACKET_KEYS, expand, |key| act(key, nonce))
+    }
+}
+
 impl Drop for PacketKey {
     fn drop(&mut self) {
-        // It fails only while the thread ends, which drops every expanded key anyway.
-        let _ = EXPANDED.try_with(|keys| {
-            keys.borrow_mut()[self.place()].take_if(|(serial, _)| *serial == self.serial);
-        });
+        self.key.forget(&PACKET_KEYS);
     }
 }
 
@@ -164,7 +182,13 @@ impl quic::PacketKey for PacketKey {
     }
 }
 
-struct HeaderKey(Zeroizing<[u8; KEY_LEN]>);
+struct HeaderKey(RawKey);
+
+impl Drop for HeaderKey {
+    fn drop(&mut self) {
+        self.0.forget(&HEADER_KEYS);
+    }
+}
 
 impl HeaderKey {
     /// RFC 9001 §5.4.1 and §5.4.3. The length of the number is in the unprotected first byte.
@@ -175,11 +199,11 @@ impl HeaderKey {
         number: &mut [u8],
         protected: bool,
     ) -> Result<(), Error> {
-        let sample = <[u8; SAMPLE_LEN]>::try_from(sample);
-        let mut mask = sample
-            .map_err(|_| Error::General("a short sample".into()))?
-            .into();
-        Aes128Enc::new((&*self.0).into()).encrypt_block(&mut mask);
+        let expand = |bytes: &[u8]| HeaderProtectionKey::new(&AES_128, bytes);
+        let mask = self
+            .0
+            .expanded(&HEADER_KEYS, expand, |key| key.new_mask(sample));
+        let mask = mask.map_err(|_| Error::General("a short sample".into()))?;
         let before = *first;
         *first ^= mask[0] & if before & LONG_FORM == 0 { 0x1f } else { 0x0f };
         let len = usize::from(if protected { *first } else { before } & 3) + 1;

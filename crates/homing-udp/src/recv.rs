@@ -29,7 +29,11 @@ pub struct RecvBatch {
     /// These point into `bytes` and `slots`.
     messages: Box<[libc::mmsghdr]>,
     filled: usize,
-    local: SocketAddr,
+    runs: Vec<Run>,
+    /// Where `take` goes on, and what it last gave.
+    next_run: usize,
+    next_offset: usize,
+    taken: Vec<Run>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +64,10 @@ impl RecvBatch {
             slots: vec![slot; slots].into(),
             messages: vec![message; slots].into(),
             filled: 0,
-            local: (Ipv6Addr::UNSPECIFIED, 0).into(),
+            runs: Vec::new(),
+            next_run: 0,
+            next_offset: 0,
+            taken: Vec::new(),
         }
     }
 
@@ -71,43 +78,122 @@ impl RecvBatch {
 
     /// What the last call received, in order. Empty datagrams are skipped.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Datagram<'_>> {
-        let local = self.local;
-        let filled = self.messages[..self.filled].iter().zip(&self.slots);
-        filled
-            .zip(self.bytes.chunks_mut(SLOT_LEN))
-            .flat_map(move |((message, slot), bytes)| {
-                let bytes = &mut bytes[..message.msg_len as usize];
-                let (from, mut to, mut ecn, mut segment_len) =
-                    (slot.name.address(), local, 0, bytes.len());
-                for control in slot.control.messages(message.msg_hdr.msg_controllen as _) {
-                    match control {
-                        (SOL_UDP, libc::UDP_GRO, &[a, b, c, d]) => {
-                            segment_len = u32::from_ne_bytes([a, b, c, d]) as usize
-                        }
-                        (IPPROTO_IP, libc::IP_TOS, &[tos]) => ecn = tos & 3,
-                        (IPPROTO_IPV6, libc::IPV6_TCLASS, &[a, b, c, d]) => {
-                            ecn = u32::from_ne_bytes([a, b, c, d]) as u8 & 3
-                        }
-                        (IPPROTO_IP, libc::IP_PKTINFO, &[.., a, b, c, d]) => {
-                            to.set_ip(IpAddr::from([a, b, c, d]))
-                        }
-                        (IPPROTO_IPV6, libc::IPV6_PKTINFO, data) => {
-                            if let Some(ip) = data.first_chunk::<16>() {
-                                to.set_ip(Ipv6Addr::from(*ip).to_canonical());
-                            }
-                        }
-                        _ => {}
+        let (runs, bytes) = (&self.runs, &mut self.bytes);
+        Datagrams { runs, bytes }.into_iter_mut()
+    }
+
+    /// The next datagrams that no earlier call has taken: at most `count`, and none after the one
+    /// that reaches `len` bytes.
+    pub fn take(&mut self, mut count: usize, mut len: usize) -> Datagrams<'_> {
+        self.taken.clear();
+        while count > 0
+            && len > 0
+            && let Some(run) = self.runs.get(self.next_run)
+        {
+            let (start, left) = (run.start + self.next_offset, run.len - self.next_offset);
+            let segments = match left <= run.segment_len {
+                true => 1,
+                false => count.min(len.min(left).div_ceil(run.segment_len)),
+            };
+            let part = left.min(segments * run.segment_len);
+            self.taken.push(Run {
+                start,
+                len: part,
+                ..*run
+            });
+            (count, len) = (count - segments, len.saturating_sub(part));
+            self.next_offset += part;
+            if part == left {
+                (self.next_run, self.next_offset) = (self.next_run + 1, 0);
+            }
+        }
+        let (runs, bytes) = (&self.taken, &mut self.bytes);
+        Datagrams { runs, bytes }
+    }
+
+    /// Whether `take` would give any.
+    pub fn has_untaken(&self) -> bool {
+        self.next_run < self.runs.len()
+    }
+
+    /// How many bytes a slot of the last call got, on average.
+    pub fn mean_run_len(&self) -> usize {
+        self.runs.iter().map(|run| run.len).sum::<usize>() / self.runs.len().max(1)
+    }
+}
+
+/// Some of a batch's datagrams.
+pub struct Datagrams<'a> {
+    runs: &'a [Run],
+    bytes: &'a mut [u8],
+}
+
+impl<'a> Datagrams<'a> {
+    pub fn payloads(&self) -> impl Iterator<Item = &[u8]> {
+        let payloads = |run: &Run| self.bytes[run.start..][..run.len].chunks(run.segment_len);
+        self.runs.iter().flat_map(payloads)
+    }
+
+    pub fn into_iter_mut(self) -> impl Iterator<Item = Datagram<'a>> {
+        let (mut rest, mut rest_start) = (self.bytes, 0);
+        self.runs.iter().flat_map(move |run| {
+            let from_run = &mut std::mem::take(&mut rest)[run.start - rest_start..];
+            let (bytes, after) = from_run.split_at_mut(run.len);
+            (rest, rest_start) = (after, run.start + run.len);
+            bytes.chunks_mut(run.segment_len).map(|bytes| Datagram {
+                from: run.from,
+                to: run.to,
+                ecn: run.ecn,
+                bytes,
+            })
+        })
+    }
+}
+
+/// Datagrams that arrived joined: all of one length, but for a shorter last one.
+#[derive(Clone, Copy)]
+struct Run {
+    from: SocketAddr,
+    to: SocketAddr,
+    ecn: u8,
+    segment_len: usize,
+    /// In the batch's bytes.
+    start: usize,
+    len: usize,
+}
+
+impl Run {
+    fn read(message: &libc::mmsghdr, slot: &Slot, start: usize, local: SocketAddr) -> Self {
+        let len = message.msg_len as usize;
+        let (mut to, mut ecn, mut segment_len) = (local, 0, len);
+        for control in slot.control.messages(message.msg_hdr.msg_controllen as _) {
+            match control {
+                (SOL_UDP, libc::UDP_GRO, &[a, b, c, d]) => {
+                    segment_len = u32::from_ne_bytes([a, b, c, d]) as usize
+                }
+                (IPPROTO_IP, libc::IP_TOS, &[tos]) => ecn = tos & 3,
+                (IPPROTO_IPV6, libc::IPV6_TCLASS, &[a, b, c, d]) => {
+                    ecn = u32::from_ne_bytes([a, b, c, d]) as u8 & 3
+                }
+                (IPPROTO_IP, libc::IP_PKTINFO, &[.., a, b, c, d]) => {
+                    to.set_ip(IpAddr::from([a, b, c, d]))
+                }
+                (IPPROTO_IPV6, libc::IPV6_PKTINFO, data) => {
+                    if let Some(ip) = data.first_chunk::<16>() {
+                        to.set_ip(Ipv6Addr::from(*ip).to_canonical());
                     }
                 }
-                bytes
-                    .chunks_mut(segment_len.max(1))
-                    .map(move |bytes| Datagram {
-                        from,
-                        to,
-                        ecn,
-                        bytes,
-                    })
-            })
+                _ => {}
+            }
+        }
+        Self {
+            from: slot.name.address(),
+            to,
+            ecn,
+            segment_len: segment_len.max(1),
+            start,
+            len,
+        }
     }
 }
 
@@ -118,7 +204,8 @@ impl Socket {
     /// `WouldBlock` if nothing is queued. With [`Options::closed_ports`](crate::Options::closed_ports),
     /// any ICMP error fails one call, and the next works again.
     pub fn recv(&self, batch: &mut RecvBatch) -> io::Result<usize> {
-        (batch.filled, batch.local) = (0, self.local_addr());
+        (batch.filled, batch.next_run, batch.next_offset) = (0, 0, 0);
+        batch.runs.clear();
         let buffers = batch.slots.iter_mut().zip(batch.bytes.chunks_mut(SLOT_LEN));
         for (message, (slot, bytes)) in batch.messages.iter_mut().zip(buffers) {
             slot.part = [libc::iovec {
@@ -134,6 +221,11 @@ impl Socket {
                 unsafe { libc::recvmmsg(self.as_raw_fd(), messages, count, 0, ptr::null_mut()) }
                     as isize,
             )?;
+        let filled = batch.messages[..batch.filled].iter().zip(&batch.slots);
+        let runs = filled.enumerate().map(|(index, (message, slot))| {
+            Run::read(message, slot, index * SLOT_LEN, self.local_addr())
+        });
+        batch.runs.extend(runs.filter(|run| run.len > 0));
         Ok(batch.filled)
     }
 }

@@ -186,3 +186,46 @@ fn overflow_is_counted() {
     }
     soon(|| (receiver.kernel_drops().unwrap() > 50).then_some(()));
 }
+
+#[test]
+fn a_batch_taken_in_parts_gives_each_datagram_once() {
+    let [sender, receiver] = [(); 2].map(|()| bind("127.0.0.1:0", Options::default()));
+    let (mut out, mut batch) = (SendBatch::new(), RecvBatch::new(4));
+    for seed in 0..100 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let sent: Vec<_> = (0..40)
+            .map(|index| {
+                vec![
+                    index;
+                    if rng.u8(..8) == 0 {
+                        rng.usize(1..900)
+                    } else {
+                        900
+                    }
+                ]
+            })
+            .collect();
+        for bytes in &sent {
+            out.push(Envelope::to(receiver.local_addr()), &[bytes]);
+        }
+        sender.send(&mut out);
+        let mut taken = Vec::new();
+        while taken.len() < sent.len() {
+            if !batch.has_untaken() {
+                soon(|| receiver.recv(&mut batch).ok());
+            }
+            let (count, len) = (rng.usize(1..12), rng.usize(1..9000));
+            let part = batch.take(count, len);
+            let shown: Vec<_> = part.payloads().map(<[u8]>::to_vec).collect();
+            let (_, before_last) = shown.split_last().unwrap();
+            assert!(shown.len() <= count && before_last.concat().len() < len);
+            assert!(
+                part.into_iter_mut()
+                    .map(|it| it.bytes.to_vec())
+                    .eq(shown.clone())
+            );
+            taken.extend(shown);
+        }
+        assert_eq!(taken, sent, "seed {seed}");
+    }
+}

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::clock::Clock;
-use crate::waiters::Waiters;
+use crate::waiters::{Task, Waiters};
 
 /// Past this many unread events, repeats and path events are left out, which bounds the queue by
 /// the number of streams.
@@ -103,13 +103,14 @@ impl<C: Core + ?Sized> State<C> {
         entry.expect("a handle keeps its session listed")
     }
 
-    /// Starts loading these sessions' entries, then the tasks that their data would wake.
-    pub fn prefetch(&self, keys: impl Iterator<Item = u32>) {
+    /// The tasks that data for these sessions would wake.
+    pub fn readers(&self, keys: impl Iterator<Item = u32>) -> SmallVec<[Task; 64]> {
         let entries = keys.filter_map(|key| self.entries.get(&key));
         let entries: SmallVec<[_; 64]> = entries.inspect(|&entry| prefetch(entry)).collect();
         entries
             .iter()
-            .for_each(|entry| entry.waiters.prefetch_readers());
+            .flat_map(|entry| entry.waiters.readers())
+            .collect()
     }
 
     pub fn deliver(&mut self, now: Time, key: u32, event: Event, woken: &mut Vec<Waker>) {

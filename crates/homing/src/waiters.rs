@@ -46,6 +46,15 @@ impl Ticket {
     pub const POLL: Self = Self(0);
 }
 
+/// Where a task lies. A tokio waker points there, and the future's state comes first.
+pub(crate) struct Task(*const u8);
+
+impl Task {
+    pub fn prefetch(&self) {
+        homing_quic::prefetch::prefetch_bytes(self.0, 640);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Waiters {
     list: SmallVec<[(Topic, Ticket, Waker); 2]>,
@@ -83,14 +92,11 @@ impl Waiters {
         }
     }
 
-    /// A tokio waker points at its task, which begins with the future's state.
-    pub fn prefetch_readers(&self) {
-        const TASK_BYTES: usize = 640;
-        for (topic, _, waker) in self.list.iter().take(4) {
-            if matches!(topic, Topic::Read(_) | Topic::AnyEvent) {
-                homing_quic::prefetch::prefetch_bytes(waker.data().cast(), TASK_BYTES);
-            }
-        }
+    pub fn readers(&self) -> impl Iterator<Item = Task> {
+        let waiters = self.list.iter().take(4);
+        waiters
+            .filter(|(topic, ..)| matches!(topic, Topic::Read(_) | Topic::AnyEvent))
+            .map(|(.., waker)| Task(waker.data().cast()))
     }
 
     fn position(&self, topic: Topic, ticket: Ticket) -> Option<usize> {

@@ -3,40 +3,70 @@
 use smallvec::SmallVec;
 
 use super::{Listener, SessionId};
+use crate::IdIssuer;
 use crate::prefetch::prefetch;
 use crate::wire::header::LONG_FORM;
-use crate::{IdIssuer, SERVER_ID_LEN};
 
-type Batch<T> = SmallVec<[T; 64]>;
+/// How many datagrams ahead a session is loaded. Its parts follow half as far ahead.
+const LEAD: usize = 4;
+
+/// The sessions that a batch of datagrams claims to be for.
+#[derive(Debug, Default)]
+pub struct Addressees {
+    /// Those not heard from lately. They are being loaded, and the caller can load its own state too.
+    pub cold: SmallVec<[SessionId; 64]>,
+    pub warm: SmallVec<[SessionId; 64]>,
+    loaded: usize,
+}
 
 impl<I: IdIssuer> Listener<I> {
-    /// Makes the `receive` of these datagrams cheaper, and changes nothing. It returns the sessions
-    /// that they claim to be for, so that the caller can load its own state too.
+    /// Makes the `receive` of these datagrams cheaper, and changes nothing.
     ///
     /// Each step is a short loop of its own, so that its waits for memory overlap.
-    pub fn look_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) -> Batch<SessionId> {
-        let mut previous = None;
-        let serials: Batch<_> = datagrams
-            .filter_map(|datagram| {
-                let (first, rest) = datagram.split_first()?;
-                let id = rest.first_chunk::<SERVER_ID_LEN>();
-                let id =
-                    id.filter(|&id| first & LONG_FORM == 0 && previous.replace(id) != Some(id));
-                self.directory.issuer.recognise(id?)
-            })
-            .collect();
-        let owners = serials
-            .iter()
-            .filter_map(|&serial| self.directory.owner(serial));
-        let owners: Batch<_> = owners.map(SessionId).collect();
-        let slot = |id: &SessionId| &self.slots[id.0 as usize];
-        let sessions: Batch<_> = owners.iter().map(|id| &*slot(id).session).collect();
-        sessions.iter().for_each(|&session| prefetch(session));
-        owners.iter().for_each(|id| self.timers.prefetch(id.0));
-        sessions.iter().for_each(|session| session.prefetch_parts());
-        owners
-            .iter()
-            .for_each(|id| self.timers.prefetch_neighbours(id.0));
-        owners
+    pub fn look_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) -> Addressees {
+        let mut serials = SmallVec::<[_; 64]>::new();
+        for datagram in datagrams {
+            if let [first, rest @ ..] = datagram
+                && first & LONG_FORM == 0
+                && let Some(decoded) = rest.first_chunk().and_then(|id| self.directory.decode(id))
+                && serials.last().is_none_or(|&(last, _)| last != decoded.0)
+            {
+                serials.push(decoded);
+            }
+        }
+        let mut found = Addressees::default();
+        for &(serial, is_warm) in &serials {
+            if let Some(key) = self.directory.owner(serial) {
+                let list = if is_warm {
+                    &mut found.warm
+                } else {
+                    &mut found.cold
+                };
+                list.push(SessionId(key));
+            }
+        }
+        for id in &found.cold {
+            prefetch(&self.slots[id.0 as usize]);
+            self.timers.prefetch(id.0);
+        }
+        (0..LEAD).for_each(|_| self.load_next(&mut found));
+        found
+    }
+
+    /// Call before each `receive` of the batch. A CPU waits for only so many lines at once, so
+    /// sessions are loaded one at a time, while earlier ones are served.
+    pub fn load_next(&self, found: &mut Addressees) {
+        let session = |step: usize| {
+            let id = found.cold.get(step)?;
+            Some((id.0, &*self.slots.get(id.0 as usize)?.session))
+        };
+        if let Some((_, session)) = session(found.loaded) {
+            prefetch(session);
+        }
+        if let Some((key, session)) = found.loaded.checked_sub(LEAD / 2).and_then(session) {
+            session.prefetch_parts();
+            self.timers.prefetch_neighbours(key);
+        }
+        found.loaded += 1;
     }
 }

@@ -21,6 +21,7 @@ use slab::Slab;
 use self::directory::Directory;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
+pub use self::lookahead::Addressees;
 use self::renewal::Renewal;
 use self::shares::{Origin, Shares};
 pub use self::stateless::stateless_reset;
@@ -292,7 +293,7 @@ impl<I: IdIssuer> Listener<I> {
     }
 
     pub fn issuer_mut(&mut self) -> &mut I {
-        &mut self.directory.issuer
+        self.directory.issuer_mut()
     }
 
     pub fn stats(&self) -> ListenerStats {

@@ -188,7 +188,7 @@ impl Recovery {
         }
         log.last_eliciting = packet.time;
         log.probes_owed = log.probes_owed.saturating_sub(1);
-        log.packets.push_back(packet);
+        log.push(packet);
     }
 
     pub fn on_ack(

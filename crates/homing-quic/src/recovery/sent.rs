@@ -1,5 +1,6 @@
 //! The packets of one space that await acknowledgement.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -10,6 +11,13 @@ use crate::range_set::RangeSet;
 use crate::{Dir, ErrorCode, StreamId, Time, TransportError};
 
 const MAX_SUSPECT_RANGES: usize = 16;
+const SHORT_LOG: usize = 2;
+const SPARE_LOGS: usize = 512;
+
+thread_local! {
+    /// A quiet session holds no log. See `spare` for why they are kept.
+    static SPARE: RefCell<Vec<VecDeque<SentPacket>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What became of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +100,14 @@ pub(crate) struct SentLog {
 }
 
 impl SentLog {
+    pub fn push(&mut self, packet: SentPacket) {
+        if self.packets.capacity() == 0 {
+            let spare = SPARE.with_borrow_mut(Vec::pop);
+            self.packets = spare.unwrap_or_else(|| VecDeque::with_capacity(SHORT_LOG));
+        }
+        self.packets.push_back(packet);
+    }
+
     pub fn skip_number(&mut self) {
         self.skipped = Some(self.next_number);
         self.next_number += 1;
@@ -166,8 +182,13 @@ impl SentLog {
             .filter(|packet| packet.number < horizon);
         self.loss_time = overtaken.map(|packet| packet.time.after(delay));
         if self.packets.is_empty() {
-            self.packets = VecDeque::new();
             self.probes_owed = 0;
+            let log = std::mem::take(&mut self.packets);
+            if log.capacity() == SHORT_LOG {
+                SPARE.with_borrow_mut(|spare| {
+                    spare.extend((spare.len() < SPARE_LOGS).then_some(log))
+                });
+            }
         }
     }
 

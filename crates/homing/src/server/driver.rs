@@ -118,13 +118,16 @@ impl Driver {
         let (hub, turn) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
-        let sessions = state.core.engine.look_ahead(&turn);
-        let keys = sessions.iter().map(|session| session.0);
-        state.prefetch(keys.clone());
-        self.nap.note(now, keys);
-        for datagram in turn {
+        let mut sessions = state.core.engine.look_ahead(&turn);
+        let readers = state.readers(sessions.cold.iter().map(|session| session.0));
+        let all = sessions.cold.iter().chain(&sessions.warm);
+        self.nap.note(now, all.map(|session| session.0));
+        let mut readers = readers.into_iter();
+        turn.into_iter_mut().for_each(|datagram| {
+            with_listener!(&state.core.engine, it => it.load_next(&mut sessions));
+            readers.next().inspect(|task| task.prefetch());
             state.core.engine.receive(now, datagram);
-        }
+        });
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use homing_fleet::worker::DRAINED;
 use homing_fleet::{State, Worker};
 use homing_quic::{
-    Ecn, IdIssuer, Listener, LocalIssuer, Received, Route, ServerConfig, SessionId, Time,
+    Addressees, Ecn, IdIssuer, Listener, LocalIssuer, Received, Route, ServerConfig, SessionId,
+    Time,
 };
-use homing_udp::{Datagram, Envelope};
-use smallvec::SmallVec;
+use homing_udp::{Datagram, Datagrams, Envelope};
 
 use super::sockets::Sockets;
 use crate::clock::random_seed;
@@ -69,8 +69,8 @@ impl Engine {
     }
 
     /// See `Listener::look_ahead`.
-    pub fn look_ahead(&self, datagrams: &[Datagram<'_>]) -> SmallVec<[SessionId; 64]> {
-        let datagrams = datagrams.iter().map(|datagram| &*datagram.bytes);
+    pub fn look_ahead(&self, datagrams: &Datagrams<'_>) -> Addressees {
+        let datagrams = datagrams.payloads();
         match self {
             Self::Alone(alone) => alone.listener.look_ahead(datagrams),
             Self::Member(worker) => {

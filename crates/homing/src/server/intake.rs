@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use homing_udp::{Datagram, RecvBatch, Socket};
-use smallvec::SmallVec;
+use homing_udp::{Datagrams, RecvBatch, Socket};
+
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -23,15 +23,6 @@ pub(super) struct Intake {
     /// Indexed by `long_runs`.
     batches: [RecvBatch; 2],
     long_runs: bool,
-    progress: Option<Progress>,
-}
-
-/// How far the current batch has been handed out.
-#[derive(Clone, Copy)]
-struct Progress {
-    slots: usize,
-    datagrams: usize,
-    bytes: usize,
 }
 
 impl Intake {
@@ -43,34 +34,23 @@ impl Intake {
             readable: true,
             batches: SLOTS.map(RecvBatch::new),
             long_runs: false,
-            progress: None,
         })
     }
 
     /// The next few datagrams, if any have come.
-    pub fn turn(&mut self) -> SmallVec<[Datagram<'_>; TURN]> {
-        let mut turn = SmallVec::new();
-        let Some(mut progress) = self.progress.take().or_else(|| self.read()) else {
-            return turn;
-        };
-        let batch = &mut self.batches[usize::from(self.long_runs)];
-        let byte_limit = progress.bytes + TURN_BYTES;
-        for datagram in batch.iter_mut().skip(progress.datagrams) {
-            if turn.len() == TURN || progress.bytes >= byte_limit {
-                self.progress = Some(progress);
-                return turn;
+    pub fn turn(&mut self) -> Datagrams<'_> {
+        if !self.is_mid_batch() {
+            if let run_len @ 1.. = self.batches[usize::from(self.long_runs)].mean_run_len() {
+                self.long_runs = run_len >= LONG_RUN;
             }
-            progress.datagrams += 1;
-            progress.bytes += datagram.bytes.len();
-            turn.push(datagram);
+            self.read();
         }
-        self.long_runs = progress.bytes >= progress.slots * LONG_RUN;
-        turn
+        self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES)
     }
 
     /// Some of what was read has not been handed out.
     pub fn is_mid_batch(&self) -> bool {
-        self.progress.is_some()
+        self.batches[usize::from(self.long_runs)].has_untaken()
     }
 
     /// The last read may have left more in the socket.
@@ -82,19 +62,14 @@ impl Intake {
         self.socket.poll_read_ready(cx).map(drop)
     }
 
-    fn read(&mut self) -> Option<Progress> {
-        let (batch, mut slots) = (&mut self.batches[usize::from(self.long_runs)], None);
+    fn read(&mut self) {
+        let batch = &mut self.batches[usize::from(self.long_runs)];
         let outcome = self.socket.try_io(Interest::READABLE, |socket| {
-            slots = Some(socket.recv(batch)?);
+            socket.recv(batch)?;
             // A short batch has emptied the socket, which saves the call that would say so.
             let full = batch.is_full().then_some(());
             full.ok_or_else(|| io::ErrorKind::WouldBlock.into())
         });
         self.readable = !outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
-        Some(Progress {
-            slots: slots?,
-            datagrams: 0,
-            bytes: 0,
-        })
     }
 }
