@@ -2,17 +2,16 @@
 //!
 //! A session's four expanded keys take 2.5 kB, and fetching them from memory takes longer than
 //! expanding them again. So a session holds 16 bytes for each, and a thread keeps the few that it
-//! used last in expanded form. The ciphers themselves are `ring`'s, which expands a
-//! key without allocating.
+//! used last in expanded form. The ciphers themselves are `aws-lc-rs`'s.
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::LocalKey;
 
-use ring::aead::quic::{AES_128, HeaderProtectionKey};
-use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
-use ring::error::Unspecified;
+use aws_lc_rs::aead::quic::{AES_128, HeaderProtectionKey};
+use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use aws_lc_rs::error::Unspecified;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};

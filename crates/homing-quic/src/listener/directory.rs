@@ -9,11 +9,12 @@ use crate::ids::IdSource;
 use crate::{ID_BLOCK, IdIssuer, ResetToken, SERVER_ID_LEN, Serial};
 
 type Id = [u8; SERVER_ID_LEN];
+type Decoded = Option<(Id, Serial)>;
 
 pub(super) struct Directory<I> {
     pub issuer: I,
     /// IDs that were decoded lately, by their last byte.
-    decoded: Box<[Cell<Option<(Id, Serial)>>; 256]>,
+    decoded: Box<[Cell<Decoded>; 256]>,
     /// By the first serial of each block. The keys are ours, so the hash needs no secret.
     blocks: FxHashMap<Serial, u32>,
     /// How many blocks of each generation clients hold IDs of.
