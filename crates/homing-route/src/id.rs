@@ -66,16 +66,15 @@ impl Id {
     /// Reads a decrypted block, unless its two check bytes show a forgery or a wrong key.
     #[inline(always)]
     pub fn from_block(block: &[u8; 16]) -> Option<Self> {
-        let [a, b, c, d, p0, p1, 0, 0, i0, i1, i2, i3, n0, n1, n2, n3] = *block else {
-            return None;
-        };
-        let worker = SocketAddrV4::new(Ipv4Addr::new(a, b, c, d), u16::from_be_bytes([p0, p1]));
-        Some(Self {
+        // The kernel program would read an array's pattern one byte at a time.
+        let block = u128::from_be_bytes(*block);
+        let (ip, port, check) = (block >> 96, block >> 80, block >> 64);
+        (check as u16 == 0).then(|| Self {
             owner: Owner {
-                worker,
-                incarnation: u32::from_be_bytes([i0, i1, i2, i3]),
+                worker: SocketAddrV4::new(Ipv4Addr::from_bits(ip as u32), port as u16),
+                incarnation: (block >> 32) as u32,
             },
-            counter: u32::from_be_bytes([n0, n1, n2, n3]),
+            counter: block as u32,
         })
     }
 }

@@ -1,10 +1,11 @@
-//! What the program needs to know of this machine's network.
+//! What the program needs to know of this machine.
 
 use std::net::IpAddr;
 use std::path::Path;
 use std::{fs, io};
 
 use rustix::thread::{CapabilitySet, capabilities};
+use rustix::time::{ClockId, clock_getres};
 
 use crate::Cause;
 
@@ -18,6 +19,11 @@ pub(crate) fn check_privileges() -> Result<(), Cause> {
     (may_load && held.contains(CapabilitySet::NET_ADMIN))
         .then_some(())
         .ok_or(Cause::NotPermitted)
+}
+
+/// The coarse clock advances once in each of the kernel's ticks.
+pub(crate) fn tick_ns() -> u32 {
+    clock_getres(ClockId::MonotonicCoarse).tv_nsec as u32
 }
 
 /// The addresses that a socket bound to `listen` receives on, from other machines.

@@ -21,6 +21,10 @@ pub struct Settings {
     pub first_cipher: u32,
     /// Bit n is set if the nth of them is held.
     pub id_keys_held: u32,
+    /// Rises by one with each copy that is put in use.
+    pub serial: u32,
+    /// The length of the kernel's tick, in which the program tells the time.
+    pub tick_ns: u32,
 }
 
 /// A key's place after [`Settings::first_cipher`].

@@ -38,7 +38,7 @@ pub struct Xdp {
     tunnel: SocketAddr,
     settings: Array<MapData, Settings>,
     active: Array<MapData, u32>,
-    active_index: u32,
+    serial: u32,
     workers: HashMap<MapData, u64, NextHop>,
     known_workers: HashSet<u64>,
     counters: PerCpuArray<MapData, Counters>,
@@ -69,7 +69,7 @@ impl Xdp {
                 tunnel,
                 settings: take_map(&mut program, "SETTINGS")?,
                 active: take_map(&mut program, "ACTIVE")?,
-                active_index: 0,
+                serial: 0,
                 workers: take_map(&mut program, "WORKERS")?,
                 known_workers: HashSet::new(),
                 counters: take_map(&mut program, "COUNTERS")?,
@@ -118,12 +118,6 @@ impl Xdp {
     }
 
     fn write_maps(&mut self, view: &View) -> Result<(), Cause> {
-        // A packet takes microseconds and views come milliseconds apart, so the spare copy is idle.
-        self.active_index ^= 1;
-        let settings = self.prepare(view)?;
-        self.settings.set(self.active_index, settings, 0)?;
-        self.active.set(0, self.active_index, 0)?;
-
         let direct: HashSet<u64> = view
             .direct()
             .take(MAX_WORKERS as usize)
@@ -136,10 +130,17 @@ impl Xdp {
             self.workers.insert(new, NextHop::default(), 0)?;
         }
         self.known_workers = direct;
-        Ok(())
+
+        // The new serial voids the program's copies of the workers, so it must come after them.
+        self.serial = self.serial.wrapping_add(1);
+        // A packet takes microseconds and views come milliseconds apart, so the spare copy is idle.
+        let spare = self.serial % 2;
+        let settings = self.prepare(view, spare)?;
+        self.settings.set(spare, settings, 0)?;
+        Ok(self.active.set(0, spare, 0)?)
     }
 
-    fn prepare(&mut self, view: &View) -> Result<Settings, Cause> {
+    fn prepare(&mut self, view: &View, copy: u32) -> Result<Settings, Cause> {
         let mut settings = Settings {
             tunnel: self.tunnel.into(),
             // No unicast address is all ones.
@@ -149,7 +150,9 @@ impl Xdp {
             tunnel_key: view.tunnel_keys().current,
             range: *view.range(),
             id_keys_held: 0,
-            first_cipher: self.active_index * ID_KEYS as u32,
+            first_cipher: copy * ID_KEYS as u32,
+            serial: self.serial,
+            tick_ns: host::tick_ns(),
         };
         for (slot, ip) in settings
             .public_ips

@@ -22,7 +22,7 @@ const ENOENT: i32 = 2;
 
 /// The kernel decrypts only in a map or a packet, and a packet must stay as it came.
 #[map]
-static BLOCK: PerCpuArray<[u8; 16]> = PerCpuArray::with_max_entries(1, 0);
+static BLOCK: PerCpuArray<u128> = PerCpuArray::with_max_entries(1, 0);
 
 impl IdKeys for Settings {
     #[inline(always)]
@@ -38,11 +38,12 @@ impl IdKeys for Settings {
             if cipher.is_null() {
                 return None;
             }
-            *scratch = *block;
+            *scratch = u128::from_ne_bytes(*block);
             let mut view = MaybeUninit::uninit();
             bpf_dynptr_from_mem(scratch.cast(), 16, 0, view.as_mut_ptr());
             let decrypt = transmute::<usize, Decrypt>(placeholder::DECRYPT as usize);
-            (decrypt(cipher, view.as_ptr(), view.as_ptr(), ptr::null()) == 0).then(|| *scratch)
+            let error = decrypt(cipher, view.as_ptr(), view.as_ptr(), ptr::null());
+            (error == 0).then(|| (*scratch).to_ne_bytes())
         }
     }
 }

@@ -6,7 +6,7 @@
 use aya_ebpf::bindings::xdp_md;
 use aya_ebpf::helpers::generated::bpf_xdp_adjust_head;
 use aya_ebpf::programs::XdpContext;
-use homing_route::Endpoint;
+use homing_route::{Endpoint, MIN_SHORT_LEN};
 
 const ETHERNET_LEN: usize = 14;
 const V4_HEADERS_LEN: usize = ETHERNET_LEN + 20 + UDP_LEN;
@@ -76,6 +76,16 @@ impl Frame {
         let start = opaque(self.0.data() + at);
         // SAFETY: the bytes lie within the frame.
         (start + N <= self.0.data_end()).then(|| unsafe { &mut *(start as *mut [u8; N]) })
+    }
+
+    /// Starts loading the frame's second cache line, where an ID's packet goes on. A frame is cold,
+    /// and this way the waits for its first two lines overlap.
+    #[inline(always)]
+    pub fn fetch_start(&self) {
+        if let Some(start) = self.bytes::<{ V4_HEADERS_LEN + MIN_SHORT_LEN }>(0) {
+            // SAFETY: it is a reference.
+            unsafe { (&raw const start[start.len() - 1]).read_volatile() };
+        }
     }
 
     /// The datagram that fills this frame exactly, and where its payload starts. Options,

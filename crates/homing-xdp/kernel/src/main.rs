@@ -11,17 +11,19 @@ mod frame;
 mod layout;
 mod lookout;
 mod next_hop;
+mod workers;
 
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
-use aya_ebpf::helpers::generated::bpf_ktime_get_coarse_ns;
+use aya_ebpf::helpers::generated::bpf_jiffies64;
 use aya_ebpf::macros::{map, xdp};
-use aya_ebpf::maps::{Array, HashMap, PerCpuArray};
+use aya_ebpf::maps::{Array, PerCpuArray};
 use aya_ebpf::programs::XdpContext;
 use homing_route::tunnel::{COVERED_LEN, HEADER_LEN, Header, Kind};
 use homing_route::{DropReason, Endpoint, MIN_SHORT_LEN, Route, route};
 
 use crate::frame::{Datagram, Frame};
-use crate::layout::{Counters, MAX_WORKERS, NextHop, Settings, worker_key};
+use crate::layout::{Counters, Settings, worker_key};
+use crate::workers::Reach;
 
 /// Time passes in windows of 2^27 ns, about 134 ms.
 const WINDOW_SHIFT: u32 = 27;
@@ -31,8 +33,6 @@ static SETTINGS: Array<Settings> = Array::with_max_entries(2, 0);
 /// Which of the two settings is in use.
 #[map]
 static ACTIVE: Array<u32> = Array::with_max_entries(1, 0);
-#[map]
-static WORKERS: HashMap<u64, NextHop> = HashMap::with_max_entries(MAX_WORKERS, 0);
 #[map]
 static COUNTERS: PerCpuArray<Counters> = PerCpuArray::with_max_entries(1, 0);
 
@@ -48,6 +48,7 @@ pub fn homing(context: XdpContext) -> u32 {
 
 #[inline(always)]
 fn balance(frame: &Frame) -> Option<u32> {
+    frame.fetch_start();
     let settings = SETTINGS.get(*ACTIVE.get(0)?)?;
     // SAFETY: the entry is this CPU's, and XDP programs do not interrupt each other.
     let counters = unsafe { &mut *COUNTERS.get_ptr_mut(0)? };
@@ -83,21 +84,20 @@ fn to_backend(
         }
         _ => return None,
     };
-    // SAFETY: the helper has no conditions.
-    let window = (unsafe { bpf_ktime_get_coarse_ns() } >> WINDOW_SHIFT) as u32;
+    // SAFETY: the helper has no conditions. The kernel makes it a load, where a clock is a call.
+    let window =
+        ((unsafe { bpf_jiffies64() } * u64::from(settings.tick_ns)) >> WINDOW_SHIFT) as u32;
     if lookout::suspects_flood(window, start, &from_phone.from)? {
         return None;
     }
-    // SAFETY: the entry stays in memory until this program ends. A race with another CPU can at
-    // worst send a frame to a mix of an old Ethernet address and a new one, for one window.
-    let last_hop = unsafe { &mut *WORKERS.get_ptr_mut(worker_key(owner.worker))? };
     let tunnelled = Datagram {
         from: settings.tunnel,
         to: settings.range.endpoint(owner.worker),
         ecn: 0,
         len: HEADER_LEN + from_phone.len,
     };
-    let Some(link) = next_hop::recall(frame, &tunnelled, window, last_hop) else {
+    let (worker, serial) = (worker_key(owner.worker), settings.serial);
+    let Reach::Link(link) = workers::reach(frame, worker, &tunnelled, window, serial)? else {
         counters.no_next_hop += 1;
         return Some(XDP_PASS);
     };

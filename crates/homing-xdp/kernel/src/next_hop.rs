@@ -4,7 +4,6 @@ use aya_ebpf::bindings::{BPF_FIB_LKUP_RET_SUCCESS, bpf_fib_lookup};
 use aya_ebpf::helpers::generated;
 
 use crate::frame::{Datagram, Frame, Link, UDP};
-use crate::layout::NextHop;
 
 const AF_INET: u8 = 2;
 const AF_INET6: u8 = 10;
@@ -26,20 +25,6 @@ struct Lookup {
 }
 
 const _: () = assert!(size_of::<Lookup>() == size_of::<bpf_fib_lookup>());
-
-/// [`find`], asking only once in each window about a worker.
-#[inline(always)]
-pub fn recall(frame: &Frame, datagram: &Datagram, window: u32, last: &mut NextHop) -> Option<Link> {
-    let len = datagram.len as u32;
-    if last.window != window || last.len < len {
-        *last = NextHop {
-            link: find(frame, datagram)?,
-            window,
-            len,
-        };
-    }
-    Some(last.link)
-}
 
 /// The Ethernet addresses for `datagram`, if it fits through the interface that `frame` came in by.
 #[inline(always)]
