@@ -21,6 +21,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Under half of the running {{ $labels.role }}s are ready"}
 
+      # Nodes that are down export nothing, so the rule above cannot see them.
+      - alert: HomingRoleDown
+        expr: absent(homing_node_info{role="balancer"}) or absent(homing_node_info{role="backend"})
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No {{ $labels.role }} is running"}
+
       - alert: HomingSessionsRefused
         expr: sum by (reason) (rate(homing_dropped_packets_total{reason=~"no_backend|overloaded"}[2m])) > 1
         for: 2m

@@ -1,0 +1,64 @@
+# For `promtool test rules`: a healthy fleet raises nothing, and each fault raises its alert.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy fleet, with a node that drains and a key that rotates
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homing",instance="a"}', values: 1x1700}
+      - {series: 'homing_node_info{instance="a",role="balancer"}', values: 1x1700}
+      - {series: 'homing_node_info{instance="b",role="backend"}', values: 1x1700}
+      - {series: 'homing_node_info{instance="c",role="backend"}', values: 1x1700}
+      - {series: 'homing_ready{instance="a"}', values: 1x1700}
+      - {series: 'homing_ready{instance="b"}', values: 1x1700}
+      - {series: 'homing_ready{instance="c"}', values: 0x1700}
+      - {series: 'homing_draining{instance="c"}', values: 1x1700}
+      - {series: 'homing_key_epoch{instance="a"}', values: 4x1440 5x260}
+      - {series: 'homing_secrets_held{instance="a"}', values: 1x1700}
+      - {series: 'homing_handover_seconds_bucket{instance="b",le="0.4"}', values: 0+999x1700}
+      - {series: 'homing_handover_seconds_count{instance="b"}', values: 0+1000x1700}
+      - {series: 'homing_dropped_packets_total{instance="a",reason="flood"}', values: 0+900000x1700}
+      - {series: 'homing_spare_ids{instance="b"}', values: 23x1700}
+      - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
+      - {series: 'homing_config_failed_reloads{instance="b"}', values: 0x1700}
+      - {series: 'homing_certificate_expiry_timestamp_seconds{instance="b"}', values: 9000000x1700}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 28h, exp_samples: []}
+
+  - name: everything wrong at once, and no balancer running
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homing",instance="a"}', values: 0x1700}
+      - {series: 'homing_node_info{instance="b",role="backend"}', values: 1x1700}
+      - {series: 'homing_ready{instance="b"}', values: 0x1700}
+      - {series: 'homing_draining{instance="b"}', values: 0x1700}
+      - {series: 'homing_key_epoch{instance="b"}', values: 4x1700}
+      - {series: 'homing_key_epoch{instance="c"}', values: 5x1700}
+      - {series: 'homing_secrets_held{instance="b"}', values: 2x1700}
+      - {series: 'homing_handover_seconds_bucket{instance="b",le="0.4"}', values: 0+980x1700}
+      - {series: 'homing_handover_seconds_count{instance="b"}', values: 0+1000x1700}
+      - {series: 'homing_dropped_packets_total{instance="b",reason="overloaded"}', values: 0+120x1700}
+      - {series: 'homing_dropped_packets_total{instance="b",reason="tunnel_queue_full"}', values: 0+9000x1700}
+      - {series: 'homing_dropped_packets_total{instance="b",reason="wrong_mac"}', values: 0+1x1700}
+      - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
+      - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
+      - {series: 'homing_config_failed_reloads{instance="b"}', values: 1x1700}
+      - {series: 'homing_certificate_expiry_timestamp_seconds{instance="b"}', values: 900000x1700}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{alertname="HomingNodeDown"}', value: 1}
+          - {labels: '{alertname="HomingNodeUnready"}', value: 1}
+          - {labels: '{alertname="HomingFewNodesReady"}', value: 1}
+          - {labels: '{alertname="HomingRoleDown"}', value: 1}
+          - {labels: '{alertname="HomingSessionsRefused"}', value: 1}
+          - {labels: '{alertname="HomingHandoversSlow"}', value: 1}
+          - {labels: '{alertname="HomingKernelDrops"}', value: 1}
+          - {labels: '{alertname="HomingWrongSecret"}', value: 1}
+          - {labels: '{alertname="HomingEpochBehind"}', value: 1}
+          - {labels: '{alertname="HomingRotationOverdue"}', value: 1}
+          - {labels: '{alertname="HomingSecretChangeUnfinished"}', value: 1}
+          - {labels: '{alertname="HomingSpareIdsLow"}', value: 1}
+          - {labels: '{alertname="HomingReloadRefused"}', value: 1}
+          - {labels: '{alertname="HomingCertificateExpiring"}', value: 1}
