@@ -1,6 +1,7 @@
 //! The gateways over real sessions on loopback, in front of services that the tests play.
 
 mod http3;
+mod http3_garbage;
 mod rig;
 mod tcp;
 mod windows;
