@@ -10,7 +10,7 @@ use crate::rig::{Rig, soon};
 
 const HEADERS: u8 = 1;
 /// In QPACK: GET https://a/, then a plain field and one that is Huffman-coded.
-const BLOCK: &[u8] = b"\0\0\xd1\xd7\xc1\x50\x01a\x21x\x01y\x5f\x1d\x83\xa8\xeb\x10";
+const BLOCK: &[u8] = b"\0\0\xd1\xd7\xc1\x50\x01a\x21x\x01y\x5f\x1d\x86\xa8\xeb\x10\x64\x9c\xbf";
 /// A stream's type and its first frames: control, push, encoder, decoder and WebTransport.
 const ONE_WAY: [&[u8]; 5] = [
     b"\0\x04\x04\x06\x3f\x01\x00\x07\x01\x00\x0d\x01\x09\x03\x01\x00",
@@ -72,7 +72,9 @@ async fn no_stream_of_garbage_causes_a_panic() {
         let (mut send, mut recv) = connection.open_bi().await.unwrap();
         let mut one_way = connection.open_uni().await.unwrap();
         let start = rng.choice(ONE_WAY).unwrap();
-        _ = one_way.write_all(&mangle(&mut rng, start)).await;
+        if rng.bool() {
+            _ = one_way.write_all(&mangle(&mut rng, start)).await;
+        }
         _ = send.write_all(&request(&mut rng)).await;
         _ = send.finish();
         answered += u32::from(soon(recv.read_to_end(4096)).await.is_ok());
