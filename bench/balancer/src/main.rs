@@ -44,7 +44,7 @@ struct Arguments {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "mirror,nginx,nftables,sockets,xdp"
+        default_value = "mirror,nginx,nftables,sockets,pinned,xdp"
     )]
     subjects: Vec<Subject>,
     #[arg(
@@ -111,7 +111,8 @@ fn take_turn(
     size: usize,
     figures: &mut Figures,
 ) -> Result<()> {
-    let wants = |measure| arguments.measures.contains(&measure);
+    let applies = |measure| subject != Subject::Pinned || measure == Measure::Threads;
+    let wants = |measure| arguments.measures.contains(&measure) && applies(measure);
     let record: Record = &mut |figure, value| figures.record(name(subject, size, figure), value);
     let keys = support::keys(support::secrets(), load::range());
     let addresses = arguments.addresses.min(subject.max_addresses()?);

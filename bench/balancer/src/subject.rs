@@ -29,6 +29,8 @@ pub enum Subject {
     Nginx,
     Nftables,
     Sockets,
+    /// Sockets, with `balancer.pin`. It differs only on several cores.
+    Pinned,
     Xdp,
 }
 
@@ -43,11 +45,11 @@ pub struct Running {
 
 impl Subject {
     pub fn is_homing(self) -> bool {
-        matches!(self, Self::Sockets | Self::Xdp)
+        matches!(self, Self::Sockets | Self::Pinned | Self::Xdp)
     }
 
     pub fn uses_sockets(self) -> bool {
-        matches!(self, Self::Nginx | Self::Sockets)
+        matches!(self, Self::Nginx | Self::Sockets | Self::Pinned)
     }
 
     /// nginx needs a descriptor for each client, so it gets fewer clients where that is limited.
@@ -115,9 +117,10 @@ impl Subject {
                 })?);
                 support::soon("nginx", || dir.join("nginx.pid").exists().then_some(()));
             }
-            Self::Sockets | Self::Xdp => {
+            Self::Sockets | Self::Pinned | Self::Xdp => {
                 let mut config = support::config(PUBLIC.into(), TUNNEL.into(), load::range(), &dir);
                 config.threads = NonZeroUsize::new(rig.cores.len()).context("no threads")?;
+                config.pin = self == Self::Pinned;
                 config.xdp = (self == Self::Xdp).then(|| rig.arm.name.clone());
                 let balancer = running.homing.insert(rig.inside.enter(|| {
                     pin(0, &rig.cores)?;

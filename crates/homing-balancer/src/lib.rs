@@ -13,6 +13,7 @@ mod packets;
 mod shared;
 mod sockets;
 mod state_file;
+mod steering;
 
 use std::io;
 use std::net::SocketAddr;
@@ -45,6 +46,9 @@ pub struct Config {
     /// This balancer's address inside the fleet. Port 0 picks one.
     pub tunnel: SocketAddr,
     pub threads: NonZeroUsize,
+    /// Each thread stays on one of the caller's cores, and takes the packets that the kernel
+    /// receives there. That is faster if the network card spreads its packets over those cores.
+    pub pin: bool,
     pub secrets: Secrets,
     /// The tunnel addresses of some balancers.
     pub seeds: Vec<SocketAddr>,
@@ -74,6 +78,8 @@ pub enum Error {
     Address(#[from] AddressError),
     #[error(transparent)]
     Xdp(#[from] homing_xdp::Error),
+    #[error("cannot pin {threads} threads to a core each: this process may use only {cores}")]
+    TooFewCores { threads: NonZeroUsize, cores: usize },
     #[error("cannot start the balancer's threads: {0}")]
     Threads(#[from] io::Error),
 }
@@ -88,7 +94,14 @@ pub struct Balancer {
 impl Balancer {
     /// Returns once the sockets are bound, which is before the balancer [is ready](Self::is_ready).
     pub fn start(config: Config) -> Result<Self, Error> {
-        let sockets = Sockets::bind(&config)?;
+        let cpus: Vec<_> = match config.pin {
+            true => steering::choose_cores(config.threads)?
+                .into_iter()
+                .map(Some)
+                .collect(),
+            false => vec![None; config.threads.get()],
+        };
+        let sockets = Sockets::bind(&config, &cpus)?;
         let (state_file, stored) = StateFile::open(&config.state_dir)?;
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
@@ -119,10 +132,13 @@ impl Balancer {
             inputs: inputs.clone(),
             threads: Vec::new(),
         };
-        for index in 0..config.threads.get() {
+        for (index, cpu) in cpus.into_iter().enumerate() {
             let forwarder = Forwarder::new(core.view().clone(), seed()?);
             let thread = PacketThread::new(index, shared.clone(), forwarder, inputs.clone());
-            balancer.spawn(format!("packets-{index}"), || thread.run())?;
+            balancer.spawn(format!("packets-{index}"), move || {
+                cpu.map_or(Ok(()), steering::pin_this_thread)?;
+                thread.run()
+            })?;
         }
         let control = Control::new(core, shared, state_file);
         balancer.spawn("control".into(), move || control.run(&queue))?;

@@ -264,3 +264,20 @@ fn what_stops_a_start_is_named() {
             .starts_with("cannot use XDP on absent0: ")
     );
 }
+
+#[test]
+fn pinned_threads_forward_and_need_a_core_each() {
+    let pin = |threads| {
+        move |config: &mut Config| {
+            (config.pin, config.shared_address, config.threads) = (true, true, threads)
+        }
+    };
+    let cores = std::thread::available_parallelism().unwrap();
+    let (fleet, mut rng) = (Fleet::start(ANY_PORT, pin(cores)), Rng::with_seed(9));
+    (0..20).for_each(|_| fleet.echo(fleet.balancer.public_addr(), &mut rng));
+
+    let too_many = pin(NonZeroUsize::new(5000).unwrap());
+    let error = start(ANY_PORT, &TempDir::new().unwrap(), too_many).err();
+    let error = error.unwrap().to_string();
+    assert!(error.starts_with("cannot pin 5000 threads"), "{error}");
+}

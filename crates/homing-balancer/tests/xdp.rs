@@ -23,7 +23,7 @@ const PHONE_PORT: u16 = 7000;
 /// A balancer, two workers and one socket for all phones.
 struct Rig {
     balancer: Balancer,
-    workers: [StubWorker; 2],
+    workers: Vec<StubWorker>,
     phones: Socket,
 }
 
@@ -55,7 +55,7 @@ impl Rig {
                 ..Options::default()
             };
             (
-                [5000, 5001].map(worker),
+                [5000, 5001].map(worker).into(),
                 Socket::bind(SocketAddr::new([0u16; 8].into(), PHONE_PORT), options).unwrap(),
             )
         });
@@ -251,6 +251,31 @@ fn a_flood_meets_the_guard_and_a_fast_phone_does_not() {
         (0..20).for_each(|_| rig.send_from_phone(&random_header(&mut rng), &replayed));
         (counter("flood") > 100).then_some(())
     });
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn a_dead_workers_packets_leave_the_kernel_path() {
+    let network = Network::new("10.1.0.");
+    let (mut rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(3));
+    let keys = support::keys(support::secrets(), network.range);
+    let header = random_header(&mut rng);
+    let id = mint(&keys, 0, rig.workers[0].owner, 1);
+    let counter = |rig: &Rig, name| rig.balancer.counters().get(name).unwrap();
+    soon("the kernel path", || {
+        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+        (counter(&rig, "xdp_to_backend_packets") > 0).then_some(())
+    });
+
+    drop(rig.workers.remove(0));
+    soon("a reset", || {
+        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+        matches!(rig.arrival()?, Arrival::Phone { .. }).then_some(())
+    });
+    let before = counter(&rig, "xdp_to_backend_packets");
+    rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+    soon("another reset", || rig.arrival());
+    assert_eq!(counter(&rig, "xdp_to_backend_packets"), before);
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub fn config(
         listen,
         tunnel,
         threads: NonZeroUsize::MIN,
+        pin: false,
         secrets: secrets(),
         seeds: Vec::new(),
         range,

@@ -78,6 +78,7 @@ pub struct Balancer {
     pub listen: SocketAddr,
     pub tunnel: Option<SocketAddr>,
     pub threads: Option<NonZeroU16>,
+    pub pin: bool,
     pub xdp: Option<String>,
     pub shared: bool,
     #[serde(with = "humantime_serde")]
@@ -90,6 +91,7 @@ impl Default for Balancer {
             listen: ([0; 16], 443).into(),
             tunnel: None,
             threads: None,
+            pin: false,
             xdp: None,
             shared: false,
             drain: Duration::from_secs(2),

@@ -40,6 +40,7 @@ impl Service for Balancer {
             listen: config.balancer.listen,
             tunnel: config.tunnel(Self::ROLE)?,
             threads: config.balancer.threads.unwrap_or_else(cores).into(),
+            pin: config.balancer.pin,
             secrets,
             seeds,
             range: config.range()?,

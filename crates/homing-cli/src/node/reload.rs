@@ -102,6 +102,7 @@ fn fixed_at_start(old: &Config, new: &Config) -> Vec<&'static str> {
         balancer.listen,
         balancer.tunnel,
         balancer.threads,
+        balancer.pin,
         balancer.xdp,
         balancer.shared,
         backend.tunnel,
