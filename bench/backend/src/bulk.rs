@@ -24,10 +24,7 @@ pub fn run(
         return Ok(());
     }
     let server = Process::start(stack, identity, 1)?;
-    let (tls, lasts) = (
-        Arc::new(identity.client_tls()?),
-        Duration::from_secs_f64(options.seconds),
-    );
+    let (tls, lasts) = (Arc::new(identity.client_tls()?), options.phase_length());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

@@ -66,8 +66,15 @@ impl Identity {
 
     /// It offers only AES-128-GCM and X25519, so that every server does the same work.
     pub fn client_tls(&self) -> Result<rustls::ClientConfig> {
+        self.client_tls_on(aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256)
+    }
+
+    pub fn client_tls_on(
+        &self,
+        suite: rustls::SupportedCipherSuite,
+    ) -> Result<rustls::ClientConfig> {
         let provider = CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            cipher_suites: vec![suite],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         };

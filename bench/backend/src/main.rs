@@ -3,10 +3,12 @@
 //! `docs/performance.md` describes the method.
 
 mod bulk;
+mod floor;
 mod identity;
 mod load;
 mod measure;
 mod process;
+mod scaling;
 mod servers;
 mod table;
 mod work;
@@ -71,6 +73,12 @@ fn main() -> anyhow::Result<()> {
             measure::run(stack, &identity, &cli.options, &mut record)?;
             if cli.options.wants(Part::Bulk) {
                 bulk::run(stack, &identity, &cli.options, &mut record)?;
+            }
+            if stack == Stack::Homing && cli.options.wants(Part::Floor) {
+                floor::run(&cli.options, &mut record)?;
+            }
+            if stack == Stack::HomingFleet && cli.options.wants(Part::Scaling) {
+                scaling::run(&identity, &cli.options, &mut record)?;
             }
         }
     }

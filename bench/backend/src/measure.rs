@@ -24,13 +24,13 @@ pub struct Options {
     sessions: usize,
     /// How long each timed phase lasts.
     #[arg(long, default_value_t = 2.0)]
-    pub seconds: f64,
+    seconds: f64,
     /// Echoes a second in the paced phase. Moves come at half this rate.
     #[arg(long, default_value_t = 10_000.0)]
     rate: f64,
     /// Threads that play the phones.
     #[arg(long, default_value_t = 8)]
-    load_threads: usize,
+    pub load_threads: usize,
     /// Worker threads of `homing-fleet`.
     #[arg(long, default_value_t = 1)]
     workers: u16,
@@ -47,9 +47,15 @@ pub enum Part {
     Resume,
     Moves,
     Bulk,
+    Floor,
+    Scaling,
 }
 
 impl Options {
+    pub fn phase_length(&self) -> Duration {
+        Duration::from_secs_f64(self.seconds)
+    }
+
     pub fn wants(&self, part: Part) -> bool {
         self.only.is_empty() || self.only.contains(&part)
     }
@@ -93,7 +99,12 @@ pub fn run(
             ("... sent with GSO, µs per MB", true),
         ] {
             let phase = run.flat_out(Work::Upload { runs }, 16);
-            run.cost(label, phase)?;
+            let tally = run.cost(label, phase)?;
+            let name = if runs { "with GSO" } else { "without" };
+            (run.record)(
+                Row::Note(format!("... datagrams sent per MB, {name}")),
+                tally.datagrams as f64 / tally.units,
+            );
         }
     }
     if options.wants(Part::Resume) {
@@ -190,7 +201,7 @@ impl Run<'_> {
     }
 
     fn paced(&self, work: Work, rate: f64) -> Phase {
-        let lasts = Duration::from_secs_f64(self.options.seconds);
+        let lasts = self.options.phase_length();
         Phase {
             work,
             pace: Pace::Rate(rate),
@@ -200,7 +211,7 @@ impl Run<'_> {
     }
 
     fn flat_out(&self, work: Work, at_once: usize) -> Phase {
-        let lasts = Duration::from_secs_f64(self.options.seconds);
+        let lasts = self.options.phase_length();
         Phase {
             lasts,
             ..self.counted(work, usize::MAX, at_once)

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
@@ -14,8 +15,10 @@ use crate::servers::{self, Stack};
 
 pub struct Process {
     child: Child,
+    /// Where clients send.
     pub address: SocketAddr,
-    _balancer: Option<Balancer>,
+    pub workers: Vec<SocketAddr>,
+    balancer: Option<Balancer>,
 }
 
 impl Process {
@@ -32,7 +35,9 @@ impl Process {
             .spawn()?;
         let mut line = String::new();
         BufReader::new(child.stdout.take().context("no pipe")?).read_line(&mut line)?;
-        let mut address = line.trim().parse().context("the server did not start")?;
+        let workers = line.split_whitespace().map(str::parse);
+        let workers: Vec<_> = workers.collect::<Result<_, _>>()?;
+        let mut address = *workers.first().context("the server did not start")?;
         if let Some(balancer) = &balancer {
             address = balancer.public_addr();
             // For the balancer to hear that every worker is ready.
@@ -41,8 +46,14 @@ impl Process {
         Ok(Self {
             child,
             address,
-            _balancer: balancer,
+            workers,
+            balancer,
         })
+    }
+
+    /// The workers then reply to whoever tunnels to them.
+    pub fn stop_balancer(&mut self) {
+        self.balancer = None;
     }
 
     pub fn id(&self) -> u32 {
@@ -51,16 +62,8 @@ impl Process {
 
     /// Time on a CPU, over all threads, kernel included.
     pub fn cpu(&self) -> Result<Duration> {
-        let mut nanos = 0;
-        for task in fs::read_dir(format!("/proc/{}/task", self.id()))? {
-            let figures = fs::read_to_string(task?.path().join("schedstat"))?;
-            nanos += figures
-                .split(' ')
-                .next()
-                .unwrap_or_default()
-                .parse::<u64>()?;
-        }
-        Ok(Duration::from_nanos(nanos))
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.id()))?;
+        tasks.map(|task| task_cpu(&task?.path())).sum()
     }
 
     /// Resident memory that no file backs.
@@ -79,6 +82,13 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// `task` is a thread's directory in /proc.
+pub fn task_cpu(task: &Path) -> Result<Duration> {
+    let figures = fs::read_to_string(task.join("schedstat"))?;
+    let nanos = figures.split(' ').next().unwrap_or_default();
+    Ok(Duration::from_nanos(nanos.parse()?))
 }
 
 /// With enough threads that the backend is what limits the rate.

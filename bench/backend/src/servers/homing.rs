@@ -47,7 +47,7 @@ pub async fn serve(
         }
     };
     server.ready().await;
-    super::announce(server.local_addr());
+    super::announce(server.worker_addresses());
     Ok(server.stopped().await?)
 }
 

@@ -71,8 +71,9 @@ pub fn serve(
 }
 
 /// Tells the parent that the server is ready.
-fn announce(address: SocketAddr) {
-    println!("{address}");
+fn announce(workers: &[SocketAddr]) {
+    let workers: Vec<_> = workers.iter().map(ToString::to_string).collect();
+    println!("{}", workers.join(" "));
 }
 
 /// A socket with the kernel queues that Homing gives its own.

@@ -52,7 +52,7 @@ pub fn serve(identity: &Identity) -> Result<()> {
         out: SendBatch::new(),
     };
     let (mut batch, mut events) = (RecvBatch::new(64), mio::Events::with_capacity(1));
-    super::announce(socket.local_addr());
+    super::announce(&[socket.local_addr()]);
     loop {
         if !batch.is_full() {
             let next = server

@@ -28,7 +28,7 @@ pub async fn serve(identity: &Identity) -> Result<()> {
     config.transport_config(Arc::new(transport()?));
     let (socket, runtime) = (super::bind_std()?, Arc::new(TokioRuntime));
     let endpoint = Endpoint::new(EndpointConfig::default(), Some(config), socket, runtime)?;
-    super::announce(endpoint.local_addr()?);
+    super::announce(&[endpoint.local_addr()?]);
     while let Some(incoming) = endpoint.accept().await {
         // Accepted outside the task, which would otherwise keep the room for an `Incoming`.
         let connecting = incoming.accept()?;

@@ -29,7 +29,7 @@ pub async fn serve(identity: &Identity) -> Result<()> {
         .with_limits(limits)?
         .with_io(io)?
         .start()?;
-    super::announce(server.local_addr()?);
+    super::announce(&[server.local_addr()?]);
     while let Some(mut connection) = server.accept().await {
         tokio::spawn(async move {
             while let Ok(Some(stream)) = connection.accept_bidirectional_stream().await {
