@@ -87,8 +87,7 @@ impl Connection {
     }
 
     /// Starts loading what a packet needs from the session's other allocations.
-    #[cfg(feature = "server")]
-    pub(crate) fn prefetch_parts(&self) {
+    pub fn prefetch_parts(&self) {
         use crate::prefetch::prefetch;
         if let Some(keys) = &self.keys {
             for keys in [&keys.current.remote, &keys.current.local] {

@@ -78,7 +78,6 @@ impl PeerIds {
             .map(|held| held.id)
     }
 
-    #[cfg(feature = "server")]
     pub fn prefetch(&self) {
         crate::prefetch::prefetch(self.held.as_slice());
     }

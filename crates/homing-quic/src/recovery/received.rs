@@ -54,7 +54,6 @@ impl Default for ReceivedLog {
 }
 
 impl ReceivedLog {
-    #[cfg(feature = "server")]
     pub fn prefetch(&self) {
         crate::prefetch::prefetch(&*self.ranges);
     }

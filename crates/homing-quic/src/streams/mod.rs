@@ -101,7 +101,6 @@ impl Streams {
         (uni.limit, uni.first_send_limit) = (peer.max_streams_uni, peer.max_stream_data_uni);
     }
 
-    #[cfg(feature = "server")]
     pub fn prefetch(&self) {
         crate::prefetch::prefetch(self.table.as_slice());
     }

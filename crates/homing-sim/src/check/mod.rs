@@ -109,6 +109,16 @@ impl Judge {
         });
     }
 
+    /// Starts loading what is known of a phone into the cache.
+    pub fn prefetch_phone(&self, phone: u32) {
+        homing_quic::prefetch::prefetch(&self.phones[phone as usize]);
+    }
+
+    /// The same for an address. In a short loop, the waits for memory overlap.
+    pub fn prefetch_address(&self, address: SocketAddrV4) {
+        std::hint::black_box(self.addresses.is_validated(address));
+    }
+
     /// A phone finished a handshake with the backend of this number.
     pub fn session_started(&mut self, at: Duration, id: SessionId, owner: u32) {
         let phone = &mut self.phones[id.phone as usize];

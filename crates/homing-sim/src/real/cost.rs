@@ -94,6 +94,8 @@ impl Meter {
             }
             tally.most_pages = tally.most_pages.max(pages);
         }
+        // The simulator takes most of its memory before time 0.
+        self.roles[2].first_pages = 0;
         self.sample_machine(now);
         self.sampled = Some(now);
     }

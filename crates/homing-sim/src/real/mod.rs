@@ -16,6 +16,7 @@ mod health;
 mod install;
 mod layout;
 mod link;
+mod memory;
 mod phones;
 mod process;
 mod progress;
@@ -31,7 +32,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Barrier, Mutex, mpsc};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, SystemTime};
 
@@ -202,6 +203,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let (phones, checkers): (Vec<_>, Vec<_>) = shards.collect::<anyhow::Result<_>>()?;
     let progress: Vec<_> = phones.iter().map(|_| Mutex::default()).collect();
     let (clock, service) = (&Clock::default(), &Service::new(plan.layout.balancers));
+    let stocked = &Barrier::new(phones.len() + 1);
 
     thread::scope(|scope| {
         let watched = if phones.is_empty() {
@@ -219,10 +221,13 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         let shards = phones.into_iter().zip(&progress);
         let shards = shards.map(|(phones, progress)| {
             spawn(scope, "phones", move || {
+                memory::reserve_for(phones.shard.phones());
+                stocked.wait();
                 phones.run(clock, service, progress)
             })
         });
         let shards: Vec<_> = shards.collect();
+        stocked.wait();
         let operator = share
             .shards
             .contains(&0)

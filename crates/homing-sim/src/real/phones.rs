@@ -1,5 +1,6 @@
 //! One thread that plays one shard of the world over a real socket.
 
+use std::net::SocketAddrV4;
 use std::sync::Mutex;
 use std::sync::mpsc::Receiver;
 use std::thread;
@@ -19,6 +20,8 @@ use crate::world::Shard;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// The most batches taken before the shard's own work has a turn.
 const BATCHES_A_TURN: usize = 8;
+/// As many phones as fit in the cache with room to spare.
+const LOOK_AHEAD: usize = 64;
 
 pub struct Phones {
     pub shard: Shard,
@@ -33,15 +36,23 @@ pub struct Played {
     pub receipts: Vec<Digest>,
 }
 
+/// One batch of datagrams from the fleet.
+#[derive(Default)]
+struct Arrivals {
+    addresses: Vec<SocketAddrV4>,
+    lens: Vec<usize>,
+    bytes: Vec<u8>,
+}
+
 impl Phones {
     /// Plays from time 0 until the shard is done or the run stops.
     pub fn run(mut self, clock: &Clock, service: &Service, progress: &Mutex<Progress>) -> Played {
-        let mut in_service = Vec::new();
+        let (mut in_service, mut arrivals) = (Vec::new(), Arrivals::default());
         let mut progress_due = Duration::ZERO;
         clock.sleep_until(Duration::ZERO);
         while !clock.is_stopped() && !self.shard.is_done(clock.now()) {
             self.read_notices();
-            let more = (0..BATCHES_A_TURN).all(|_| self.receive(clock.now()));
+            let more = (0..BATCHES_A_TURN).all(|_| self.receive(clock.now(), &mut arrivals));
             service.list(&mut in_service);
             let now = clock.now();
             self.shard.advance(now, &mut |source, datagram| {
@@ -83,11 +94,27 @@ impl Phones {
         }
     }
 
-    fn receive(&mut self, now: Duration) -> bool {
-        self.link.receive(|ip, datagram| {
+    fn receive(&mut self, now: Duration, arrivals: &mut Arrivals) -> bool {
+        let more = self.link.receive(|ip, datagram| {
             if let Some(to) = self.aliases.address(ip) {
+                arrivals.addresses.push(to);
+                arrivals.lens.push(datagram.len());
+                arrivals.bytes.extend_from_slice(datagram);
+            }
+        });
+        let mut bytes = &arrivals.bytes[..];
+        let lens = arrivals.lens.chunks(LOOK_AHEAD);
+        for (addresses, lens) in arrivals.addresses.chunks(LOOK_AHEAD).zip(lens) {
+            self.shard.look_ahead(addresses);
+            for (&to, &len) in addresses.iter().zip(lens) {
+                let datagram;
+                (datagram, bytes) = bytes.split_at(len);
                 self.shard.receive(now, to, datagram);
             }
-        })
+        }
+        arrivals.addresses.clear();
+        arrivals.lens.clear();
+        arrivals.bytes.clear();
+        more
     }
 }

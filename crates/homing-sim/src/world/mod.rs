@@ -8,6 +8,7 @@ mod agenda;
 mod attack;
 mod dice;
 mod link;
+mod newcomers;
 mod phone;
 mod prefetch;
 mod schedule;
@@ -27,6 +28,7 @@ use homing_courier::Name;
 use homing_quic::{ClientConfig, Connection, Time};
 
 pub use self::address::{FIRST_VIRTUAL_IP, MAX_SHARDS, shard_of, usual_port};
+use self::newcomers::Newcomers;
 use self::phone::Phone;
 use self::stage::{Packet, Stage, Task};
 use crate::check::{Judge, Keys, Loss, Origin, Results, SessionId};
@@ -61,6 +63,7 @@ pub struct Shard {
     phones: Vec<Phone>,
     stage: Stage,
     batch: Vec<(Time, Task)>,
+    newcomers: Newcomers,
 }
 
 impl Shard {
@@ -78,6 +81,7 @@ impl Shard {
             phones,
             stage,
             batch: Vec::new(),
+            newcomers: Newcomers::default(),
         })
     }
 
@@ -96,6 +100,11 @@ impl Shard {
         let receipts = self.stage.receipts.iter().flatten();
         receipts
             .map(|(phone, delivery, size)| (self.phones[*phone as usize].driver(), delivery, *size))
+    }
+
+    /// Makes the `receive` of datagrams for these addresses cheaper, and changes nothing.
+    pub fn look_ahead(&self, addresses: &[SocketAddrV4]) {
+        prefetch::for_arrivals(addresses, &self.phones, &self.stage);
     }
 
     /// Takes a datagram that the fleet sent to `to`, and starts it down the phone's network.
@@ -135,17 +144,28 @@ impl Shard {
             if batch.is_empty() {
                 break;
             }
-            prefetch::for_tasks(&batch, &self.phones);
+            prefetch::for_tasks(&batch, &self.phones, &self.stage);
             for (due, task) in batch.drain(..) {
-                self.play(due, task, router);
+                let now = self.stage.now;
+                if let Some(task) = self.newcomers.put_off(now, due, task, &self.phones) {
+                    self.play(due, task, router);
+                }
             }
         }
         self.batch = batch;
+        while work < WORK_A_CALL
+            && let Some((due, task)) = self.newcomers.take()
+        {
+            work += HANDSHAKE_WORK;
+            self.play(due, task, router);
+        }
     }
 
     /// When [`advance`](Self::advance) next has work.
     pub fn next_deadline(&mut self) -> Option<Duration> {
-        self.stage.agenda.next_due().map(since_start)
+        let due = self.newcomers.next_due();
+        due.or_else(|| self.stage.agenda.next_due())
+            .map(since_start)
     }
 
     /// Whether the load has ended and everything written has arrived, or `settle` has run out.
@@ -154,6 +174,11 @@ impl Shard {
             duration, settle, ..
         } = *self.stage.scenario;
         now >= duration + settle || (now >= duration && self.stage.waiting_phones == 0)
+    }
+
+    /// How many phones it plays.
+    pub fn phones(&self) -> usize {
+        self.phones.len()
     }
 
     /// Phones that hold a session now.
@@ -168,6 +193,9 @@ impl Shard {
 
     /// Ends the run.
     pub fn finish(mut self, now: Duration) -> Results {
+        while let Some((due, task)) = self.newcomers.take() {
+            self.stage.agenda.add(due, task);
+        }
         schedule::count_backlog(Time::ZERO + now, &self.phones, &mut self.stage);
         self.stage.judge.finish(now)
     }

@@ -1,15 +1,20 @@
-//! Asks for the memory that a batch of tasks will need, so that their cache misses overlap.
+//! Asks for the memory that a batch of work will need, so that its cache misses overlap.
 //!
-//! A shard has far more phones than fit in a cache, and each task concerns another.
+//! A shard has far more phones than fit in a cache, and each task concerns another. Each pass
+//! follows pointers that the one before it asked for.
+
+use std::net::SocketAddrV4;
 
 use homing_quic::Time;
 use homing_quic::prefetch::{prefetch, prefetch_bytes};
+use smallvec::SmallVec;
 
 use super::phone::Phone;
-use super::stage::Task;
+use super::stage::{Stage, Task};
 
-/// Each pass follows pointers that the one before it asked for.
-pub(super) fn for_tasks(tasks: &[(Time, Task)], phones: &[Phone]) {
+type Batch = SmallVec<[u32; 64]>;
+
+pub(super) fn for_tasks(tasks: &[(Time, Task)], phones: &[Phone], stage: &Stage) {
     for (_, task) in tasks {
         if let Task::ToPhone(packet) | Task::ToRouter(packet) = task {
             prefetch(&packet.holder);
@@ -17,23 +22,53 @@ pub(super) fn for_tasks(tasks: &[(Time, Task)], phones: &[Phone]) {
             prefetch_bytes((&raw const packet.datagram).cast(), 1);
         }
     }
+    let mut clients = Batch::new();
     for (_, task) in tasks {
-        if let Task::ToPhone(packet) | Task::ToRouter(packet) = task {
-            prefetch(&packet.datagram[..]);
-            prefetch(&phones[packet.holder.phone as usize]);
-        } else if let Some(phone) = client_run_by(task) {
-            prefetch(&phones[phone as usize]);
+        match task {
+            Task::ToPhone(packet) => {
+                prefetch(&packet.datagram[..]);
+                clients.push(packet.holder.phone);
+            }
+            Task::ToRouter(packet) => {
+                prefetch(&packet.datagram[..]);
+                phones[packet.holder.phone as usize].prefetch_paths();
+                stage.judge.prefetch_phone(packet.holder.phone);
+            }
+            Task::ClientTimer(phone) | Task::Ping(phone) | Task::Move(phone) => {
+                clients.push(*phone)
+            }
+            _ => {}
         }
     }
-    for phone in tasks.iter().filter_map(|(_, task)| client_run_by(task)) {
-        phones[phone as usize].connections().for_each(prefetch);
+    for_clients(&clients, phones, stage);
+    for (_, task) in tasks {
+        if let Task::ToRouter(packet) = task {
+            stage.judge.prefetch_address(packet.address);
+        }
     }
 }
 
-fn client_run_by(task: &Task) -> Option<u32> {
-    match task {
-        Task::ToPhone(packet) => Some(packet.holder.phone),
-        Task::ClientTimer(phone) | Task::Ping(phone) | Task::Move(phone) => Some(*phone),
-        _ => None,
+/// For datagrams that the fleet has sent to these addresses.
+pub(super) fn for_arrivals(addresses: &[SocketAddrV4], phones: &[Phone], stage: &Stage) {
+    let mut clients = Batch::new();
+    for &address in addresses {
+        clients.extend(stage.addresses.holder(address).map(|holder| holder.phone));
     }
+    for &address in addresses {
+        stage.judge.prefetch_address(address);
+    }
+    for_clients(&clients, phones, stage);
+}
+
+fn for_clients(clients: &[u32], phones: &[Phone], stage: &Stage) {
+    for &phone in clients {
+        prefetch(&phones[phone as usize]);
+        stage.judge.prefetch_phone(phone);
+    }
+    let connections = || {
+        let phones = clients.iter().map(|&phone| &phones[phone as usize]);
+        phones.flat_map(Phone::connections)
+    };
+    connections().for_each(prefetch);
+    connections().for_each(|connection| connection.prefetch_parts());
 }

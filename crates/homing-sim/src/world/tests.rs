@@ -283,3 +283,20 @@ fn photos_cut_short_by_a_dead_backend_are_sent_again() {
         (20, 20, 0)
     );
 }
+
+#[test]
+fn a_late_shard_connects_phones_only_once_it_has_caught_up() {
+    let mut shard = shards_under(r#"kind = "junk", rate = 500"#, 1)
+        .next()
+        .unwrap();
+    let switched_on = |shard: &Shard| shard.phones.iter().filter_map(Phone::network).count();
+    let (now, mut junk) = (Duration::from_secs(2), 0);
+    while shard.next_deadline().is_some_and(|due| due <= now) {
+        shard.advance(now, &mut |_, _| {
+            junk += 1;
+            Some(0)
+        });
+        assert!(junk == 500 || switched_on(&shard) == 0);
+    }
+    assert_eq!(switched_on(&shard), 20);
+}

@@ -105,6 +105,11 @@ impl Phone {
         self.dialer.connections().map(|(_, connection)| connection)
     }
 
+    /// It has no session, so all that it hears is of a handshake.
+    pub fn is_newcomer(&self) -> bool {
+        self.sessions.is_empty()
+    }
+
     pub fn switch_on(&mut self, stage: &mut Stage) {
         self.attach(stage.scenario.groups[self.group()].networks[0], stage);
         self.client(stage).dial(stage.now);

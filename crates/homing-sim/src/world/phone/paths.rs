@@ -7,6 +7,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use homing_quic::dialer::SessionNumber;
+use homing_quic::prefetch::prefetch;
 use homing_quic::{Direction, Time};
 
 use super::Phone;
@@ -96,6 +97,11 @@ impl Path {
 impl Phone {
     pub fn has_path(&self, name: u32) -> bool {
         self.path(name).is_some()
+    }
+
+    pub fn prefetch_paths(&self) {
+        prefetch(&self.paths);
+        prefetch(&self.group);
     }
 
     /// From now on the path carries nothing, packets in flight included.

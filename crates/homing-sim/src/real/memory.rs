@@ -1,0 +1,54 @@
+//! Memory for phones that is mapped before time 0, in huge pages.
+//!
+//! On a virtual machine the first touch of a page can stall a thread for milliseconds, and with small
+//! pages most of a cold phone's cache misses also miss the TLB.
+
+/// Most runs use 6 to 14 kB a phone. What is missing is allocated in the usual way.
+const BYTES_A_PHONE: usize = 9_000;
+/// Two fit in one of glibc's 64 MiB heaps.
+const BLOCK: usize = 31 << 20;
+
+/// Stocks the calling thread's heap for this many phones. A few thousand need nothing.
+pub fn reserve_for(phones: usize) {
+    let count = phones * BYTES_A_PHONE / BLOCK;
+    if count > 0 && keep_freed_memory() {
+        drop((0..count).map(|_| mapped_block()).collect::<Vec<_>>());
+    }
+}
+
+fn mapped_block() -> Vec<u8> {
+    let mut block = Vec::with_capacity(BLOCK);
+    advise_huge_pages(block.spare_capacity_mut());
+    block.resize(BLOCK, 1);
+    std::hint::black_box(block)
+}
+
+fn advise_huge_pages<T>(memory: &mut [T]) {
+    const PAGE: usize = 4096;
+    let start = memory
+        .as_mut_ptr()
+        .map_addr(|address| address & !(PAGE - 1));
+    // SAFETY: this advice changes no memory's contents, and its failure changes nothing.
+    unsafe {
+        libc::madvise(
+            start.cast(),
+            size_of_val(memory) + PAGE,
+            libc::MADV_HUGEPAGE,
+        )
+    };
+}
+
+/// Has the allocator take large blocks from its heaps, and never give a heap back.
+#[cfg(target_env = "gnu")]
+fn keep_freed_memory() -> bool {
+    // SAFETY: these settings may be changed at any time.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20) == 1
+            && libc::mallopt(libc::M_TOP_PAD, 64 << 20) == 1
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn keep_freed_memory() -> bool {
+    false
+}
