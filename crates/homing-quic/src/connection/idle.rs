@@ -1,11 +1,11 @@
-//! The idle timeout, and the pings that a client sends into silence (RFC 9000 §10.1).
+//! The idle timeout, and the packets that a client sends into silence (RFC 9000 §10.1).
 
 use crate::recovery::{SentLog, SentPacket};
 use crate::time::micros;
 use crate::{Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
-/// If a client has sent none between these two times after an unacknowledged one, it pings.
+/// If a client has sent none between these two times after an unacknowledged one, it sends one.
 const RESET_WINDOW: (u64, u64) = (650_000, 900_000);
 /// A silence longer than this is an outage, and is left to the probe timeouts.
 const OUTAGE: u64 = 2_000_000;
@@ -17,8 +17,6 @@ pub(super) struct Idle {
     since: Time,
     sent_since_receive: bool,
     is_client: bool,
-    /// When it last pinged for a reset on a path too slow to answer before the next would be due.
-    slow_ping: Time,
     last_sent: Time,
     /// When a download that has stopped short is asked after.
     stall_check: Time,
@@ -39,7 +37,6 @@ impl Idle {
             since: now,
             sent_since_receive: false,
             is_client,
-            slow_ping: Time::ZERO,
             last_sent: now,
             stall_check: Time::NEVER,
         }
@@ -83,32 +80,23 @@ impl Idle {
         self.since.after(self.timeout.max(3 * probe_timeout))
     }
 
-    pub fn ping_at(&self, log: &SentLog) -> Time {
-        self.last_sent
-            .after(self.keep_alive)
-            .min(self.stall_check)
-            .min(self.reset_check(log))
+    pub fn ping_at(&self) -> Time {
+        self.last_sent.after(self.keep_alive).min(self.stall_check)
     }
 
-    pub fn on_ping_due(&mut self, now: Time, log: &SentLog, rtt: u64) {
-        if self.reset_check(log) <= now && rtt > RESET_WINDOW.1 * 7 / 8 {
-            self.slow_ping = now;
-        }
-    }
-
+    /// When a packet must leave for a dead backend's reset to answer. It need hold only padding:
+    /// one that asked for an answer would need following up in its turn, and on a path that has
+    /// grown slow those would breed until they kept it so.
+    ///
     /// Any unacknowledged packet may be the first that a dead backend missed: what was heard since
     /// may have left the backend before it died.
-    fn reset_check(&self, log: &SentLog) -> Time {
+    pub fn follow_up_at(&self, log: &SentLog) -> Time {
         if !self.is_client {
             return Time::NEVER;
         }
-        let followed_up =
-            |packet: &SentPacket| packet.time.after(RESET_WINDOW.0) <= log.last_eliciting;
-        let mut rest = log
-            .packets
-            .range(log.packets.partition_point(followed_up)..);
-        // If those pings drew others, the session would never fall quiet.
-        rest.find(|packet| !packet.frames.is_empty() || packet.time > self.slow_ping)
+        let followed_up = |packet: &SentPacket| packet.time.after(RESET_WINDOW.0) <= self.last_sent;
+        log.packets
+            .get(log.packets.partition_point(followed_up))
             .filter(|packet| packet.time <= self.since.after(OUTAGE))
             .map_or(Time::NEVER, |packet| packet.time.after(RESET_WINDOW.1))
     }

@@ -25,7 +25,8 @@ impl Connection {
                 .min(self.recovery_deadline().0)
                 .min(self.data.received.ack_due())
                 .min(self.recovery.paced_until)
-                .min(self.ping_at());
+                .min(self.ping_at())
+                .min(self.follow_up_at());
         }
         (next != Time::NEVER).then_some(next)
     }
@@ -58,8 +59,6 @@ impl Connection {
         }
         if self.ping_at() <= now {
             self.ping_owed = true;
-            self.idle
-                .on_ping_due(now, &self.data.sent, self.recovery.rtt());
         }
         let (deadline, space) = self.recovery_deadline();
         if deadline <= now && self.paths.active().is_some() {
@@ -73,7 +72,15 @@ impl Connection {
 
     fn ping_at(&self) -> Time {
         if self.confirmed && !self.ping_owed {
-            self.idle.ping_at(&self.data.sent)
+            self.idle.ping_at()
+        } else {
+            Time::NEVER
+        }
+    }
+
+    pub(super) fn follow_up_at(&self) -> Time {
+        if self.confirmed {
+            self.idle.follow_up_at(&self.data.sent)
         } else {
             Time::NEVER
         }

@@ -107,7 +107,9 @@ impl Connection {
             self.paths.on_bulk(now);
         }
         let ack_due = self.data.received.ack_due() <= now;
-        let has_data_packet = plan.small || plan.bulk || plan.ping || ack_due || !probe.is_empty();
+        let follows_up = self.follow_up_at() <= now;
+        let has_data_packet =
+            plan.small || plan.bulk || plan.ping || ack_due || follows_up || !probe.is_empty();
         if self.confirmed && !has_data_packet {
             return None;
         }
@@ -119,8 +121,11 @@ impl Connection {
         let mut repeated = probe.repeated;
         if complete && has_data_packet {
             self.draft(&mut datagram, Space::Data, &id, |session, out| {
+                let start = out.len();
                 let contents = session.fill(now, out, plan, &probe, source);
-
+                if follows_up && out.len() == start {
+                    out.try_varints(&[kind::PADDING]);
+                }
                 repeated |= contents.tracked && plan.small && session.gate.take_first_flight(now);
                 contents
             });

@@ -175,6 +175,21 @@ fn a_phone_on_a_slow_path_asks_a_silent_backend_again_within_a_second() {
 }
 
 #[test]
+fn asking_again_draws_nothing_from_a_backend_that_is_only_slow() {
+    let mut world = Setup::new(1500).connect();
+    world.server.echoes = false;
+    world.run(6000);
+    let sent = |world: &mut World| {
+        let sessions = [world.phone.session.stats(), world.server.session().stats()];
+        sessions.map(|stats| stats.packets_sent)
+    };
+    let [phone, server] = sent(&mut world);
+    world.phone.send(0, 1);
+    world.run(6000);
+    assert_eq!(sent(&mut world), [phone + 2, server + 1]);
+}
+
+#[test]
 fn reordering_does_not_slow_an_upload() {
     let upload = |reorder_ms| {
         let mut world = Setup::new(60).connect();
