@@ -212,8 +212,9 @@ impl Handover {
         }
         let finished = matches!(outcome, Outcome::Echoed | Outcome::NextMove);
         let excess = stall.saturating_sub(self.path.base_rtt);
-        let met_loss = self.losses > 0 || faults.lossy_links && self.holes.count() != (0, 0);
-        class.met_loss += u64::from(met_loss);
+        class.met_loss += u64::from(self.losses > 0);
+        let has_holes = self.holes.count() != (0, 0);
+        class.met_loss_in_fleet += u64::from(has_holes);
         if finished {
             class.stall.record(stall);
             class.excess.record(excess);
@@ -237,8 +238,12 @@ impl Handover {
         };
         let rank = if finished { excess } else { Duration::MAX };
         results.slowest_handovers.offer(rank, self.began, describe);
-        if !(met_loss || held && session.may_lack_ids()) {
+        if self.losses == 0 && !(held && session.may_lack_ids()) {
             let fault = self.lateness(at);
+            if faults.lossy_links && has_holes && finished {
+                class.excused_by_loss_in_fleet += u64::from(fault.is_some());
+                return;
+            }
             results.check(Promise::P8, self.began, fault.is_none(), || {
                 format!("{}: {}", fault.unwrap_or_default(), describe())
             });

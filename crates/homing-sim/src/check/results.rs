@@ -156,6 +156,10 @@ pub struct Handovers {
     pub unfinished: u64,
     /// Those in the distributions that met loss or a full queue.
     pub met_loss: u64,
+    /// Those whose packet numbers show a loss between the router and the backend.
+    pub met_loss_in_fleet: u64,
+    /// Those of them that would have broken P8, had such loss not been declared.
+    pub excused_by_loss_in_fleet: u64,
     /// Deliberate moves whose new path the phone did not use at once.
     pub waited_for_id: u64,
     pub stall: Distribution,
@@ -376,6 +380,8 @@ impl Handovers {
         self.interrupted += other.interrupted;
         self.unfinished += other.unfinished;
         self.met_loss += other.met_loss;
+        self.met_loss_in_fleet += other.met_loss_in_fleet;
+        self.excused_by_loss_in_fleet += other.excused_by_loss_in_fleet;
         self.waited_for_id += other.waited_for_id;
         self.stall.merge(&other.stall);
         self.excess.merge(&other.excess);

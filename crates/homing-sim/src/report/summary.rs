@@ -124,6 +124,13 @@ impl Report {
                 .filter(|(_, wait)| wait.count > 0)
                 .map(|(label, wait)| (*label, wait.to_string())),
         );
+        let all = &self.handover.all;
+        if all.excused_by_loss_in_fleet > 0 {
+            let (met, late) = (all.met_loss_in_fleet, all.excused_by_loss_in_fleet);
+            let (met, late) = (grouped(met), grouped(late));
+            let fact = format!("{met} handovers met it; {late} were late, and P8 excuses them");
+            facts.push(("Loss in the fleet", fact));
+        }
         if attack.sent > 0 {
             let ratio = attack.bytes_out as f64 / attack.bytes_in.max(1) as f64;
             facts.push((

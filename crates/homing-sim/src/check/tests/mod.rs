@@ -265,7 +265,7 @@ fn p8_catches_either_half_of_a_handover_being_late() {
 fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
     // The phone's probe is packet 1. The backend numbers its challenge and acknowledges the probe,
     // or else only the next packet, and is late with the echo.
-    let broken = |declared: bool, challenge: u8, acknowledged: [u8; 2]| {
+    let broken = |declared: bool, challenge: u8, acknowledged: [u8; 2], echoed: bool| {
         let mut run = Run::new();
         if declared {
             run.judge.expect_loss_in_fleet();
@@ -280,14 +280,17 @@ fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
         let ack = [0x02, largest, 0, 0, largest - least];
         run.deliver(AWAY, &[&[0x40 | challenge], &ack[..], CHALLENGE].concat());
         run.send(RESPONSE).wait(500);
-        run.deliver(AWAY, &[&[0x41 + challenge], PROBE].concat());
-        run.judge.probe_echoed(run.now, PHONE, 0);
+        if echoed {
+            run.deliver(AWAY, &[&[0x41 + challenge], PROBE].concat());
+            run.judge.probe_echoed(run.now, PHONE, 0);
+        }
         run.broken()
     };
-    assert_eq!(broken(true, 0, [1, 2]), [Promise::P8]);
+    assert_eq!(broken(true, 0, [1, 2], true), [Promise::P8]);
     for (challenge, acknowledged) in [(1, [1, 2]), (0, [2, 2])] {
-        assert_eq!(broken(true, challenge, acknowledged), []);
-        assert_eq!(broken(false, challenge, acknowledged), [Promise::P8]);
+        assert_eq!(broken(true, challenge, acknowledged, true), []);
+        assert_eq!(broken(true, challenge, acknowledged, false), [Promise::P8]);
+        assert_eq!(broken(false, challenge, acknowledged, true), [Promise::P8]);
     }
 }
 
