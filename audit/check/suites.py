@@ -107,6 +107,7 @@ SUITES: dict[str, list[Check]] = {
         trials.tcp_gateway,
         trials.courier_refusals,
         trials.files_and_limits,
+        trials.other_layouts,
     ],
 }
 

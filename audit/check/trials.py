@@ -40,6 +40,11 @@ COURIER = {
     "photo_has_another_size": rf"code {0x10}, code {0x10}, stored \[\]",
     "disk_is_full": rf"{RECEIPT}, code {0x13}, {RECEIPT}, stored \['first'\], {RECEIPT}",
 }
+LAYOUTS = {
+    "ipv6_inside_and_both_outside": "whole=True, replies through the balancer=True",
+    "seed_by_name": "whole=True, replies through the balancer=True",
+    "direct_return": "whole=True, replies through the balancer=False",
+}
 OPERATOR = {
     "tickets": "early data=False, 12 of 12 resumed",
     "certificate_is_renewed": "renewed=True old session=True",
@@ -81,3 +86,8 @@ def courier_refusals(record: Record, verdict: Verdict) -> None:
 def files_and_limits(record: Record, verdict: Verdict) -> None:
     """Nodes: no 0-RTT, resumption anywhere, renewal, secret files, the tunnel's MAC and the session limit"""
     as_documented(record, verdict, OPERATOR)
+
+
+def other_layouts(record: Record, verdict: Verdict) -> None:
+    """Deployment: IPv6 on either side, a seed by name and direct return each carry an echo"""
+    as_documented(record, verdict, LAYOUTS)

@@ -9,7 +9,7 @@ from pathlib import Path
 from . import plan
 from .node import CONFIG, Node
 from .notes import note
-from .shell import must, run
+from .shell import http_get, must, run
 
 SETTINGS = f"""
 [fleet]
@@ -81,7 +81,7 @@ class Fleet:
         """The backends, busiest first."""
 
         async def sessions(node: Node) -> float:
-            _, metrics = await node.get("/metrics")
+            _, metrics = await http_get(node.admin, "/metrics")
             rows = (line.split() for line in metrics.splitlines())
             return sum(float(row[1]) for row in rows if row[:1] == ["homing_sessions"])
 

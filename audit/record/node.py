@@ -88,18 +88,6 @@ class Node:
             while self.status != "ready":
                 await asyncio.sleep(0.05)
 
-    async def get(self, path: str) -> tuple[int, str]:
-        """An admin endpoint's status and body, or 0 if it does not answer within a second."""
-        try:
-            async with asyncio.timeout(1):
-                reader, writer = await asyncio.open_connection(*self.admin)
-                writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
-                head, _, body = (await reader.read()).decode().partition("\r\n\r\n")
-                writer.close()
-                return int(head.split()[1]), body.strip()
-        except (OSError, IndexError):
-            return 0, "down"
-
     @asynccontextmanager
     async def fault(self, what: str, peer: str | None = None) -> AsyncIterator[None]:
         since = time.time()

@@ -33,3 +33,16 @@ async def firewall(*matches: str) -> AsyncIterator[None]:
     await must("nft", f"table {table} {{ chain cut {{ {hook} {rules}}}; }}")
     yield
     await must("nft", f"delete table {table}")
+
+
+async def http_get(address: tuple[str, int], path: str) -> tuple[int, str]:
+    """An admin endpoint's status and body, or 0 if it does not answer within a second."""
+    try:
+        async with asyncio.timeout(1):
+            reader, writer = await asyncio.open_connection(*address)
+            writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
+            head, _, body = (await reader.read()).decode().partition("\r\n\r\n")
+            writer.close()
+            return int(head.split()[1]), body.strip()
+    except (OSError, IndexError):
+        return 0, "down"

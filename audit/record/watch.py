@@ -10,12 +10,13 @@ from pathlib import Path
 from .fleet import Fleet
 from .node import Node
 from .notes import LATE, note
+from .shell import http_get
 
 
 async def readiness(node: Node, changed: Callable[[], None]) -> None:
     while True:
         process = node.process
-        code, body = await node.get("/ready")
+        code, body = await http_get(node.admin, "/ready")
         status = "ready" if code == 200 else body
         if status != node.status and process is node.process:
             node.status = status

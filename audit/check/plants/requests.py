@@ -43,3 +43,8 @@ def tickets_allow_early_data(record: Record) -> None:
 @caught_by(trials.files_and_limits)
 def session_limit_is_ignored(record: Record) -> None:
     misanswer(record, "sessions_are_limited", "admitted", "more admitted")
+
+
+@caught_by(trials.other_layouts)
+def direct_return_is_ignored(record: Record) -> None:
+    misanswer(record, "direct_return", "balancer=False", "balancer=True")

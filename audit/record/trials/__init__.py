@@ -3,7 +3,7 @@
 import asyncio
 
 from ..notes import note
-from . import courier, forwarding, operator, web
+from . import courier, forwarding, layouts, operator, web
 from .bench import Bench
 
 PATIENCE = 15
@@ -12,7 +12,7 @@ PATIENCE = 15
 async def record(binary: str) -> None:
     bench = Bench(binary)
     await bench.start()
-    for module in (web, forwarding, courier, operator):
+    for module in (web, forwarding, courier, layouts, operator):
         for trial in module.TRIALS:
             try:
                 async with asyncio.timeout(PATIENCE):

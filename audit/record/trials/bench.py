@@ -5,7 +5,8 @@ import datetime
 import json
 import os
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -126,6 +127,17 @@ class Bench:
     async def stop(self) -> None:
         self.up.kill()
         await self.up.wait()
+
+
+@asynccontextmanager
+async def running(bench: Bench, *words: str) -> AsyncIterator[None]:
+    process = await bench.spawn(*words)
+    try:
+        yield
+    finally:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
 
 
 def certificate(path: str) -> x509.Certificate:

@@ -11,7 +11,17 @@ from contextlib import asynccontextmanager
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from ..stock_link import Link
-from .bench import PUBLIC, Bench, Connection, Trial, certificate, ending, issue, reply
+from .bench import (
+    PUBLIC,
+    Bench,
+    Connection,
+    Trial,
+    certificate,
+    ending,
+    issue,
+    reply,
+    running,
+)
 
 ALPN = "homing/tcp"
 LOCAL = ("127.0.0.5", 9000)
@@ -138,24 +148,13 @@ async def certificate_expires(bench: Bench) -> str:
 
 
 @asynccontextmanager
-async def connected(bench: Bench) -> AsyncIterator[None]:
-    process = await bench.spawn(
-        *("connect", PUBLIC, "--name", "localhost", "--listen", "{}:{}".format(*LOCAL)),
-        *(
-            "--ca",
-            "fleet/ca.pem",
-            "--cert",
-            "fleet/client.pem",
-            "--key",
-            "fleet/client.key",
-        ),
-    )
-    try:
+async def connected(bench: Bench, address: str = PUBLIC) -> AsyncIterator[None]:
+    options = "--name localhost --ca fleet/ca.pem --cert fleet/client.pem --key fleet/client.key"
+    async with running(
+        bench, "connect", address, "--listen={}:{}".format(*LOCAL), *options.split()
+    ):
         await asyncio.sleep(0.5)
         yield
-    finally:
-        process.terminate()
-        await process.wait()
 
 
 async def round_trip(bench: Bench, size: int) -> bool:
