@@ -32,6 +32,11 @@ def report(name: str, promise: str | None, verdict: Verdict) -> None:
         )
 
 
+def cases_of(faults: list[str]) -> set[str]:
+    """A deadline that is missed by more is still the same case."""
+    return {text.partition(" took ")[0] for text in faults}
+
+
 def faults_after_planting(index: int) -> set[str]:
     """Runs in a forked process, so the planted fault touches only its copy of the record."""
     check, plant = plants[index]
@@ -40,7 +45,7 @@ def faults_after_planting(index: int) -> set[str]:
     except (StopIteration, IndexError):
         return set()
     verdict = judge(check, record)
-    return set(verdict.faults) if verdict.cases else set()
+    return cases_of(verdict.faults) if verdict.cases else set()
 
 
 def missed_plants(verdicts: dict[Check, Verdict]) -> list[str]:
@@ -51,7 +56,7 @@ def missed_plants(verdicts: dict[Check, Verdict]) -> list[str]:
     with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
         found = pool.map(faults_after_planting, range(len(plants)), chunksize=1)
     before = {
-        check: set(judge(check, record).faults if v.faults or v.excused else [])
+        check: cases_of(judge(check, record).faults if v.faults or v.excused else [])
         for check, v in verdicts.items()
     }
     pairs = zip(plants, found, strict=True)
