@@ -192,12 +192,8 @@ impl<I: IdIssuer> Listener<I> {
             self.slots[key as usize].session.handle_timeout(now);
             self.touch(key);
         }
-        let (table_len, generation) = (self.slots.capacity(), self.directory.issuer.generation());
-        for key in self
-            .renewal
-            .step(now, table_len)
-            .map(|place| place % table_len)
-        {
+        let generation = self.directory.issuer.generation();
+        for key in self.renewal.step(now) {
             if let Some(slot) = self.slots.get_mut(key) {
                 slot.session.issued_ids.renew(generation);
                 self.touch(key as u32);

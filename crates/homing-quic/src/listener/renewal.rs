@@ -1,7 +1,5 @@
 //! Visits every session once, at an even pace, after the ID key has changed.
 
-use std::ops::Range;
-
 use crate::Time;
 
 const STEP: u64 = 10_000;
@@ -10,6 +8,8 @@ const STEP: u64 = 10_000;
 #[derive(Debug, Default)]
 pub(super) struct Renewal {
     cursor: usize,
+    /// As it was at the start. Places added since hold only new IDs.
+    table_len: usize,
     left: usize,
     last_step: Time,
     until: Time,
@@ -18,6 +18,7 @@ pub(super) struct Renewal {
 impl Renewal {
     pub fn start(&mut self, now: Time, until: Time, table_len: usize) {
         (self.left, self.last_step, self.until) = (table_len, now, until);
+        self.table_len = table_len;
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -26,23 +27,24 @@ impl Renewal {
         Some(self.last_step.after(gap.max(STEP)).min(self.until))
     }
 
-    /// The places to visit now, to be taken modulo the table's length.
-    pub fn step(&mut self, now: Time, table_len: usize) -> Range<usize> {
-        if self.deadline().is_none_or(|deadline| now < deadline) {
-            return 0..0;
+    /// The places to visit now.
+    pub fn step(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
+        let (start, share, len) = (self.cursor, self.share(now), self.table_len);
+        if share > 0 {
+            (self.cursor, self.left, self.last_step) =
+                ((start + share) % len, self.left - share, now);
         }
-        let (elapsed, span) = (
-            now.micros_since(self.last_step),
-            self.until.micros_since(self.last_step),
-        );
-        let share = if now < self.until {
-            (self.left as u64 * elapsed / span).max(1) as usize
-        } else {
-            self.left
-        };
-        let places = self.cursor..self.cursor + share;
-        (self.cursor, self.left, self.last_step) =
-            (places.end % table_len.max(1), self.left - share, now);
-        places
+        (start..start + share).map(move |place| place % len)
+    }
+
+    fn share(&self, now: Time) -> usize {
+        if self.deadline().is_none_or(|deadline| now < deadline) {
+            return 0;
+        }
+        if now >= self.until {
+            return self.left;
+        }
+        let elapsed = now.micros_since(self.last_step);
+        (self.left as u64 * elapsed / self.until.micros_since(self.last_step)).max(1) as usize
     }
 }

@@ -1,8 +1,11 @@
-//! How a worker's handshakes and sessions are shared among addresses.
+//! How a worker's handshakes and sessions are shared among addresses, and its table of them.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::world::*;
+use crate::frame::{Frame, Frames};
 use crate::*;
 
 const START: Time = Time::from_micros(1_000_000);
@@ -97,4 +100,40 @@ fn forged_first_packets_spend_none_of_their_victims_share() {
     let mut door = Door::new(|config| (config.max_handshakes, config.retry_above) = (20, 18));
     (0..30).for_each(|_| drop(door.dial("192.0.2.1", 1)));
     assert!(door.admits("192.0.2.1"));
+}
+
+#[test]
+fn a_renewal_reaches_every_session_though_the_table_grows_meanwhile() {
+    let mut door = Door::new(|_| {});
+    (0..4).for_each(|_| assert!(door.admits("192.0.2.1")));
+    let spread = Duration::from_millis(100);
+    // One that is overtaken leaves the next to start in the middle.
+    door.listener.renew_ids(door.now, spread);
+    door.now += spread / 2;
+    door.listener.handle_timeout(door.now);
+    door.listener.issuer_mut().rotate();
+    door.listener.renew_ids(door.now, spread);
+    assert!(door.admits("192.0.2.1"));
+    door.now += spread;
+    door.listener.handle_timeout(door.now);
+
+    let (mut renewed, mut buffer) = (HashSet::new(), [0; MAX_DATAGRAM]);
+    while let Some(Transmit { route, len }) = door.listener.poll_transmit(door.now, &mut buffer) {
+        let mut sessions = door.listener.sessions();
+        let (id, session) = sessions.find(|it| it.1.route() == route).unwrap();
+        let packet = session.inspect(Direction::Sent, &mut buffer[..len]);
+        let mut frames = Frames::new(packet.unwrap().payload).flatten();
+        if frames.any(|it| {
+            matches!(
+                it,
+                Frame::NewConnectionId {
+                    retire_prior_to: 1..,
+                    ..
+                }
+            )
+        }) {
+            renewed.insert(id);
+        }
+    }
+    assert_eq!(renewed.len(), 4);
 }
