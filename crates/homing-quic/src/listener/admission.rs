@@ -3,6 +3,7 @@
 use rand_chacha::rand_core::RngCore;
 use rustls::Side;
 
+use super::lobby::Lobby;
 use super::shares::is_spent;
 use super::stateless::{Token, refusal};
 use super::{Listener, Slot};
@@ -11,7 +12,7 @@ use crate::ids::IdSource;
 use crate::protection::{initial_keys, open};
 use crate::wire::header::{LongHeader, MIN_DATAGRAM};
 use crate::{
-    Connection, ConnectionId, DropReason, ErrorCode, ID_BLOCK, IdIssuer, Route, Serial, Time,
+    Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Route, Serial, Time,
 };
 
 /// Replies that wait to be sent. Past this, a flood gets none.
@@ -20,11 +21,12 @@ const MAX_REPLIES: usize = 1024;
 const MIN_FIRST_ID: usize = 8;
 
 impl<I: IdIssuer> Listener<I> {
-    /// The session to pass an Initial packet to, or `None` if it has been answered with a Retry.
+    /// The session to pass an Initial packet to, or `None` if it got a Retry or waits in the lobby.
     pub(super) fn admit(
         &mut self,
         now: Time,
         route: Route,
+        ecn: Ecn,
         header: &LongHeader,
         datagram: &[u8],
     ) -> Result<Option<u32>, DropReason> {
@@ -46,6 +48,8 @@ impl<I: IdIssuer> Listener<I> {
         let origin = route.remote.into();
         let handshakes = self.proven_handshakes.held(origin);
         let sessions = self.sessions.held(origin) + handshakes;
+        // What waits counts too, or forged packets would fill the lobby ahead of proven ones.
+        let unproven = self.unproven + self.lobby.as_ref().map_or(0, Lobby::len);
         let refused = match token {
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
             _ if is_spent(sessions, self.slots.len(), self.config.max_sessions) => {
@@ -54,7 +58,7 @@ impl<I: IdIssuer> Listener<I> {
             Token::Invalid => Some((ErrorCode::INVALID_TOKEN, DropReason::Unauthentic)),
             // Before any cryptography, so that a flood stays cheap.
             Token::Absent
-                if self.unproven >= self.config.retry_above.min(self.config.max_handshakes) =>
+                if unproven >= self.config.retry_above.min(self.config.max_handshakes) =>
             {
                 return self.send_retry(now, route, header).map(|()| None);
             }
@@ -68,6 +72,9 @@ impl<I: IdIssuer> Listener<I> {
             }
             _ => None,
         };
+        if let (None, Some(lobby)) = (refused, &mut self.lobby) {
+            return lobby.enter(route, ecn, datagram).map(|()| None);
+        }
         let keys = initial_keys(&header.destination, Side::Server);
         open(
             &keys,

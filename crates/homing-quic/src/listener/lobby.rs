@@ -1,7 +1,8 @@
 //! Where first packets wait until the worker has time for them.
 //!
 //! A handshake costs as much as fifty packets of a session. Served in the order of arrival, more
-//! of them than the worker can take would fill its socket, and hold up every session.
+//! of them than the worker can take would fill its socket, and hold up every session. A Retry or a
+//! refusal is cheap, and does not wait.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,10 +26,12 @@ pub(super) struct Lobby {
 }
 
 impl Lobby {
+    /// In datagrams of the smallest size.
+    pub fn len(&self) -> usize {
+        self.bytes / MIN_DATAGRAM
+    }
+
     pub fn enter(&mut self, route: Route, ecn: Ecn, datagram: &[u8]) -> Result<(), DropReason> {
-        if datagram.len() < MIN_DATAGRAM {
-            return Err(DropReason::Malformed);
-        }
         if self.bytes + datagram.len() > MAX_WAITING_BYTES {
             return Err(DropReason::Overloaded);
         }

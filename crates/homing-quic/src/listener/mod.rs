@@ -314,10 +314,7 @@ impl<I: IdIssuer> Listener<I> {
             ),
             Header::Long(header) => match self.owner(&header.destination) {
                 None if header.space == Space::Initial => {
-                    if let Some(lobby) = &mut self.lobby {
-                        return lobby.enter(route, ecn, datagram);
-                    }
-                    let Some(key) = self.admit(now, route, &header, datagram)? else {
+                    let Some(key) = self.admit(now, route, ecn, &header, datagram)? else {
                         return Ok(());
                     };
                     Some((key, 0))

@@ -6,8 +6,13 @@ use crate::*;
 fn rushed_by(phones: u16) -> World {
     let mut setup = Setup::new(20);
     setup.server.retry_above = usize::MAX;
-    let config = setup.client_config();
     let mut world = setup.connect();
+    rush(&mut world, phones);
+    world
+}
+
+fn rush(world: &mut World, phones: u16) {
+    let config = Setup::new(20).client_config();
     world.server.listener.put_sessions_first();
     let mut phone = Connection::connect(world.now, &config, 0, [3; 32]).unwrap();
     let mut buffer = [0; MAX_DATAGRAM];
@@ -17,13 +22,14 @@ fn rushed_by(phones: u16) -> World {
     })
     .collect();
     assert_eq!(flight.len(), 2);
-    for port in 1..=phones {
+    let first = world.server.listener.stats().datagrams_received as u16;
+    for port in first..first + phones {
         for mut datagram in flight.clone() {
             let from = ([198, 51, 100, 9], port).into();
+            world.network.totals.entry(from).or_default().0 += datagram.len();
             world.server.receive(world.now, from, &mut datagram);
         }
     }
-    world
 }
 
 fn handshakes(world: &World) -> u64 {
@@ -48,4 +54,20 @@ fn a_worker_that_never_catches_up_still_admits_a_few() {
         assert!(world.server.listener.admit_waiting(now, false));
     }
     assert_eq!(handshakes(&world), 20);
+}
+
+#[test]
+fn a_phone_connects_to_a_busy_worker_through_a_flood_of_forged_first_packets() {
+    let mut world = Setup::new(20).dial();
+    world.server.listener.put_sessions_first();
+    for _ in 0..10 {
+        rush(&mut world, 150);
+    }
+    // The flood brings 5,000 datagrams a second, and takes each place that comes free.
+    for _ in 0..100 {
+        world.server.listener.admit_waiting(world.now, false);
+        rush(&mut world, 50);
+        world.run(20);
+    }
+    assert!(world.phone.session.is_established());
 }
