@@ -18,6 +18,9 @@ pub(super) struct Backend {
     pub send_failures: u64,
     /// `None` once the worker has stopped, which frees its port.
     pub socket: Option<Arc<Socket>>,
+    /// Plants a deadline that is always due.
+    #[cfg(test)]
+    pub is_timer_stuck: bool,
 }
 
 impl Backend {
@@ -27,6 +30,8 @@ impl Backend {
             moves: MoveTimes::default(),
             send_failures: 0,
             socket: Some(socket),
+            #[cfg(test)]
+            is_timer_stuck: false,
         }
     }
 

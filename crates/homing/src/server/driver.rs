@@ -144,6 +144,10 @@ impl Driver {
         let waiting = with_listener!(&mut *engine, it => it.admit_waiting(now, caught_up));
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         self.deadline = if more { now } else { engine.next_timeout() };
+        #[cfg(test)]
+        if state.core.is_timer_stuck {
+            self.deadline = Time::ZERO;
+        }
         self.dispatch(&mut state, now);
         let current = state.core.engine.state();
         drop(state);
@@ -232,4 +236,31 @@ async fn go_to_the_back() {
         Poll::Pending
     })
     .await
+}
+
+#[cfg(all(test, feature = "client"))]
+mod tests {
+    use super::*;
+    use crate::{Client, Server, tls};
+
+    #[tokio::test]
+    async fn a_timer_that_stays_due_does_not_deafen_the_worker() {
+        let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        let chain = vec![identity.cert.der().clone()];
+        let key = identity.signing_key.serialize_der().try_into().unwrap();
+        let config = tls::server_config(chain.clone(), key, b"test").unwrap();
+        let hold = |session: Session| async move { drop(session.closed().await) };
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), config, hold).unwrap();
+        let hub = &server.workers.hubs[0];
+        hub.state.lock().core.is_timer_stuck = true;
+        hub.state.lock().touch();
+        while hub.state.lock().dirty {
+            thread::yield_now();
+        }
+
+        let config = tls::client_config(server.local_addr(), "localhost", chain, b"test");
+        let client = Client::new(config.unwrap()).unwrap();
+        let dialled = tokio::time::timeout(Duration::from_secs(30), client.session()).await;
+        assert!(matches!(dialled, Ok(Ok(_))));
+    }
 }
