@@ -18,10 +18,19 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);
 
+/// A phone that sends after this long without doing so has chosen its own moment. If a reset comes
+/// straight back, no crowd has had one with it.
+const QUIET: Duration = Duration::from_secs(1);
+const STRAIGHT_BACK: Duration = Duration::from_millis(250);
+
 pub(super) struct Backoff {
     /// The generator's next key. A whole generator would be ten times the size.
     seed: [u8; 32],
     connected_at: Time,
+    last_sent: Time,
+    /// When it last sent after being quiet.
+    woke: Time,
+    was_reset: bool,
     failures: u8,
     timeouts: u8,
 }
@@ -31,6 +40,9 @@ impl Backoff {
         Self {
             seed,
             connected_at: Time::ZERO,
+            last_sent: Time::ZERO,
+            woke: Time::ZERO,
+            was_reset: false,
             failures: 0,
             timeouts: 0,
         }
@@ -63,7 +75,21 @@ impl Backoff {
         self.timeouts = 0;
     }
 
+    pub fn on_sent(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.last_sent, now) >= QUIET {
+            self.woke = now;
+        }
+    }
+
+    pub fn on_reset(&mut self) {
+        self.forgive();
+        self.was_reset = true;
+    }
+
     pub fn pause_after_session(&mut self, now: Time) -> Duration {
+        if std::mem::take(&mut self.was_reset) && now - self.woke < STRAIGHT_BACK {
+            return Duration::ZERO;
+        }
         if now - self.connected_at >= SETTLED {
             self.forgive();
         }
@@ -86,5 +112,27 @@ impl Backoff {
 
     fn up_to(&mut self, longest: Duration) -> Duration {
         longest * u32::from(u16::from_le_bytes(self.draw())) / u32::from(u16::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_reset_that_answers_a_quiet_phones_first_packet_brings_no_pause() {
+        let pause = |sent: &[u64], reset: bool| {
+            let at = |millis| Time::ZERO + Duration::from_millis(millis);
+            let mut backoff = Backoff::new([1; 32]);
+            sent.iter().for_each(|&millis| backoff.on_sent(at(millis)));
+            if reset {
+                backoff.on_reset();
+            }
+            backoff.pause_after_session(at(9100))
+        };
+        assert!(pause(&[5000, 9000], true).is_zero());
+        assert!(!pause(&[5000, 9000], false).is_zero());
+        assert!(!pause(&[5000, 8700], true).is_zero());
+        assert!(!pause(&[8500, 9000], true).is_zero());
     }
 }

@@ -86,7 +86,8 @@ impl Dialer {
     }
 
     /// Asks for a session, unless one is open or on its way. The first is dialled at once, later
-    /// ones after a random pause, so that a dead backend's phones do not all return together.
+    /// ones after a random pause, so that a dead backend's phones do not all return together. A
+    /// quiet phone whose first packet draws a reset is not in that crowd, and does not pause.
     pub fn dial(&mut self, now: Time) {
         if matches!(self.goal, Goal::Satisfied) && self.current().is_none() {
             self.goal = Goal::DialAt(match self.next_number {
@@ -207,8 +208,9 @@ impl Dialer {
             let transmit = slot.connection.poll_transmit(now, buffer)?;
             Some((slot.number, transmit))
         });
-        if transmit.is_none() {
-            self.drop_drained();
+        match transmit {
+            Some(_) => self.backoff.on_sent(now),
+            None => self.drop_drained(),
         }
         transmit
     }
@@ -249,7 +251,7 @@ impl Dialer {
             (Event::Closed, Role::Current, _) => {
                 slot.role = Role::Former;
                 if slot.connection.close_reason() == Some(&CloseReason::Reset) {
-                    self.backoff.forgive();
+                    self.backoff.on_reset();
                 }
             }
             _ => {}
