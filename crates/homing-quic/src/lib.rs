@@ -38,6 +38,7 @@ pub use event::*;
 pub use id::*;
 #[cfg(feature = "server")]
 pub use listener::*;
+pub use paths::{LATE_RESET_LEN, SMALL_DATAGRAM};
 pub use streams::{Dir, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};

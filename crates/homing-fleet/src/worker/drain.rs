@@ -13,7 +13,7 @@ pub const DRAINED: u64 = 0;
 const STEP: Duration = Duration::from_millis(20);
 
 /// For balancers to stop placing sessions here, before the first is asked to go elsewhere.
-const NOTICE: Duration = Duration::from_millis(60);
+const HEAD_START: Duration = Duration::from_millis(60);
 
 /// Between passes over the sessions that remain.
 const PASS: Duration = Duration::from_millis(250);
@@ -23,15 +23,37 @@ const PASS: Duration = Duration::from_millis(250);
 const ASKING_GAP: Duration = Duration::from_millis(2);
 const ASKING_PART: u32 = 2;
 
+/// A phone whose NAT rebinds before its turn cannot be asked, so each is first told when the turns
+/// will end. That costs a small packet and no handshake, so 125,000 a second can be told.
+const NOTICE_GAP: Duration = Duration::from_micros(8);
+const NOTICE_STEP: Duration = Duration::from_millis(2);
+
 pub(super) struct Drain {
     /// When the sessions that remain are closed.
     deadline: Time,
     next_step: Time,
-    /// The sessions still to visit in this pass, and when it ends.
-    pass: Vec<SessionId>,
-    pass_ends: Time,
+    asking: Pass,
     next_pass: Time,
+    notifying: Pass,
+    next_notice: Time,
+    /// How many sessions had ever started when the last pass of notices began.
+    notified: u64,
     closed: bool,
+}
+
+/// One visit to each session, at an even pace.
+#[derive(Default)]
+struct Pass {
+    left: Vec<SessionId>,
+    ends: Time,
+}
+
+impl Pass {
+    fn take_step(&mut self, now: Time, step: Duration) -> Vec<SessionId> {
+        let steps_left = 1 + ((self.ends - now).as_micros() / step.as_micros()) as usize;
+        let keep = self.left.len() - self.left.len().div_ceil(steps_left);
+        self.left.split_off(keep)
+    }
 }
 
 impl Drain {
@@ -39,10 +61,12 @@ impl Drain {
         let deadline = now + grace.saturating_sub(STEP);
         Self {
             deadline,
-            next_step: deadline.min(now + NOTICE),
-            pass: Vec::new(),
-            pass_ends: now,
+            next_step: deadline.min(now + HEAD_START),
+            asking: Pass::default(),
             next_pass: now,
+            notifying: Pass::default(),
+            next_notice: now,
+            notified: 0,
             closed: false,
         }
     }
@@ -51,11 +75,23 @@ impl Drain {
         if !self.closed {
             self.deadline = self.deadline.min(Self::new(now, grace).deadline);
             self.next_step = self.next_step.min(self.deadline);
+            self.asking.ends = self.asking.ends.min(self.asking_limit(now));
+            self.next_pass = self.next_pass.min(self.asking.ends + PASS);
+            self.notifying.ends = self.notifying.ends.min(self.asking.ends);
         }
     }
 
     pub fn next_step(&self) -> Time {
-        self.next_step
+        self.next_step.min(self.next_notice)
+    }
+
+    fn asking_limit(&self, now: Time) -> Time {
+        now + (self.deadline - now) / ASKING_PART
+    }
+
+    /// When a pass of requests that began now would end.
+    fn asking_ends(&self, now: Time, sessions: usize) -> Time {
+        (now + ASKING_GAP * sessions as u32).min(self.asking_limit(now))
     }
 }
 
@@ -64,6 +100,16 @@ impl Worker {
         let Some(mut drain) = self.drain.take() else {
             return;
         };
+        if now >= drain.next_notice {
+            self.notify_some(now, &mut drain);
+        }
+        if now >= drain.next_step {
+            self.advance_drain(now, &mut drain);
+        }
+        self.drain = Some(drain);
+    }
+
+    fn advance_drain(&mut self, now: Time, drain: &mut Drain) {
         drain.next_step = now + STEP;
         if drain.closed {
             // The closes have been sent. Balancers now reset the phones that missed theirs.
@@ -82,25 +128,21 @@ impl Worker {
             for id in self.open_sessions().collect::<Vec<_>>() {
                 self.close_drained(now, id);
             }
-            drain.closed = true;
+            (drain.closed, drain.next_notice) = (true, Time::NEVER);
         } else {
-            self.ask_some(now, &mut drain);
+            self.ask_some(now, drain);
             drain.next_step = drain.next_step.min(drain.deadline);
         }
-        self.drain = Some(drain);
     }
 
     /// Later passes find the sessions that were still shaking hands during the first.
     fn ask_some(&mut self, now: Time, drain: &mut Drain) {
-        if drain.pass.is_empty() && now >= drain.next_pass {
-            drain.pass = self.open_sessions().collect();
-            let unhurried = ASKING_GAP * drain.pass.len() as u32;
-            drain.pass_ends = now + unhurried.min((drain.deadline - now) / ASKING_PART);
-            drain.next_pass = drain.pass_ends + PASS;
+        if drain.asking.left.is_empty() && now >= drain.next_pass {
+            drain.asking.left = self.open_sessions().collect();
+            drain.asking.ends = drain.asking_ends(now, drain.asking.left.len());
+            drain.next_pass = drain.asking.ends + PASS;
         }
-        let steps_left = 1 + ((drain.pass_ends - now).as_micros() / STEP.as_micros()) as usize;
-        let keep = drain.pass.len() - drain.pass.len().div_ceil(steps_left);
-        for id in drain.pass.split_off(keep) {
+        for id in drain.asking.take_step(now, STEP) {
             // Another vendor's client cannot be asked, so its session ends once it is idle.
             let session = self.listener.session_mut(id);
             if session.is_some_and(|session| !session.ask_to_move() && session.open_streams() == 0)
@@ -108,6 +150,30 @@ impl Worker {
                 self.close_drained(now, id);
             }
         }
+    }
+
+    fn notify_some(&mut self, now: Time, drain: &mut Drain) {
+        let stats = self.listener.stats();
+        if drain.notifying.left.is_empty() && drain.notified != stats.sessions_started {
+            drain.notified = stats.sessions_started;
+            drain.notifying.left = self.open_sessions().collect();
+            // Every phone sends within its keep-alive, so a longer grace leaves time to spare.
+            let keep_alive = self.server.transport.keep_alive.unwrap_or(Duration::MAX);
+            let spare = (drain.deadline - now).saturating_sub(keep_alive) / 2;
+            drain.notifying.ends = now + spare.max(NOTICE_GAP * drain.notifying.left.len() as u32);
+        }
+        let turns_end = if drain.asking.left.is_empty() {
+            drain.asking_ends(now + HEAD_START, stats.sessions as usize)
+        } else {
+            drain.asking.ends
+        };
+        for id in drain.notifying.take_step(now, NOTICE_STEP) {
+            if let Some(session) = self.listener.session_mut(id) {
+                session.give_notice(turns_end + STEP);
+            }
+        }
+        let done = drain.notifying.left.is_empty();
+        drain.next_notice = now + if done { 5 * STEP } else { NOTICE_STEP };
     }
 
     fn is_empty(&self) -> bool {

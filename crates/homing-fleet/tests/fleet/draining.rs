@@ -149,3 +149,16 @@ fn a_second_drain_can_only_shorten_the_grace() {
         Some(CloseReason::Application { .. })
     ));
 }
+
+#[test]
+fn a_phone_whose_nat_rebinds_before_its_turn_still_moves_in_time() {
+    let mut rig = Rig::busy(2, 1, 300);
+    rig.phones.iter_mut().for_each(|phone| phone.every = None);
+    rig.run(secs(1));
+    let start = rig.now;
+    rig.workers[0].core.drain(start, secs(2));
+    rig.run(ms(50));
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    rig.run(ms(1000));
+    assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_some()));
+}

@@ -112,7 +112,7 @@ impl Connection {
             closing: None,
             ping_owed: false,
             handshake_done: None,
-            drain_request: None,
+            drain: super::Drain::new(),
             next_skipped_number: 32 + key.hash("first skip") % 256,
             moves: 0,
             bytes_received: 0,
@@ -191,6 +191,7 @@ impl Connection {
             return;
         };
         self.homing = peer.homing && self.config.extensions;
+        self.drain.set_peer_revision(peer.homing_revision);
         self.streams.set_peer_limits(peer);
         self.recovery.set_peer_limits(peer, &self.config);
         self.idle

@@ -1,6 +1,7 @@
 //! A session. It owns its parts and passes things between them; the decisions are theirs.
 
 mod closing;
+mod drain;
 mod establish;
 #[cfg(all(test, feature = "server"))]
 mod forge;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 
 use self::closing::Closing;
+use self::drain::Drain;
 use self::idle::Idle;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
@@ -59,7 +61,7 @@ pub struct Connection {
     /// The next packet on the active path must be ack-eliciting and non-probing.
     ping_owed: bool,
     handshake_done: Option<Delivery>,
-    drain_request: Option<Delivery>,
+    drain: Drain,
     next_skipped_number: u64,
     moves: u32,
     bytes_received: u64,
@@ -104,20 +106,6 @@ impl Connection {
     /// The validated path that the session runs on, or last ran on.
     pub fn route(&self) -> Route {
         self.paths.route()
-    }
-
-    /// Server: asks the client to open another session, and raises `Event::Draining` here. False
-    /// if the client is not Homing's, and so cannot be told.
-    pub fn ask_to_move(&mut self) -> bool {
-        if self.drain_request.is_none() && self.is_established() && self.paths.is_server() {
-            self.drain_request = Some(if self.homing {
-                Delivery::Unsent
-            } else {
-                Delivery::Acked
-            });
-            self.streams.events.push(Event::Draining);
-        }
-        self.homing
     }
 
     pub fn close_reason(&self) -> Option<&CloseReason> {

@@ -4,11 +4,11 @@ use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
 use crate::paths::{Arrival, ProbeData, Repeat};
 use crate::protection::Opened;
-use crate::recovery::{Delivery, Fate, Novelty, SentFrame, Settled};
+use crate::recovery::{Fate, Novelty, SentFrame, Settled};
 use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
-    CloseReason, Direction, DropReason, Ecn, ErrorCode, Event, Plaintext, ResetToken, Route, Space,
-    Time, TransportError,
+    CloseReason, Direction, DropReason, Ecn, ErrorCode, Plaintext, ResetToken, Route, Space, Time,
+    TransportError,
 };
 
 /// RFC 9000 §10.3.
@@ -243,19 +243,21 @@ impl Connection {
                 self.on_peer_close(now, application, code, reason);
             }
             _ if space != Space::Data => return misplaced("a frame that needs 1-RTT keys"),
-            Frame::Drain if !self.homing => {
+            Frame::Drain | Frame::DrainNotice { .. } if !self.homing => {
                 return Err(ErrorCode::FRAME_ENCODING_ERROR.because("an unknown frame"));
             }
-            Frame::HandshakeDone | Frame::NewToken(_) | Frame::Drain if self.paths.is_server() => {
+            Frame::HandshakeDone
+            | Frame::NewToken(_)
+            | Frame::Drain
+            | Frame::DrainNotice { .. }
+                if self.paths.is_server() =>
+            {
                 return misplaced("a frame that only a server sends");
             }
             Frame::HandshakeDone => self.confirm(now),
             Frame::PathResponse(data) => self.on_receipt(|sent| sent.challenge == Some(data)),
-            Frame::Drain => {
-                if self.drain_request.replace(Delivery::Acked).is_none() {
-                    self.streams.events.push(Event::Draining);
-                }
-            }
+            Frame::Drain => self.on_asked_to_move(),
+            Frame::DrainNotice { millis } => self.drain.on_notice(now, millis),
             Frame::NewConnectionId {
                 sequence,
                 retire_prior_to,
@@ -312,7 +314,7 @@ impl Connection {
             SentFrame::NewId(sequence) if fate == Fate::Lost => self.issued_ids.on_lost(sequence),
             SentFrame::RetireId(sequence) => self.peer_ids.settle(sequence, fate),
             SentFrame::HandshakeDone => self.handshake_done = Some(fate.into()),
-            SentFrame::Drain => self.drain_request = Some(fate.into()),
+            SentFrame::Drain | SentFrame::DrainNotice => self.drain.settle(frame, fate),
             frame => self.streams.settle(frame, fate),
         }
     }

@@ -14,6 +14,7 @@ impl Connection {
             .idle_deadline()
             .min(self.paths.deadline())
             .min(self.gate.deadline())
+            .min(self.drain.deadline())
             .min(self.issued_ids.deadline());
         if let Some(handshake) = &self.handshake {
             next = next.min(handshake.deadline);
@@ -53,6 +54,9 @@ impl Connection {
         }
         if let Err(error) = self.issued_ids.check_deadline(now) {
             return self.fail(now, error);
+        }
+        if self.drain.deadline() <= now {
+            self.on_asked_to_move();
         }
         if self.paths.deadline() <= now {
             self.review_paths(now);

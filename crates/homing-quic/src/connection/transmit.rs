@@ -199,7 +199,7 @@ impl Connection {
 
     fn has_control_frames(&self) -> bool {
         self.handshake_done == Some(Delivery::Unsent)
-            || self.drain_request == Some(Delivery::Unsent)
+            || self.drain.has_unsent()
             || self.issued_ids.has_unsent()
             || self.peer_ids.has_unsent()
             || self
@@ -230,6 +230,7 @@ impl Connection {
         }
         let mut frames = SentFrames::new();
         if plan.small {
+            self.drain.write_frame(now, out, &mut frames);
             self.write_control_frames(out, &mut frames, source);
         }
         if plan.small || plan.bulk {
@@ -254,18 +255,10 @@ impl Connection {
         sent: &mut SentFrames,
         source: Option<&dyn IdSource>,
     ) {
-        for (state, kind, frame) in [
-            (
-                &mut self.handshake_done,
-                kind::HANDSHAKE_DONE,
-                SentFrame::HandshakeDone,
-            ),
-            (&mut self.drain_request, kind::DRAIN, SentFrame::Drain),
-        ] {
-            if *state == Some(Delivery::Unsent) && out.try_varints(&[kind]) {
-                *state = Some(Delivery::InFlight);
-                sent.push(frame);
-            }
+        if self.handshake_done == Some(Delivery::Unsent) && out.try_varints(&[kind::HANDSHAKE_DONE])
+        {
+            self.handshake_done = Some(Delivery::InFlight);
+            sent.push(SentFrame::HandshakeDone);
         }
         self.peer_ids.write_frames(out, sent);
         if let Some(source) = source {

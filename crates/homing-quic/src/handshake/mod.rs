@@ -76,6 +76,7 @@ pub(crate) fn local_parameters(
         max_streams_uni: config.max_uni_streams.into(),
         id_limit: id_limit(side, config).into(),
         homing: config.extensions,
+        homing_revision: config.extensions.into(),
         initial_source_id: Some(id),
         ..Parameters::default()
     }

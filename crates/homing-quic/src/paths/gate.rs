@@ -11,7 +11,14 @@ const MAX_WAITING: usize = 16;
 const FIRST_FLIGHT: u8 = 3;
 const FIRST_FLIGHT_WINDOW: u64 = 50_000;
 
-/// What may be sent to an address that is not validated: three times what came from it.
+/// No datagram of only acknowledgements and path responses from Homing's client is longer.
+pub const SMALL_DATAGRAM: usize = 224;
+/// If the server dies, a balancer may answer each small datagram with a reset of this length, even
+/// one that the server has answered already. It is the shortest that RFC 9000 §10.3 allows.
+pub const LATE_RESET_LEN: usize = 21;
+
+/// What may be sent to an address that is not validated: three times what came from it, less what
+/// a balancer may yet send.
 #[derive(Clone, Copy, Debug, Default)]
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 pub(crate) struct Budget(u32);
@@ -19,7 +26,9 @@ pub(crate) struct Budget(u32);
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 impl Budget {
     pub fn earn(&mut self, received: usize) {
-        self.0 = self.0.saturating_add(3 * received as u32);
+        let kept_back = LATE_RESET_LEN * usize::from(received <= SMALL_DATAGRAM);
+        let earned = (3 * received).saturating_sub(kept_back);
+        self.0 = self.0.saturating_add(earned as u32);
     }
 
     pub fn left(self) -> usize {

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 pub(crate) use self::challenge::SessionKey;
 pub(crate) use self::client::ClientPaths;
 pub(crate) use self::gate::{Cargo, Gate, Repeat};
+pub use self::gate::{LATE_RESET_LEN, SMALL_DATAGRAM};
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
 use crate::event_queue::EventQueue;

@@ -66,6 +66,7 @@ pub(crate) enum SentFrame {
     RetireId(u64),
     HandshakeDone,
     Drain,
+    DrainNotice,
 }
 
 pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;

@@ -247,3 +247,23 @@ fn a_reset_ends_the_session_only_with_the_token_of_an_id_in_use() {
         Some(&CloseReason::Reset)
     );
 }
+
+#[test]
+fn a_client_that_has_had_notice_moves_at_its_end_unasked() {
+    for extensions in [true, false] {
+        let mut setup = Setup::new(20);
+        setup.server.transport = Arc::new(TransportConfig {
+            extensions,
+            ..Default::default()
+        });
+        let mut world = setup.connect();
+        let due = world.now + std::time::Duration::from_secs(2);
+        world.server.session().give_notice(due);
+        world.run(1990);
+        assert!(!world.phone.events.contains(&Event::Draining));
+        world.run(30);
+        assert_eq!(world.phone.events.contains(&Event::Draining), extensions);
+        assert!(!world.server.events.contains(&Event::Draining));
+        world.echo(1);
+    }
+}

@@ -37,6 +37,8 @@ pub(crate) mod kind {
     pub const HANDSHAKE_DONE: u64 = 0x1e;
     /// Homing's own; sent only to a client that offered the `homing` transport parameter.
     pub const DRAIN: u64 = 0x3d48;
+    /// Homing's own, from revision 1.
+    pub const DRAIN_NOTICE: u64 = 0x3d4f;
 }
 
 /// The most streams of one kind that a session can ever have (RFC 9000 §4.6).
@@ -103,6 +105,10 @@ pub enum Frame<'a> {
     },
     HandshakeDone,
     Drain,
+    /// The client is to act on a `Drain` after this long, whether or not one has come.
+    DrainNotice {
+        millis: u64,
+    },
 }
 
 impl Frame<'_> {
@@ -287,6 +293,9 @@ fn parse<'a>(r: &mut Reader<'a>) -> Option<Frame<'a>> {
         }
         HANDSHAKE_DONE => Frame::HandshakeDone,
         DRAIN => Frame::Drain,
+        DRAIN_NOTICE => Frame::DrainNotice {
+            millis: r.varint()?,
+        },
         _ => return None,
     })
 }

@@ -12,6 +12,8 @@ const INITIAL_SOURCE_ID: u64 = 0x0f;
 const RETRY_SOURCE_ID: u64 = 0x10;
 /// Empty. Its sender follows Homing's extensions, which apply when both ends send it.
 const HOMING: u64 = 0x3d48_4f4d;
+/// An integer: the latest revision of those extensions that its sender knows.
+const HOMING_REVISION: u64 = 0x3d48_4f4e;
 
 /// What one end declares in its handshake.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,7 @@ pub struct Parameters {
     pub id_limit: u64,
     pub migration_disabled: bool,
     pub homing: bool,
+    pub homing_revision: u64,
     pub initial_source_id: Option<ConnectionId>,
     pub original_destination_id: Option<ConnectionId>,
     pub retry_source_id: Option<ConnectionId>,
@@ -52,6 +55,7 @@ impl Default for Parameters {
             id_limit: 2,
             migration_disabled: false,
             homing: false,
+            homing_revision: 0,
             initial_source_id: None,
             original_destination_id: None,
             retry_source_id: None,
@@ -103,7 +107,7 @@ impl Parameters {
         buffer[..len].to_vec()
     }
 
-    fn integers(&mut self) -> [(u64, &mut u64); 11] {
+    fn integers(&mut self) -> [(u64, &mut u64); 12] {
         [
             (0x01, &mut self.idle_timeout_ms),
             (0x03, &mut self.max_udp_payload),
@@ -116,6 +120,7 @@ impl Parameters {
             (0x0a, &mut self.ack_delay_exponent),
             (0x0b, &mut self.max_ack_delay_ms),
             (0x0e, &mut self.id_limit),
+            (HOMING_REVISION, &mut self.homing_revision),
         ]
     }
 

@@ -1,0 +1,112 @@
+//! A stopping server's request that the client open another session.
+
+use std::time::Duration;
+
+use super::Connection;
+use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
+use crate::wire::frame::kind;
+use crate::wire::varint::Writer;
+use crate::{Event, Time};
+
+/// The revision of Homing's extensions that added the notice.
+const NOTICE_REVISION: u64 = 1;
+
+#[derive(Debug)]
+pub(super) struct Drain {
+    request: Option<Delivery>,
+    notice: Option<Delivery>,
+    /// The time that the notice names.
+    due: Time,
+    peer_knows_notice: bool,
+}
+
+impl Drain {
+    pub fn new() -> Self {
+        Self {
+            request: None,
+            notice: None,
+            due: Time::NEVER,
+            peer_knows_notice: false,
+        }
+    }
+
+    pub fn set_peer_revision(&mut self, revision: u64) {
+        self.peer_knows_notice = revision >= NOTICE_REVISION;
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.request.or(self.notice) == Some(Delivery::Unsent)
+    }
+
+    /// The request makes a notice needless.
+    pub fn write_frame(&mut self, now: Time, out: &mut Writer<'_>, sent: &mut SentFrames) {
+        if !self.has_unsent() {
+            return;
+        }
+        if self.request.is_some() {
+            if out.try_varints(&[kind::DRAIN]) {
+                self.request = Some(Delivery::InFlight);
+                sent.push(SentFrame::Drain);
+            }
+        } else if out.try_varints(&[kind::DRAIN_NOTICE, self.due.micros_since(now) / 1000]) {
+            self.notice = Some(Delivery::InFlight);
+            sent.push(SentFrame::DrainNotice);
+        }
+    }
+
+    pub fn settle(&mut self, frame: SentFrame, fate: Fate) {
+        match frame {
+            SentFrame::DrainNotice => self.notice = Some(fate.into()),
+            _ => self.request = Some(fate.into()),
+        }
+    }
+
+    pub fn on_notice(&mut self, now: Time, millis: u64) {
+        let wait = Duration::from_millis(millis.min(u32::MAX.into()));
+        self.due = self.due.min(now + wait);
+    }
+
+    /// When a client that has had notice stops waiting to be asked.
+    pub fn deadline(&self) -> Time {
+        match (self.request, self.notice) {
+            (None, None) => self.due,
+            _ => Time::NEVER,
+        }
+    }
+}
+
+impl Connection {
+    /// Server: asks the client to open another session, and raises `Event::Draining` here. False
+    /// if the client is not Homing's, and so cannot be told.
+    pub fn ask_to_move(&mut self) -> bool {
+        if self.drain.request.is_none() && self.is_established() && self.paths.is_server() {
+            self.drain.request = Some(if self.homing {
+                Delivery::Unsent
+            } else {
+                Delivery::Acked
+            });
+            self.streams.events.push(Event::Draining);
+        }
+        self.homing
+    }
+
+    /// Server: has the client move at `due` even if no request reaches it, as none will once its
+    /// NAT has rebound. Does nothing if it has had notice, or is too old to know of them.
+    pub fn give_notice(&mut self, due: Time) {
+        let drain = &mut self.drain;
+        if self.homing
+            && drain.peer_knows_notice
+            && self.paths.is_server()
+            && drain.notice.is_none()
+        {
+            (drain.notice, drain.due) = (Some(Delivery::Unsent), due);
+        }
+    }
+
+    /// Client: the request has come, or its notice has run out.
+    pub(super) fn on_asked_to_move(&mut self) {
+        if self.drain.request.replace(Delivery::Acked).is_none() {
+            self.streams.events.push(Event::Draining);
+        }
+    }
+}
