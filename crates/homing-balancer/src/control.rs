@@ -87,8 +87,11 @@ impl Control {
     fn publish(&mut self) -> io::Result<()> {
         let view = self.core.view();
         if !Arc::ptr_eq(&self.shared.view.lock(), view) {
-            *self.shared.view.lock() = view.clone();
+            let earlier = std::mem::replace(&mut *self.shared.view.lock(), view.clone());
             self.shared.announce_change();
+            if view.has_deaths_since(&earlier) {
+                self.shared.wake_all();
+            }
             if let Some(xdp) = &self.shared.xdp {
                 xdp.lock().update(view).map_err(io::Error::other)?;
             }

@@ -92,7 +92,7 @@ impl PacketThread {
             if !waker.is_empty() {
                 rustix::io::read(&lane.waker, &mut [0; 8])?;
             }
-            self.take_up_changes();
+            self.take_up_changes(&lane.tally);
 
             let now = shared.now();
             if tunnel.contains(PollFlags::ERR) {
@@ -122,12 +122,19 @@ impl PacketThread {
         Ok(())
     }
 
-    fn take_up_changes(&mut self) {
+    fn take_up_changes(&mut self, tally: &Tally) {
         let generation = self.shared.generation();
         if generation != self.generation {
             self.generation = generation;
             self.forwarder.set_view(self.shared.view.lock().clone());
             self.public = self.shared.sockets.lock().public.sockets[self.index].clone();
+            let now = self.shared.now();
+            while let Some(reset) = self.forwarder.poll_late_reset(now) {
+                tally.resets.add(1);
+                let envelope = to_phone(&self.public, reset.client, reset.public, 0);
+                self.to_phones.push(envelope, &[&reset.bytes]);
+            }
+            self.flush(tally);
         }
     }
 

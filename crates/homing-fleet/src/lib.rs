@@ -13,6 +13,7 @@ mod event;
 mod keys;
 mod message;
 mod node;
+mod probe;
 mod report;
 mod secret;
 mod stored;

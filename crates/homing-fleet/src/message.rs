@@ -58,7 +58,7 @@ pub(crate) struct Beat {
     pub news: EpochNews,
     /// The sender has served before: in this run, or by its state file.
     pub veteran: bool,
-    /// From a balancer, some of the others that it hears.
+    /// From a balancer, some of the others that it hears. From a worker, some that it knows of.
     pub balancers: Vec<SocketAddr>,
     /// The receiver should beat back at once.
     pub urgent: bool,

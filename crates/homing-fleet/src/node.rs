@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub keys: Arc<Keys>,
     pub epoch: Epoch,
     pub rng: ChaCha12Rng,
+    /// The latest time that any other node has echoed.
+    pub reached: Option<Time>,
     state: State,
     had_state: bool,
     is_balancer: bool,
@@ -45,6 +47,8 @@ pub(crate) struct Contact {
     pub stamp: Stamp,
     serial: u64,
     pub heard: Option<Time>,
+    /// The time that it echoed: what was sent to it then has arrived.
+    pub reached: Option<Time>,
 }
 
 impl Node {
@@ -75,6 +79,7 @@ impl Node {
             is_balancer,
             run: rng.next_u64() | 1,
             rng,
+            reached: None,
             serial: 0,
             outbox: VecDeque::new(),
             events: damage.into_iter().collect(),
@@ -212,7 +217,9 @@ impl Node {
                 stamp: message.stamp,
                 serial: message.serial,
                 heard: Some(now),
+                reached: Some(echoed),
             };
+            self.reached = self.reached.max(message.from.and(Some(echoed)));
         } else if !matches!(message.body, Body::Challenge { .. } | Body::Response(_)) {
             let from_balancer = self.is_balancer;
             self.send(
@@ -225,15 +232,24 @@ impl Node {
         fresh
     }
 
+    pub fn stamp(&self, now: Time) -> Stamp {
+        Stamp {
+            run: self.run,
+            micros: now.as_micros(),
+        }
+    }
+
+    /// The time on a stamp, if it is this process's own.
+    pub fn read(&self, stamp: Stamp) -> Option<Time> {
+        (stamp.run == self.run).then_some(Time::from_micros(stamp.micros))
+    }
+
     /// Sends a copy under each secret held, so that a node with either one hears it.
     pub fn send(&mut self, now: Time, to: SocketAddr, echo: Stamp, body: Body) {
         self.serial += 1;
         let message = Message {
             from: Some(self.address),
-            stamp: Stamp {
-                run: self.run,
-                micros: now.as_micros(),
-            },
+            stamp: self.stamp(now),
             serial: self.serial,
             echo,
             body,

@@ -28,6 +28,9 @@ pub const ISOLATED_AFTER: Duration = Duration::from_secs(3);
 /// From a report that a worker's port is closed to the verdict, if no balancer hears it meanwhile.
 pub const CLOSED_VERDICT: Duration = Duration::from_millis(300);
 
+/// The same, if a balancer that was heard until now does not answer.
+pub const CLOSED_VERDICT_UNANSWERED: Duration = Duration::from_millis(500);
+
 /// Between questions about a worker whose port was reported closed.
 pub const CLOSED_INQUIRY: Duration = Duration::from_millis(100);
 

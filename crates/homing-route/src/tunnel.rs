@@ -30,6 +30,8 @@ pub enum Kind {
     Relayed = 2,
     /// A message between nodes. The MAC covers all of it.
     Control = 3,
+    /// A balancer's test of the way to a worker, passed from node to node. The MAC covers all of it.
+    Probe = 4,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,6 +158,7 @@ impl Header<Endpoint> {
             (VERSION, 1) => Kind::ToPhone,
             (VERSION, 2) => Kind::Relayed,
             (VERSION, 3) => Kind::Control,
+            (VERSION, 4) => Kind::Probe,
             _ => return None,
         };
         Some(Self {
@@ -177,7 +180,7 @@ impl Header<Endpoint> {
 #[inline]
 fn covered(kind: Kind, payload: &[u8]) -> &[u8] {
     match payload.first_chunk::<COVERED_LEN>() {
-        Some(start) if kind != Kind::Control => start,
+        Some(start) if !matches!(kind, Kind::Control | Kind::Probe) => start,
         _ => payload,
     }
 }

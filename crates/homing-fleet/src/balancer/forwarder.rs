@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use homing_quic::{Time, stateless_reset};
+use homing_quic::{LATE_RESET_LEN, SMALL_DATAGRAM, Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
 use homing_route::{Owner, Route, route};
 use rand_chacha::ChaCha12Rng;
@@ -12,7 +12,9 @@ use rustc_hash::FxHashSet;
 
 use super::View;
 use super::guard::Guard;
+use super::recent::Recent;
 use super::view::Reach;
+use crate::probe::{Hop, Probe};
 
 /// Of each kind, between two calls of `take_sightings`.
 const MAX_SIGHTINGS: usize = 1 << 15;
@@ -84,10 +86,20 @@ pub struct Sightings {
     pub(super) strangers: FxHashSet<Owner>,
 }
 
+/// The answer to a packet that was forwarded just before its owner was declared dead.
+#[derive(Clone, Copy, Debug)]
+pub struct LateReset {
+    pub client: SocketAddr,
+    /// The address to send it from.
+    pub public: SocketAddr,
+    pub bytes: [u8; LATE_RESET_LEN],
+}
+
 /// One packet thread's share of a balancer. Losing it changes no routing.
 pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
+    recent: Recent,
     sightings: Sightings,
     rng: ChaCha12Rng,
 }
@@ -99,6 +111,7 @@ impl Forwarder {
         Self {
             view,
             guard: Guard::new(&mut rng),
+            recent: Recent::new(),
             sightings: Sightings::default(),
             rng,
         }
@@ -108,8 +121,30 @@ impl Forwarder {
         &self.view
     }
 
+    /// Drain [`Forwarder::poll_late_reset`] next.
     pub fn set_view(&mut self, view: Arc<View>) {
+        if view.has_deaths_since(&self.view) {
+            self.recent.review();
+        }
         self.view = view;
+    }
+
+    pub fn poll_late_reset(&mut self, now: Time) -> Option<LateReset> {
+        let view = &*self.view;
+        self.recent.answer_next(now, |packet| {
+            let decoded = view.keys.ids.decode(&packet.id, &view.range);
+            let dead = decoded.filter(|decoded| view.dead.contains(&decoded.id.owner))?;
+            let token = view.keys.reset_token(dead.attempt, &packet.id);
+            let (mut noise, mut bytes) = ([0; 32], [0; LATE_RESET_LEN]);
+            self.rng.fill_bytes(&mut noise);
+            stateless_reset(LATE_RESET_LEN + 1, &token, &noise, &mut bytes)?;
+            let [client, public] = packet.addresses();
+            Some(LateReset {
+                client,
+                public,
+                bytes,
+            })
+        })
     }
 
     /// For [`Balancer::absorb`](super::Balancer::absorb). `None` if there is nothing to tell.
@@ -152,6 +187,11 @@ impl Forwarder {
         self.sightings.epoch = self.sightings.epoch.max(header.epoch);
         match header.kind {
             Kind::Control => Action::Control,
+            Kind::Probe => match Probe::pass_on(&self.view.keys, None, buffer) {
+                Some(Hop::To(to)) => Action::ToFleet { to },
+                Some(Hop::Home) => Action::Control,
+                None => Action::Drop(DropReason::Malformed),
+            },
             Kind::Relayed => {
                 let (kind, epoch) = (Kind::ToBackend, self.view.epoch());
                 self.forward(
@@ -223,7 +263,11 @@ impl Forwarder {
                         to_phone(&header, 0, len)
                     });
             }
-            Route::Owner { decoded, .. } => match view.reach.get(&decoded.id.owner.worker) {
+            Route::Owner {
+                decoded,
+                wire_id,
+                long_header,
+            } => match view.reach.get(&decoded.id.owner.worker) {
                 Some(Reach::Relay(peer)) if !relayed => {
                     header.kind = Kind::Relayed;
                     *peer
@@ -231,6 +275,9 @@ impl Forwarder {
                 reach => {
                     if reach.is_none() && self.sightings.strangers.len() < MAX_SIGHTINGS {
                         self.sightings.strangers.insert(decoded.id.owner);
+                    }
+                    if packet.len() <= SMALL_DATAGRAM && !long_header {
+                        self.recent.note(now, wire_id, header.client, header.public);
                     }
                     view.range.expand(decoded.id.owner.worker)
                 }

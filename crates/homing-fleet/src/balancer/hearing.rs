@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
+use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
 
 use super::{Balancer, LONGEST_TICK, Sightings};
@@ -12,7 +13,8 @@ use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, PAGE};
 use crate::node::Contact;
-use crate::timing::{SUSPECT_AFTER, before};
+use crate::probe::Probe;
+use crate::timing::{CLOSED_INQUIRY, SUSPECT_AFTER, before};
 use crate::{Cause, Event, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of a whole page.
@@ -27,6 +29,11 @@ impl Balancer {
     /// Takes a datagram for which a forwarder said [`Action::Control`](super::Action::Control).
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.node.open(now, datagram) else {
+            if let Ok((header, payload)) = Header::open(&self.node.keys.tunnel, datagram)
+                && let (Kind::Probe, Some(probe)) = (header.kind, Probe::parse(payload))
+            {
+                self.hear_probe(now, &probe);
+            }
             return;
         };
         let from_worker = match &message.body {
@@ -103,8 +110,14 @@ impl Balancer {
             );
         }
         let member = self.members.by_address.entry(worker).or_default();
-        let echo_age = now - Time::from_micros(message.echo.micros);
-        member.deaf = (echo_age >= SUSPECT_AFTER).then_some(now);
+        let echoed = Time::from_micros(message.echo.micros);
+        // A last heartbeat can be read after the report of the closed port, and a machine may send
+        // no second report for a second.
+        let overtaken = |closed| echoed < closed && now - closed < CLOSED_INQUIRY;
+        if run_before == message.stamp.run && member.port_closed().is_some_and(overtaken) {
+            return;
+        }
+        member.deaf = (now - echoed >= SUSPECT_AFTER).then_some(now);
         if member.deaf.is_some() {
             return self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
@@ -123,6 +136,9 @@ impl Balancer {
         };
         self.node.epoch.merge(now, report.epoch, &beat.news);
         self.history.fleet_ran |= beat.veteran && self.state() == State::Starting;
+        for &address in &beat.balancers {
+            self.peers.add_rumour(now, address);
+        }
         let owner = Owner {
             worker,
             incarnation,
@@ -226,12 +242,7 @@ impl Balancer {
 
     /// Tells every worker of a change, ahead of its next heartbeat.
     pub(super) fn beat_workers(&mut self, now: Time) {
-        let heard = self
-            .members
-            .by_address
-            .iter()
-            .filter(|(_, member)| member.is_heard());
-        for worker in heard.map(|(worker, _)| *worker).collect::<Vec<_>>() {
+        for worker in self.heard_workers() {
             self.beat_worker(now, worker, |_| {});
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
+use rand_chacha::rand_core::RngCore;
 
 use super::Balancer;
 use crate::Cause;
@@ -12,8 +13,11 @@ use crate::epoch::whole_millis;
 use crate::message::{Body, Finding, PAGE, Suspect};
 use crate::timing::{BEAT, CLOSED_INQUIRY, SUSPECT_AFTER, before};
 
+/// Workers asked to answer at each inquiry about a closed port.
+const PRODDED: usize = 4;
+
 impl Balancer {
-    /// Asks each worker itself, and every balancer that is heard.
+    /// Asks each worker itself and every balancer that is heard, and probes through the others.
     pub(super) fn inquire(&mut self, now: Time, workers: &[SocketAddrV4]) {
         let mut suspects = Vec::new();
         for &worker in workers {
@@ -30,6 +34,22 @@ impl Balancer {
         }
         for page in suspects.chunks(PAGE) {
             self.tell_peers(now, &Body::Inquiry(page.to_vec()));
+        }
+        if !suspects.is_empty() {
+            self.probe(now, workers);
+        }
+        if suspects.iter().any(|suspect| suspect.port_closed) {
+            self.prod_some_workers(now);
+        }
+    }
+
+    /// An answer shows that what this balancer sends gets through, even if no other is running.
+    fn prod_some_workers(&mut self, now: Time) {
+        let heard = self.heard_workers();
+        let first = self.node.rng.next_u32() as usize % heard.len().max(1);
+        let workers = heard.iter().cycle().skip(first);
+        for &worker in workers.take(PRODDED.min(heard.len())) {
+            self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
     }
 
@@ -94,17 +114,18 @@ impl Balancer {
                 }
                 Finding::Heard { millis_ago, .. } => {
                     let ago = Duration::from_millis(millis_ago.into());
-                    self.heard_elsewhere(now, worker, witness, ago);
+                    self.heard_elsewhere(now, worker, Some(witness), ago);
                 }
             }
         }
     }
 
-    fn heard_elsewhere(
+    /// `witness` can relay to it.
+    pub(super) fn heard_elsewhere(
         &mut self,
         now: Time,
         worker: SocketAddrV4,
-        witness: SocketAddr,
+        witness: Option<SocketAddr>,
         ago: Duration,
     ) {
         let member = self.members.by_address.get_mut(&worker);
@@ -116,7 +137,10 @@ impl Balancer {
             .values_mut()
             .for_each(|silence| *silence = ago.min(*silence));
         doubt.port_closed.take_if(|closed| ago < now - *closed);
-        if doubt.port_closed.is_none() && ago < SUSPECT_AFTER {
+        if let Some(witness) = witness
+            && doubt.port_closed.is_none()
+            && ago < SUSPECT_AFTER
+        {
             let heard = before(now, ago);
             // It keeps its witness until that one falls a heartbeat behind.
             if doubt

@@ -1,7 +1,7 @@
 //! What a balancer knows of the workers.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_quic::Time;
@@ -9,7 +9,7 @@ use homing_route::Owner;
 
 use crate::node::Contact;
 use crate::timing::SUSPECT_AFTER;
-use crate::{Report, Role, SecretUse, Secrets};
+use crate::{Report, Role, SecretUse, Secrets, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
@@ -22,6 +22,8 @@ pub(super) struct Members {
     pub by_address: BTreeMap<SocketAddrV4, Member>,
     /// When each death was learnt.
     pub deaths: BTreeMap<Owner, Time>,
+    /// How many there have been, forgotten ones too.
+    pub deaths_ever: u64,
 }
 
 #[derive(Default)]
@@ -48,7 +50,11 @@ pub(super) struct Doubt {
     /// answers to the second can show the result.
     pub asked_since_closed: [Option<Time>; 2],
     /// A balancer that hears it, and when that one last did.
-    pub relay: Option<(std::net::SocketAddr, Time)>,
+    pub relay: Option<(SocketAddr, Time)>,
+    /// The nodes through which a probe last reached it.
+    pub detour: Option<Vec<SocketAddr>>,
+    /// How many balancers probes have been sent through.
+    pub tried: usize,
     pub next_inquiry: Time,
 }
 
@@ -107,6 +113,8 @@ impl Member {
             port_closed: None,
             asked_since_closed: [None; 2],
             relay: None,
+            detour: None,
+            tried: 0,
             next_inquiry: now,
         })
     }
@@ -142,6 +150,29 @@ impl Members {
             (doubt.port_closed, doubt.next_inquiry) = (None, now);
         }
         news
+    }
+
+    /// The other workers of the process that this one belongs to.
+    pub fn siblings(&self, worker: SocketAddrV4) -> Vec<SocketAddrV4> {
+        let process = |member: &Member| match member.report?.role {
+            Role::Worker {
+                backend,
+                workers: 2..,
+                ..
+            } => Some(backend),
+            _ => None,
+        };
+        let member = self.by_address.get(&worker);
+        // A draining worker closes its port as soon as it is empty, ahead of the others.
+        let running = member.filter(|it| it.report.is_some_and(|it| it.state != State::Draining));
+        let Some(own) = running.and_then(process) else {
+            return Vec::new();
+        };
+        let [first, last] = [0, u16::MAX].map(|port| SocketAddrV4::new(*worker.ip(), port));
+        (self.by_address.range(first..=last))
+            .filter(|(other, member)| **other != worker && process(member) == Some(own))
+            .map(|(other, _)| *other)
+            .collect()
     }
 
     pub fn census(&self, secrets: &Secrets) -> Census {

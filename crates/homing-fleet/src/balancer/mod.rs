@@ -1,6 +1,7 @@
 //! A balancer: a control part that publishes a [`View`], and a [`Forwarder`] for each packet
 //! thread, which decides from that view alone.
 
+mod detour;
 mod forwarder;
 mod guard;
 mod hearing;
@@ -9,6 +10,7 @@ mod members;
 mod peers;
 mod placement;
 mod quorum;
+mod recent;
 mod rotation;
 mod verdict;
 mod view;
@@ -20,7 +22,7 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::BackendRange;
 
-pub use self::forwarder::{Action, DropReason, Forwarder, Sightings};
+pub use self::forwarder::{Action, DropReason, Forwarder, LateReset, Sightings};
 pub use self::view::View;
 use self::{members::Members, peers::Peers, rotation::History};
 use crate::node::Node;

@@ -11,12 +11,16 @@ use crate::timing::{MEMORY, SILENT_VERDICT, SUSPECT_AFTER};
 use crate::{Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
+/// A worker knows of any address that a tunnel packet came from, and those can be replayed.
+const MAX_RUMOURED: usize = 64;
 
 pub(super) struct Peers {
     own: SocketAddr,
     peers: BTreeMap<SocketAddr, Peer>,
     /// Those heard as of the last tick, which heartbeats pass on.
     heard: Vec<SocketAddr>,
+    /// Those that only workers have named, and when one last did. They have no vote.
+    rumoured: BTreeMap<SocketAddr, Time>,
 }
 
 #[derive(Default)]
@@ -58,6 +62,7 @@ impl Peers {
             own,
             peers: BTreeMap::new(),
             heard: Vec::new(),
+            rumoured: BTreeMap::new(),
         }
     }
 
@@ -70,6 +75,25 @@ impl Peers {
             self.peers.entry(address).or_default().added = now;
         }
         new
+    }
+
+    pub fn add_rumour(&mut self, now: Time, address: SocketAddr) {
+        let has_room = self.rumoured.len() < MAX_RUMOURED || self.rumoured.contains_key(&address);
+        if has_room && address != self.own && !self.peers.contains_key(&address) {
+            self.rumoured.insert(address, now);
+        }
+    }
+
+    /// Every balancer that it knows of. Those that are heard come last.
+    pub fn silent_first(&self, now: Time) -> Vec<SocketAddr> {
+        let mut all: Vec<_> = self
+            .peers
+            .keys()
+            .chain(self.rumoured.keys())
+            .copied()
+            .collect();
+        all.sort_by_key(|address| self.get(*address).is_some_and(|peer| peer.is_heard(now)));
+        all
     }
 
     pub fn get(&self, address: SocketAddr) -> Option<&Peer> {
@@ -86,6 +110,14 @@ impl Peers {
 
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.peers.keys().copied().collect()
+    }
+
+    /// Whether each is heard, or is known not to be running.
+    pub fn are_all_accounted_for(&self, now: Time) -> bool {
+        let stopped = |peer: &Peer| peer.report.is_some_and(|it| it.state == State::Stopped);
+        let mut peers = self.peers.values();
+        self.rumoured.is_empty()
+            && peers.all(|peer| peer.is_heard(now) || peer.port_closed || stopped(peer))
     }
 
     /// Those that have ever answered.
@@ -126,6 +158,8 @@ impl Peers {
             let last = peer.contact.heard.unwrap_or(peer.added);
             !peer.has_left() || now - last < MEMORY || seeds.contains(address)
         });
+        (self.rumoured)
+            .retain(|address, named| now - *named < MEMORY && !self.peers.contains_key(address));
         let heard = self.iter().filter(|(_, peer)| peer.is_heard(now));
         self.heard = heard.map(|(address, _)| address).collect();
     }

@@ -1,7 +1,5 @@
 //! Whether a balancer hears enough of the fleet to judge the rest.
 
-use std::cmp::Reverse;
-
 use homing_quic::Time;
 
 use super::Balancer;
@@ -14,15 +12,13 @@ const VOTE: u64 = 1 << 20;
 struct Voter {
     vote: u64,
     last_message: Option<Time>,
-    /// By message or by tunnel.
-    last_sign: Option<Time>,
-    port_closed: bool,
 }
 
 impl Balancer {
-    /// Whether it has had heartbeats from most of the fleet lately, counting itself. Tunnel packets
-    /// do not count: without messages, it cannot learn whom the other balancers hear.
-    pub(super) fn hears_most(&self, now: Time) -> bool {
+    /// Whether it has had heartbeats lately from most of the fleet, counting itself, or else from some
+    /// node and from every balancer that may be serving. Tunnel packets do not count: without
+    /// messages, it cannot learn whom the other balancers hear.
+    pub(super) fn is_fit_to_judge(&self, now: Time) -> bool {
         let (mut heard, mut all) = (0, 0);
         for voter in self.voters(now) {
             all += voter.vote;
@@ -33,40 +29,28 @@ impl Balancer {
                 heard += voter.vote;
             }
         }
-        self.state() != State::Starting && 2 * heard > all
+        let no_other_side = heard > VOTE && self.peers.are_all_accounted_for(now);
+        self.state() != State::Starting && (2 * heard > all || no_other_side)
     }
 
-    /// The latest time since which it has heard every other balancer, or else someone and most of
-    /// the nodes whose ports are open. That tells a dead process from a firewall that refuses all
-    /// that this balancer sends.
-    pub(super) fn in_touch_since(&self, now: Time) -> Option<Time> {
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left());
+    /// The latest time at which what it sent is known to have reached another node. That tells a
+    /// dead process from a firewall that refuses all that this balancer sends.
+    pub(super) fn reached_anyone(&self, now: Time) -> Option<Time> {
+        let mut peers = self.peers.iter().filter(|(_, peer)| !peer.has_left());
         // A seed that has never answered, and is not running now, is no part of the fleet.
-        let real = peers.filter(|(_, peer)| peer.contact.heard.is_some() || !peer.port_closed);
-        let every_peer = real.map(|(_, peer)| peer.contact.heard).min();
-        let mut open: Vec<_> = self
-            .voters(now)
-            .filter(|voter| !voter.port_closed)
-            .collect();
-        open.sort_unstable_by_key(|voter| Reverse(voter.last_sign));
-        let all: u64 = open.iter().map(|voter| voter.vote).sum();
-        let mut heard = 0;
-        let most = open.iter().enumerate().find_map(|(index, voter)| {
-            heard += voter.vote;
-            (index > 0 && 2 * heard > all).then_some(voter.last_sign)
-        });
-        let latest = every_peer.unwrap_or(Some(now)).max(most.flatten());
-        latest.max(self.heard_witnesses_since(now))
+        if peers.any(|(_, peer)| peer.contact.heard.is_some() || !peer.port_closed) {
+            self.node.reached
+        } else {
+            Some(now)
+        }
     }
 
-    /// In a majority, it need not wait for balancers that are silent or dead themselves.
-    fn heard_witnesses_since(&self, now: Time) -> Option<Time> {
+    /// The same, of every balancer that is not silent or dead itself.
+    pub(super) fn reached_witnesses(&self, now: Time) -> Option<Time> {
         let peers = self.peers.iter().map(|(_, peer)| peer);
         let witnesses = peers.filter(|peer| peer.is_heard(now) && !peer.port_closed);
-        let since = witnesses.map(|peer| peer.contact.heard).min();
-        since
-            .unwrap_or(self.heard_anyone)
-            .filter(|_| self.hears_most(now))
+        let least = witnesses.map(|peer| peer.contact.reached).min();
+        least.unwrap_or(Some(now))
     }
 
     fn voters(&self, now: Time) -> impl Iterator<Item = Voter> {
@@ -88,18 +72,14 @@ impl Balancer {
         let workers = members.map(move |member| Voter {
             vote: member.report.map_or(usual, share),
             last_message: member.contact.heard,
-            last_sign: member.heard,
-            port_closed: member.port_closed().is_some(),
         });
         let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left());
         let balancers = peers
-            .map(|(_, peer)| (peer.contact.heard, peer.port_closed))
-            .chain([(Some(now), false)])
-            .map(|(heard, port_closed)| Voter {
+            .map(|(_, peer)| peer.contact.heard)
+            .chain([Some(now)])
+            .map(|heard| Voter {
                 vote: VOTE,
                 last_message: heard,
-                last_sign: heard,
-                port_closed,
             });
         workers.chain(balancers)
     }

@@ -63,7 +63,7 @@ impl Balancer {
     }
 
     pub(super) fn rotation_waits(&self, now: Time) -> Option<Wait> {
-        if !self.hears_most(now) {
+        if !self.is_fit_to_judge(now) {
             return Some(Wait::OutOfTouch);
         }
         let kept = oldest_routable(self.node.epoch.number().saturating_add(1));

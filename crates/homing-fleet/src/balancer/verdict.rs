@@ -1,6 +1,6 @@
 //! The verdict of death. A wrong one ends living sessions, so every doubt goes to the worker.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_quic::Time;
@@ -10,7 +10,8 @@ use super::members::Doubt;
 use super::{Balancer, LONGEST_TICK, TICK};
 use crate::message::{Body, Finding, PAGE};
 use crate::timing::{
-    BEAT, CLOSED_INQUIRY, CLOSED_VERDICT, FRESH, MEMORY, SILENT_VERDICT, SUSPECT_AFTER,
+    BEAT, CLOSED_INQUIRY, CLOSED_VERDICT, CLOSED_VERDICT_UNANSWERED, FRESH, MEMORY, SILENT_VERDICT,
+    SUSPECT_AFTER,
 };
 use crate::{Cause, Event};
 
@@ -25,8 +26,9 @@ struct Footing {
     now: Time,
     /// For how much of the time since the last tick it was running.
     ran: Duration,
-    hears_most: bool,
-    in_touch_since: Option<Time>,
+    is_fit: bool,
+    reached_anyone: Option<Time>,
+    reached_witnesses: Option<Time>,
 }
 
 impl Balancer {
@@ -35,36 +37,45 @@ impl Balancer {
         if let Some(peer) = self.peers.get_mut(address) {
             peer.port_closed = true;
         }
+        // A machine sends few reports, and one worker's packets can use them all up.
         if let Some(worker) = self.config.range.compress(address)
-            && let Some(member) = self.members.by_address.get_mut(&worker)
-            && member.may_be_alive()
-            && member.port_closed().is_none()
+            && self.doubt_port(now, worker)
         {
-            let doubt = member.doubt(now);
-            (doubt.port_closed, doubt.asked_since_closed) = (Some(now), [None; 2]);
-            // A firewall that refuses this balancer alone would keep it asking without pause.
-            if doubt.relay.is_none() {
-                (doubt.next_inquiry, self.next_tick, self.changed) = (now, now, true);
+            for sibling in self.members.siblings(worker) {
+                self.doubt_port(now, sibling);
             }
-            doubt.next_inquiry = doubt.next_inquiry.min(now + CLOSED_INQUIRY);
         }
+    }
+
+    /// True if that is news.
+    fn doubt_port(&mut self, now: Time, worker: SocketAddrV4) -> bool {
+        let member = self.members.by_address.get_mut(&worker);
+        let Some(member) = member.filter(|it| it.may_be_alive() && it.port_closed().is_none())
+        else {
+            return false;
+        };
+        let doubt = member.doubt(now);
+        (doubt.port_closed, doubt.asked_since_closed) = (Some(now), [None; 2]);
+        // A firewall that refuses this balancer alone would keep it asking without pause.
+        let news = doubt.relay.is_none() && doubt.detour.is_none();
+        if news {
+            (doubt.next_inquiry, self.next_tick, self.changed) = (now, now, true);
+        }
+        doubt.next_inquiry = doubt.next_inquiry.min(now + CLOSED_INQUIRY);
+        news
     }
 
     /// Runs every tick: opens doubts, asks about them, and reaches verdicts.
     pub(super) fn judge(&mut self, now: Time) {
-        let mut members = self.members.by_address.values();
-        let any_closed = members.any(|member| member.port_closed().is_some());
         let footing = Footing {
             now,
             ran: LONGEST_TICK.min(now - self.last_tick),
-            hears_most: self.hears_most(now),
-            in_touch_since: any_closed.then(|| self.in_touch_since(now)).flatten(),
+            is_fit: self.is_fit_to_judge(now),
+            reached_anyone: self.reached_anyone(now),
+            reached_witnesses: self.reached_witnesses(now),
         };
-        self.peers.tick(
-            now,
-            footing.ran * footing.hears_most.into(),
-            &self.config.seeds,
-        );
+        self.peers
+            .tick(now, footing.ran * footing.is_fit.into(), &self.config.seeds);
         let (mut due, mut verdicts) = (Vec::new(), Vec::new());
         for (&worker, member) in &mut self.members.by_address {
             if let Some(doubt) = &mut member.doubt {
@@ -94,7 +105,7 @@ impl Balancer {
                 due.push(worker);
             }
         }
-        if footing.hears_most {
+        if footing.is_fit {
             self.hold_suspects_keys(now, &due);
         }
         self.announce(now, verdicts);
@@ -142,6 +153,7 @@ impl Balancer {
             return;
         }
         self.changed = true;
+        self.members.deaths_ever += 1;
         self.node.emit(Event::Died {
             worker: self.config.range.expand(owner.worker),
             incarnation: owner.incarnation,
@@ -191,7 +203,7 @@ impl Doubt {
     /// cut off.
     fn age(&mut self, footing: Footing) {
         for silence in self.silence.values_mut() {
-            *silence = if footing.hears_most {
+            *silence = if footing.is_fit {
                 *silence + footing.ran
             } else {
                 silence.saturating_sub(footing.ran)
@@ -201,12 +213,18 @@ impl Doubt {
 
     fn verdict(&self, footing: Footing, silence: Duration) -> Option<Cause> {
         if let (Some(_), [_, Some(asked)]) = (self.port_closed, self.asked_since_closed)
-            && footing.now - asked >= CLOSED_VERDICT - CLOSED_INQUIRY
-            && footing.in_touch_since >= Some(asked)
+            && footing.reached_anyone >= Some(asked)
         {
-            return Some(Cause::PortClosed);
+            let wait = if footing.reached_witnesses >= Some(asked) {
+                CLOSED_VERDICT
+            } else {
+                CLOSED_VERDICT_UNANSWERED
+            };
+            if footing.now - asked >= wait - CLOSED_INQUIRY {
+                return Some(Cause::PortClosed);
+            }
         }
-        (footing.hears_most && silence >= SILENT_VERDICT).then_some(Cause::Silence)
+        (footing.is_fit && silence >= SILENT_VERDICT).then_some(Cause::Silence)
     }
 
     /// Whether it is time to ask again.

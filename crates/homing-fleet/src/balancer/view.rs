@@ -19,6 +19,7 @@ pub struct View {
     pub(super) range: BackendRange,
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
     pub(super) dead: FxHashSet<Owner>,
+    deaths_ever: u64,
     pub(super) placement: Placement,
 }
 
@@ -38,20 +39,22 @@ impl View {
             };
             Some((*worker, reach))
         });
-        let accepting = |fit: fn(&Member) -> bool| -> Vec<_> {
+        let in_state = |state, fit: fn(&Member) -> bool| -> Vec<_> {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
             fit.filter_map(|(worker, member)| {
-                let report = member
-                    .report
-                    .filter(|report| report.state == State::Ready)?;
+                let report = member.report.filter(|report| report.state == state)?;
                 Some((*worker, report))
             })
             .collect()
         };
-        let mut workers = accepting(Member::is_heard);
+        let mut workers = in_state(State::Ready, Member::is_heard);
+        if workers.is_empty() {
+            // A full worker refuses a session, which is better than silence.
+            workers = in_state(State::Full, Member::is_heard);
+        }
         if workers.is_empty() {
             // Hearing nobody says more about this balancer than about the workers.
-            workers = accepting(|member| {
+            workers = in_state(State::Ready, |member| {
                 member
                     .doubt
                     .as_ref()
@@ -64,11 +67,17 @@ impl View {
             range,
             reach: reach.collect(),
             dead: members.deaths.keys().copied().collect(),
+            deaths_ever: members.deaths_ever,
         }
     }
 
     pub fn epoch(&self) -> u32 {
         self.keys.epoch()
+    }
+
+    /// Whether a forwarder that goes from `earlier` to this view may have late resets to send.
+    pub fn has_deaths_since(&self, earlier: &Self) -> bool {
+        self.deaths_ever != earlier.deaths_ever
     }
 
     pub fn id_keys(&self) -> &KeyTable {

@@ -18,9 +18,9 @@ use crate::{Event, Report, Role, State};
 /// By how many keys a worker's sessions are behind, the time between moving one to new IDs and the
 /// next. Every worker starts at once and a whole pool of IDs fills a packet, so a routine rotation
 /// must be slow. Only keys that pile up, and would hold up the next rotation, are worth a burst.
-const RENEWAL_GAPS_MS: [u64; 4] = [200, 50, 10, 2];
+const RENEWAL_GAPS_US: [u64; 5] = [200_000, 50_000, 10_000, 2_000, 500];
 /// An operator is waiting to remove the old secret.
-const NEW_SECRET_GAP_MS: u64 = 20;
+const NEW_SECRET_GAP_US: u64 = 20_000;
 const LONGEST_RENEWAL: Duration = Duration::from_secs(3600);
 
 impl Worker {
@@ -155,7 +155,11 @@ impl Worker {
     }
 
     fn beat_one(&mut self, now: Time, link: u16) {
-        let beat = self.node.beat(now, self.report());
+        let beat = Beat {
+            // A balancer that forwards may be unknown to another, which must not judge without it.
+            balancers: self.links.sample(self.node.rng.next_u32()),
+            ..self.node.beat(now, self.report())
+        };
         let link = self.links.get_mut(link);
         if link.is_quiet(now) && self.node.state() != State::Starting {
             // Where heartbeats are lost but sessions' packets pass, an empty one shows life.
@@ -215,10 +219,10 @@ impl Worker {
 
     fn renewal_gap(&self, oldest: Option<u32>) -> Duration {
         let keys: Vec<_> = self.listener.issuer().keys_in_use(oldest).collect();
-        let gap = RENEWAL_GAPS_MS[keys.len().saturating_sub(2).min(RENEWAL_GAPS_MS.len() - 1)];
+        let gap = RENEWAL_GAPS_US[keys.len().saturating_sub(2).min(RENEWAL_GAPS_US.len() - 1)];
         let new_secret = keys.windows(2).any(|pair| pair[0].1 != pair[1].1);
-        Duration::from_millis(if new_secret {
-            gap.min(NEW_SECRET_GAP_MS)
+        Duration::from_micros(if new_secret {
+            gap.min(NEW_SECRET_GAP_US)
         } else {
             gap
         })

@@ -104,6 +104,13 @@ impl Links {
         self.known().map(|(index, _)| index).collect()
     }
 
+    /// Up to two balancers, from a place that `random` picks.
+    pub fn sample(&self, random: u32) -> Vec<SocketAddr> {
+        let (before, after) = (self.links).split_at(random as usize % self.links.len().max(1));
+        let known = after.iter().chain(before).filter(|link| !link.forgotten);
+        known.take(2).map(|link| link.address).collect()
+    }
+
     fn known(&self) -> impl Iterator<Item = (u16, &Link)> {
         (0..).zip(&self.links).filter(|(_, link)| !link.forgotten)
     }

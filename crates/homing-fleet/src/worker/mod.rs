@@ -21,6 +21,7 @@ pub use self::issuer::Issuer;
 use self::{drain::Drain, intake::Intake, links::Links};
 use crate::keys::Keys;
 use crate::node::Node;
+use crate::probe::{Hop, Probe};
 use crate::ticket::Ticketer;
 use crate::{AddressError, Event, Secrets, State};
 
@@ -161,6 +162,12 @@ impl Worker {
                 self.receive_tunnelled(now, from, &header, &mut datagram[HEADER_LEN..])
             }
             Kind::Control => self.receive_control(now, from, datagram),
+            Kind::Probe => {
+                match Probe::pass_on(&self.node.keys, Some(self.node.address), datagram) {
+                    Some(Hop::To(to)) => self.node.queue(to, datagram.to_vec()),
+                    Some(Hop::Home) | None => self.stats.malformed += 1,
+                }
+            }
             Kind::ToPhone | Kind::Relayed => self.stats.malformed += 1,
         }
     }

@@ -7,6 +7,7 @@ mod epochs;
 mod floods;
 mod forgery;
 mod formats;
+mod partitions;
 mod placement;
 mod resets;
 mod rig;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use homing_fleet::{Action, State};
+use homing_quic::{CloseReason, ErrorCode};
 
 use crate::rig::{Disk, Life, Phone, Rig, ms, secs, worker};
 
@@ -65,13 +66,13 @@ fn a_restarted_backend_fills_up_without_being_swamped() {
 }
 
 #[test]
-fn a_full_backend_gets_no_new_sessions() {
+fn a_full_backend_gets_no_new_sessions_unless_all_are_full_and_it_must_refuse_them() {
     let mut rig = Rig::busy(1, 2, 8);
     let full = homing_quic::ServerConfig {
         max_sessions: 1,
         ..rig.tls.server.clone()
     };
-    rig.workers[0].core.set_server_config(full);
+    rig.workers[0].core.set_server_config(full.clone());
     rig.run(secs(1));
     assert_eq!(rig.workers[0].core.state(), State::Full);
     assert_eq!(
@@ -80,6 +81,16 @@ fn a_full_backend_gets_no_new_sessions() {
             .collect::<Vec<_>>(),
         [worker(1)]
     );
+
+    rig.workers[1].core.set_server_config(full);
+    rig.run(secs(1));
+    let seed = rig.seed();
+    rig.phones.push(Phone::new(rig.now, 8, &rig.tls, seed));
+    rig.run(ms(100));
+    assert!(matches!(
+        rig.phones[8].session.close_reason(),
+        Some(CloseReason::PeerTransport(error)) if error.code == ErrorCode::CONNECTION_REFUSED
+    ));
 }
 
 #[test]

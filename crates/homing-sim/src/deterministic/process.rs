@@ -115,6 +115,9 @@ impl BalancerProcess {
         }
         if !Arc::ptr_eq(control.view(), forwarder.view()) {
             forwarder.set_view(control.view().clone());
+            while let Some(reset) = forwarder.poll_late_reset(now) {
+                out.push(Output::ToPhone(reset.client, reset.bytes.into()));
+            }
         }
         while let Some((to, datagram)) = control.poll_transmit() {
             out.push(Output::ToNode(to, datagram));

@@ -67,6 +67,8 @@ pub struct Rig {
     pub rotate_every: Option<Duration>,
     pub balancers: Vec<BalancerNode>,
     pub workers: Vec<WorkerNode>,
+    /// The addresses of the first workers, if they share a machine.
+    pub siblings: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
     /// Datagrams inside the fleet for which this is true are lost.
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
@@ -95,6 +97,7 @@ impl Rig {
             rotate_every: None,
             balancers: Vec::new(),
             workers: Vec::new(),
+            siblings: Vec::new(),
             phones: Vec::new(),
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),

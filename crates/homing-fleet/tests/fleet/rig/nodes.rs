@@ -106,10 +106,12 @@ impl Rig {
     }
 
     pub fn start_worker(&mut self, index: usize, disk: Disk) {
-        let (config, seed) = (
-            WorkerConfig::new(worker(index), range(), seeds()),
-            self.seed(),
-        );
+        let config = WorkerConfig::new(worker(index), range(), seeds());
+        self.start_worker_with(index, disk, config);
+    }
+
+    pub fn start_worker_with(&mut self, index: usize, disk: Disk, config: WorkerConfig) {
+        let seed = self.seed();
         let shell = Shell::start(self.workers.get(index), disk, |file| {
             Worker::new(
                 self.now,
@@ -129,6 +131,9 @@ impl Rig {
         let SocketAddr::V4(v4) = address else {
             return None;
         };
+        if let Some(index) = self.siblings.iter().position(|it| *it == address) {
+            return Some((false, index));
+        }
         let index = (v4.ip().to_bits() & 0xffff) as usize;
         let is_balancer = address == balancer(index) && index < self.balancers.len();
         let is_worker = address == worker(index) && index < self.workers.len();
@@ -202,6 +207,15 @@ impl Rig {
     fn flush_balancer(&mut self, index: usize) {
         let BalancerNode { shell, forwarder } = &mut self.balancers[index];
         forwarder.set_view(shell.core.view().clone());
+        while let Some(reset) = forwarder.poll_late_reset(self.now) {
+            let datagram = Datagram {
+                from: reset.public,
+                to: reset.client,
+                bytes: reset.bytes.into(),
+            };
+            self.outside
+                .push_back((self.now + super::RTT / 2, datagram));
+        }
         shell.files.extend(shell.core.take_stored());
         let from = balancer(index);
         self.events.extend(std::iter::from_fn(|| {
@@ -233,7 +247,7 @@ impl Rig {
             }
         }
         node.files.extend(node.core.take_stored());
-        let from = worker(index);
+        let from = self.siblings.get(index).copied().unwrap_or(worker(index));
         self.events
             .extend(std::iter::from_fn(|| Some((from, node.core.poll_event()?))));
         let mut buffer = [0; MAX_DATAGRAM];

@@ -1,0 +1,139 @@
+//! No balancer resets a worker that is serving through another.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use homing_route::tunnel::Kind;
+
+use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
+
+fn touches(sent: &Datagram, node: SocketAddr) -> bool {
+    [sent.from, sent.to].contains(&node)
+}
+
+fn is_between(sent: &Datagram, one: SocketAddr, other: SocketAddr) -> bool {
+    touches(sent, one) && touches(sent, other)
+}
+
+fn is_blind_spot(sent: &Datagram) -> bool {
+    is_between(sent, balancer(0), worker(0))
+}
+
+#[test]
+fn a_balancer_that_exchanges_no_heartbeats_still_relays_for_one_that_cannot_reach_a_worker() {
+    for refused in [false, true] {
+        let mut rig = Rig::busy(2, 4, 24);
+        let mute = |sent: &Datagram| sent.is_control() && touches(sent, balancer(1));
+        rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
+        rig.refuse = Box::new(move |sent| refused && is_blind_spot(sent));
+        assert!(rig.phones_of(0).iter().any(|phone| phone % 2 == 0));
+        rig.run(secs(30));
+        rig.assert_flowing();
+        assert!(rig.deaths().is_empty());
+
+        rig.workers[0].life = Life::Vanished;
+        rig.until(secs(12), "a true death is still found", |rig| {
+            rig.deaths().contains(&worker(0))
+        });
+    }
+}
+
+#[test]
+fn a_balancer_cut_from_a_worker_and_from_every_other_balancer_resets_nothing() {
+    for restarts in [false, true] {
+        let mut rig = Rig::busy(3, 6, 36);
+        rig.lose = Box::new(|sent| {
+            let apart = |other| is_between(sent, balancer(0), balancer(other));
+            // Balancer 2 is no seed, so after a restart only workers can name it.
+            apart(1) || apart(2) || is_blind_spot(sent) || is_between(sent, balancer(1), worker(0))
+        });
+        if restarts {
+            rig.start_balancer(0, Disk::Empty);
+        }
+        rig.run(secs(30));
+        rig.heal();
+        rig.assert_flowing();
+        assert!(rig.deaths().is_empty());
+    }
+}
+
+#[test]
+fn a_firewall_that_refuses_only_what_a_balancer_sends_kills_nobody() {
+    for phase in 0..5 {
+        let mut rig = Rig::busy(2, 3, 12);
+        rig.phones.iter_mut().for_each(|phone| phone.every = None);
+        rig.run(ms(500 + 100 * phase));
+        rig.refuse = Box::new(|sent| sent.from == balancer(0));
+        rig.run(secs(15));
+        assert!(rig.deaths().is_empty());
+    }
+}
+
+#[test]
+fn a_probe_vouches_only_for_the_worker_that_it_names_and_only_once() {
+    let mut rig = Rig::busy(2, 4, 12);
+    rig.lose =
+        Box::new(|sent| is_blind_spot(sent) || sent.is_control() && touches(sent, balancer(1)));
+    rig.tape = Some(Vec::new());
+    rig.run(secs(5));
+    rig.workers[0].life = Life::Paused;
+    let is_probe = |sent: &&Datagram| sent.bytes[1] >> 2 == Kind::Probe as u8;
+    let mut seen = 0;
+    for _ in 0..24 {
+        rig.run(ms(500));
+        // Every probe so far goes again to every node, the unanswered ones included.
+        let tape = rig.tape.take().unwrap();
+        for sent in tape.iter().filter(is_probe) {
+            for to in [balancer(0), balancer(1), worker(1)] {
+                rig.send(balancer(1), to, sent.bytes.clone());
+            }
+            seen += 1;
+        }
+        rig.settle();
+        rig.tape = Some(tape);
+    }
+    assert!(seen > 0 && rig.deaths().contains(&worker(0)));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Lost,
+    Refused,
+    HeartbeatsLost,
+}
+
+/// Each direction of each link may fail. Worker 0 serves through balancer 1, and worker 1 can pass
+/// packets between that one and any other.
+#[test]
+fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
+    for seed in 0..200 {
+        let (mut rng, balancers) = (fastrand::Rng::with_seed(seed), 2 + seed as usize % 2);
+        let mut rig = Rig::busy(balancers, 2, 6);
+        let nodes: Vec<_> = (0..balancers)
+            .map(balancer)
+            .chain([0, 1].map(worker))
+            .collect();
+        let mut faults = BTreeMap::new();
+        for (&from, &to) in nodes.iter().flat_map(|a| nodes.iter().map(move |b| (a, b))) {
+            let link = [from, to];
+            let needed = link.contains(&worker(1))
+                || link.contains(&worker(0)) && link.contains(&balancer(1));
+            let fault = rng.choice([Fault::Lost, Fault::Refused, Fault::HeartbeatsLost]);
+            let fault = fault.filter(|fault| !needed || *fault == Fault::HeartbeatsLost);
+            faults.extend(fault.filter(|_| rng.u8(..4) > 0).map(|it| (link, it)));
+        }
+        let (refusals, drawn) = (faults.clone(), format!("{faults:?}"));
+        rig.refuse =
+            Box::new(move |sent| refusals.get(&[sent.from, sent.to]) == Some(&Fault::Refused));
+        rig.lose = Box::new(move |sent| match faults.get(&[sent.from, sent.to]) {
+            Some(Fault::HeartbeatsLost) => sent.is_control(),
+            fault => fault.is_some(),
+        });
+        rig.run(secs(20));
+        assert!(
+            !rig.deaths().contains(&worker(0)),
+            "{drawn}: {:?}",
+            rig.events
+        );
+    }
+}
