@@ -54,7 +54,7 @@ fn seeds_that_once_found_faults_pass() {
     let settings = Settings::default();
     let seeds = [
         336, 4087, 4604, 6449, 7248, 8182, 8245, 27562, 30005, 34591, 41570, 42569, 48577, 53576,
-        68877, 91345, 211230, 62061, 308149, 484938, 499938, 35181, 19210,
+        68877, 91345, 211230, 62061, 308149, 484938, 499938, 35181, 19210, 199292,
     ];
     for seed in seeds {
         let failures = sweep(seed..seed + 1, 1, &settings, |_, _| {}).failures;

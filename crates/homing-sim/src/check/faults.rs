@@ -13,6 +13,9 @@ pub(super) struct Span {
     pub from: Duration,
     /// `Duration::MAX` while it lasts.
     pub until: Duration,
+    /// When an earlier session last had a packet from the node. A fault that is made from outside
+    /// may begin later than it is said to.
+    pub last_sign: Duration,
 }
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ impl FaultLog {
             fault,
             from: at,
             until,
+            last_sign: at,
         });
     }
 
@@ -45,6 +49,18 @@ impl FaultLog {
             .filter(|span| span.until == Duration::MAX);
         if let Some(span) = open.find(|span| span.fault == fault) {
             span.until = at;
+        }
+    }
+
+    /// A backend sent a packet to a session that was `opened` then.
+    pub fn note_sign(&mut self, at: Duration, backend: u32, opened: Duration) {
+        let spans = self
+            .backends
+            .get_mut(backend as usize)
+            .into_iter()
+            .flatten();
+        for span in spans.filter(|span| (opened..=at).contains(&span.from)) {
+            span.last_sign = at;
         }
     }
 
@@ -94,15 +110,24 @@ impl FaultLog {
             })
     }
 
-    /// Whether no fault hit most of the fleet in this time. Otherwise a balancer cannot tell a silent
-    /// backend from its own isolation, and rightly resets nothing.
+    /// Whether no fault hit most of the fleet in this time.
     pub fn most_ran(&self, from: Duration, until: Duration) -> bool {
+        self.census(from, until)
+            .is_none_or(|(hit, all)| 2 * hit < all)
+    }
+
+    /// Whether at least two nodes were hit by no fault in this time.
+    pub fn two_ran(&self, from: Duration, until: Duration) -> bool {
+        self.census(from, until)
+            .is_none_or(|(hit, all)| hit + 2 <= all)
+    }
+
+    /// How many nodes a fault hit in this time, and how many the fleet had at time 0.
+    fn census(&self, from: Duration, until: Duration) -> Option<(usize, usize)> {
         let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
         let nodes = balancers.chain((0..self.backends.len() as u32).map(Node::Backend));
-        self.size.is_none_or(|(balancers, backends)| {
-            2 * nodes.filter(|&node| self.hit(node, from, until)).count()
-                < (balancers + backends) as usize
-        })
+        let hit = nodes.filter(|&node| self.hit(node, from, until)).count();
+        (self.size).map(|(balancers, backends)| (hit, (balancers + backends) as usize))
     }
 
     pub fn hit_a_balancer(&self, from: Duration, until: Duration) -> bool {

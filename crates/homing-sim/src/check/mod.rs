@@ -8,6 +8,7 @@ mod addresses;
 mod distribution;
 mod facts;
 mod faults;
+mod gaps;
 mod handover;
 mod holes;
 mod ids;
@@ -54,6 +55,8 @@ pub struct Judge {
     results: Results,
     /// Phones hold too few IDs to survive [`SILENT_PATHS_SURVIVED`].
     shallow_pool: bool,
+    /// The session that ended last was on a stopping backend, and could be told so in time.
+    last_end_was_in_reach: bool,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -145,14 +148,11 @@ impl Judge {
             .position(|session| session.serial == id.serial)
         {
             let session = phone.sessions.remove(index);
-            if let Some(owner) = session.owner
-                && phone.sessions.iter().all(|other| other.owner.is_none())
-            {
+            if session.owner.is_some() && phone.sessions.iter().all(|other| other.owner.is_none()) {
                 phone.offline_since = Some(at);
-                let mut faults = self.faults.during(Node::Backend(owner), session.opened, at);
-                self.results.sessions.gaps_after_stop +=
-                    u64::from(faults.any(|span| span.fault == Fault::Stopping));
+                session.judge_gap(at, &self.faults, &mut self.results);
             }
+            self.last_end_was_in_reach = session.had_time_to_leave(at, &self.faults);
             session.judge_end(at, &ending, &self.faults, &mut self.results);
         }
     }
@@ -171,6 +171,9 @@ impl Judge {
         self.results.untimed_moves += u64::from(phone.moving.replace(kind).is_some());
         for session in &mut phone.sessions {
             session.silent_moves += u32::from(kind != MoveKind::Rebind);
+            if kind != MoveKind::Soft {
+                session.lose_address(at, &self.faults);
+            }
             if kind == MoveKind::Hard {
                 session.on_loss(at, Loss::PathGone);
             }
@@ -259,9 +262,10 @@ impl Judge {
         self.results.photos.taken += 1;
     }
 
-    /// A photo that had begun on a session that ended is sent again from its start.
+    /// A photo that had begun on the session that has just ended is sent again from its start.
     pub fn photo_restarted(&mut self) {
         self.results.photos.restarted += 1;
+        self.results.photos.restarted_in_reach += u64::from(self.last_end_was_in_reach);
     }
 
     /// The application read a photo's receipt.

@@ -75,6 +75,8 @@ pub struct Results {
     pub update_delay: Distribution,
     pub close: Distribution,
     pub slowest_closes: Slowest,
+    /// The gaps after a stop whose phones had the most time to avoid them.
+    pub avoidable_gaps: Slowest,
     /// From the end of a phone's only session until its next has been greeted.
     pub reconnect: Distribution,
     /// From the taking of a photo to its receipt.
@@ -120,6 +122,10 @@ pub struct Sessions {
     pub failed_handshakes: u64,
     /// Times that a planned stop left a phone with no session.
     pub gaps_after_stop: u64,
+    /// Of those, the phones that had lost their address and sent nothing while the stop lasted.
+    pub gaps_out_of_reach: u64,
+    /// And those that sent, but too late for a handshake.
+    pub gaps_too_late: u64,
 }
 
 /// UDP payload that reached the public address and left it, the attacker's apart.
@@ -136,6 +142,8 @@ pub struct Photos {
     pub taken: u64,
     pub confirmed: u64,
     pub restarted: u64,
+    /// Of those, the ones that a planned stop cut short on a phone that could be told of it in time.
+    pub restarted_in_reach: u64,
 }
 
 /// Handovers that are counted together.
@@ -215,6 +223,7 @@ impl Results {
         self.update_delay.merge(&other.update_delay);
         self.close.merge(&other.close);
         self.slowest_closes.merge(other.slowest_closes);
+        self.avoidable_gaps.merge(other.avoidable_gaps);
         self.reconnect.merge(&other.reconnect);
         self.photo_time.merge(&other.photo_time);
         self.traffic.merge(&other.traffic);
@@ -349,6 +358,8 @@ impl Sessions {
         self.broken += other.broken;
         self.failed_handshakes += other.failed_handshakes;
         self.gaps_after_stop += other.gaps_after_stop;
+        self.gaps_out_of_reach += other.gaps_out_of_reach;
+        self.gaps_too_late += other.gaps_too_late;
     }
 }
 
@@ -370,6 +381,7 @@ impl Photos {
         self.taken += other.taken;
         self.confirmed += other.confirmed;
         self.restarted += other.restarted;
+        self.restarted_in_reach += other.restarted_in_reach;
     }
 }
 

@@ -4,7 +4,8 @@ use std::fmt;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::faults::FaultLog;
+use super::faults::{FaultLog, Span};
+use super::gaps::{Gap, Reach};
 use super::ids::SessionIds;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
 
@@ -49,14 +50,21 @@ pub(super) struct Session {
     pub last_loss: Option<(Duration, Loss)>,
     /// When one of its packets last met a failed balancer, or none.
     pub last_failed_balancer: Option<Duration>,
-    /// When it sent its first packet that a failed owner has not answered.
-    orphaned: Option<Duration>,
-    /// The longest round trip since then.
-    orphaned_rtt: Duration,
-    /// Its first loss since then.
-    orphaned_loss: Option<Duration>,
+    /// Since its first packet of any kind to a dead owner, and since the first that asks a failed
+    /// owner for an answer. A loss that excuses the one may not excuse the other.
+    orphaned: [Option<Orphaned>; 2],
+    last_answer: Duration,
+    reach: Reach,
     /// How many packets a healthy fleet has not answered, and when the last of them came.
     ignored: Option<(u32, Duration)>,
+}
+
+/// A wait for a close.
+#[derive(Clone, Copy)]
+struct Orphaned {
+    since: Duration,
+    longest_rtt: Duration,
+    first_loss: Option<Duration>,
 }
 
 impl Session {
@@ -78,33 +86,46 @@ impl Session {
             shallow_pool,
             last_loss: None,
             last_failed_balancer: None,
-            orphaned: None,
-            orphaned_rtt: Duration::ZERO,
-            orphaned_loss: None,
+            orphaned: [None; 2],
+            last_answer: at,
+            reach: Reach::new(at),
             ignored: None,
         }
     }
 
-    /// The phone sent a packet that asks for an answer.
-    pub fn asked(&mut self, at: Duration, faults: &FaultLog) {
+    /// The phone sent a packet. It `asks` if the packet calls for an answer.
+    pub fn sent(&mut self, at: Duration, asks: bool, faults: &FaultLog) {
         let Some(owner) = self.owner else { return };
-        let gone = faults
-            .during(Node::Backend(owner), self.opened, at)
-            .any(|span| match span.fault {
-                Fault::Dead => true,
-                Fault::Paused | Fault::Cut => span.until > at,
-                _ => false,
-            });
-        if gone {
-            self.orphaned.get_or_insert(at);
+        for span in faults.during(Node::Backend(owner), self.opened, at) {
+            let dead = span.fault == Fault::Dead;
+            let silent = matches!(span.fault, Fault::Paused | Fault::Cut) && span.until > at;
+            // An answer since a death has ended came from the next process, which is its owner.
+            let begins = [
+                dead && self.last_answer <= span.until,
+                asks && (dead || silent),
+            ];
+            for (wait, _) in self.orphaned.iter_mut().zip(begins).filter(|it| it.1) {
+                wait.get_or_insert(Orphaned {
+                    since: at,
+                    longest_rtt: Duration::ZERO,
+                    first_loss: None,
+                });
+            }
+        }
+    }
+
+    /// A packet that it sent at `sent` came to the router.
+    pub fn packet_arrived(&mut self, at: Duration, sent: Duration) {
+        self.transit.0 = at.saturating_sub(sent);
+        self.reach.show(at, sent);
+        let rtt = self.rtt();
+        for wait in self.orphaned.iter_mut().flatten() {
+            wait.longest_rtt = wait.longest_rtt.max(rtt);
         }
     }
 
     /// A packet that asks for an answer was given to a balancer.
     pub fn question_arrived(&mut self, at: Duration, faults: &FaultLog, results: &mut Results) {
-        if self.orphaned.is_some() {
-            self.orphaned_rtt = self.orphaned_rtt.max(self.transit.0 + self.transit.1);
-        }
         let (Some(owner), Some(balancer)) = (self.owner, self.balancer) else {
             self.ignored = None;
             return;
@@ -129,13 +150,53 @@ impl Session {
         if why != Loss::PathGone || self.last_loss.is_none_or(|last| last.0 < at) {
             self.last_loss = Some((at, why));
         }
-        self.orphaned_loss = self.orphaned_loss.or(self.orphaned.map(|_| at));
+        for wait in self.orphaned.iter_mut().flatten() {
+            wait.first_loss.get_or_insert(at);
+        }
     }
 
     /// The owner sent it a packet.
-    pub fn answered(&mut self) {
-        (self.orphaned, self.orphaned_rtt, self.orphaned_loss) = (None, Duration::ZERO, None);
-        self.ignored = None;
+    pub fn answered(&mut self, at: Duration, faults: &mut FaultLog) {
+        if let Some(owner) = self.owner {
+            faults.note_sign(at, owner, self.opened);
+        }
+        self.last_answer = at;
+        (self.orphaned, self.ignored) = ([None; 2], None);
+    }
+
+    /// The phone's address, or its path, has gone.
+    pub fn lose_address(&mut self, at: Duration, faults: &FaultLog) {
+        self.reach.hide(at, self.stop(at, faults), self.rtt());
+    }
+
+    /// Whether its owner was stopped, and it could have heard of that in time to open another.
+    pub fn had_time_to_leave(&self, at: Duration, faults: &FaultLog) -> bool {
+        (self.stop(at, faults))
+            .is_some_and(|stop| self.reach.judge(at, stop, self.rtt()).0 == Gap::Avoidable)
+    }
+
+    /// It ended, and the phone has no other.
+    pub fn judge_gap(&self, at: Duration, faults: &FaultLog, results: &mut Results) {
+        let Some(stop) = self.stop(at, faults) else {
+            return;
+        };
+        results.sessions.gaps_after_stop += 1;
+        match self.reach.judge(at, stop, self.rtt()) {
+            (Gap::OutOfReach, _) => results.sessions.gaps_out_of_reach += 1,
+            (Gap::TooLate, _) => results.sessions.gaps_too_late += 1,
+            (Gap::Avoidable, left) => results.avoidable_gaps.offer(left, at, || {
+                format!("{self} came in reach {} before its end", Millis(left))
+            }),
+        }
+    }
+
+    fn stop<'a>(&self, at: Duration, faults: &'a FaultLog) -> Option<&'a Span> {
+        let mut spans = faults.during(Node::Backend(self.owner?), self.opened, at);
+        spans.find(|span| span.fault == Fault::Stopping)
+    }
+
+    fn rtt(&self) -> Duration {
+        self.transit.0 + self.transit.1
     }
 
     /// P9 allows a phone to have no ID left after too many silent paths, or with a shallow pool.
@@ -199,60 +260,73 @@ impl Session {
     }
 
     fn judge_close(&self, at: Duration, closed: bool, faults: &FaultLog, results: &mut Results) {
-        let Some(asked) = self.orphaned else { return };
-        let wait = at.saturating_sub(asked);
-        let describe = || {
+        let describe = |since: Duration| {
             let outcome = if closed { "closed" } else { "still not closed" };
             format!(
-                "{self}: {outcome} {} after its first unanswered packet at {asked:.3?}",
-                Millis(wait)
+                "{self}: {outcome} {} after its first unanswered packet at {since:.3?}",
+                Millis(at.saturating_sub(since))
             )
         };
-        if closed {
+        let [unasked, asked] = self.orphaned;
+        let orphaned = [unasked.filter(|it| self.was_dead(it.since, faults)), asked];
+        let first = orphaned.iter().flatten().map(|wait| wait.since).min();
+        if let Some(since) = first.filter(|_| closed) {
+            let wait = at.saturating_sub(since);
             results.close.record(wait);
-            results.slowest_closes.offer(wait, asked, describe);
+            results
+                .slowest_closes
+                .offer(wait, since, || describe(since));
         }
-        let Some(limit) = self.close_limit(asked, faults) else {
-            return;
-        };
-        let deadline = at.min(asked + limit);
-        if self.orphaned_loss.is_none_or(|lost| lost > deadline)
-            && !self.met_failed_balancer(faults, asked, deadline)
-            && (closed || wait > limit)
+        let waits = orphaned.iter().zip([false, true]);
+        let binding = waits.filter_map(|(wait, asked)| {
+            let (wait, limit) = ((*wait)?, self.close_limit((*wait)?, asked, faults)?);
+            let deadline = at.min(wait.since + limit);
+            let excused = wait.first_loss.is_some_and(|lost| lost <= deadline)
+                || self.met_failed_balancer(faults, wait.since, deadline);
+            (!excused).then_some((wait.since, limit))
+        });
+        if let Some((since, limit)) = binding.min_by_key(|(since, limit)| *since + *limit)
+            && (closed || at > since + limit)
         {
-            results.check(Promise::P2, at, wait <= limit, || {
-                format!("{}; the limit is {}", describe(), Millis(limit))
+            results.check(Promise::P2, at, at <= since + limit, || {
+                format!("{}; the limit is {}", describe(since), Millis(limit))
             });
         }
     }
 
-    /// How long after `asked` P2 wants the close, if it wants one.
-    fn close_limit(&self, asked: Duration, faults: &FaultLog) -> Option<Duration> {
-        let owner = Node::Backend(self.owner?);
-        let after_death =
-            self.orphaned_rtt.max(self.transit.0 + self.transit.1) + CLOSE_AFTER_DEATH;
+    /// Whether nothing shows that its owner outlived this time.
+    fn was_dead(&self, at: Duration, faults: &FaultLog) -> bool {
+        self.owner.is_some_and(|owner| {
+            let mut spans = faults.during(Node::Backend(owner), self.opened, at);
+            spans.any(|span| span.fault == Fault::Dead && span.last_sign <= at)
+        })
+    }
+
+    /// How long P2 lets this wait last, if it sets a limit. Only a phone that has `asked` for an
+    /// answer is one that is sending.
+    fn close_limit(&self, wait: Orphaned, asked: bool, faults: &FaultLog) -> Option<Duration> {
+        let (owner, since) = (Node::Backend(self.owner?), wait.since);
+        let after_death = wait.longest_rtt.max(self.rtt()) + CLOSE_AFTER_DEATH;
         let dead = faults
-            .during(owner, self.opened, asked)
+            .during(owner, self.opened, since)
             .any(|span| span.fault == Fault::Dead);
         let hidden = faults
-            .during(owner, asked, asked + after_death)
+            .during(owner, since, since + after_death)
             .any(|span| !matches!(span.fault, Fault::Dead | Fault::Stopping));
+        let from = since.saturating_sub(CLOSE_AFTER_DEATH);
         if dead && !hidden {
-            // Cut off from its peers and most of the fleet, a balancer cannot trust a closed port.
-            let (from, until) = (asked.saturating_sub(CLOSE_AFTER_DEATH), asked + after_death);
-            let in_touch = faults.most_ran(from, until) || !faults.hit_a_balancer(from, until);
+            // With no other node to answer it, a balancer cannot tell a closed port from a firewall.
+            let until = since + after_death;
+            let in_touch = faults.two_ran(from, until) || !faults.hit_a_balancer(from, until);
             return in_touch.then_some(after_death);
         }
-        let mut now = faults.during(owner, asked, asked);
-        let silent = now.any(|span| {
-            matches!(span.fault, Fault::Paused | Fault::Cut)
-                && span.until >= asked + CLOSE_AFTER_SILENCE
-        });
-        let quorum = faults.most_ran(
-            asked.saturating_sub(CLOSE_AFTER_DEATH),
-            asked + CLOSE_AFTER_SILENCE,
-        );
-        ((dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
+        let mut now = faults.during(owner, since, since);
+        let until = since + CLOSE_AFTER_SILENCE;
+        let silent =
+            now.any(|span| matches!(span.fault, Fault::Paused | Fault::Cut) && span.until >= until);
+        let quorum = faults.most_ran(from, until)
+            || (faults.two_ran(from, until) && !faults.hit_a_balancer(from, until));
+        (asked && (dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
     }
 }
 

@@ -118,9 +118,7 @@ impl Judge {
         if let Some(handover) = handover {
             handover.phone_sent(&note);
         }
-        if note.elicits {
-            session.asked(at, &self.faults);
-        }
+        session.sent(at, note.elicits, &self.faults);
         note
     }
 
@@ -168,7 +166,7 @@ impl Judge {
         if forged {
             return;
         }
-        session.transit.0 = at.saturating_sub(note.sent);
+        session.packet_arrived(at, note.sent);
         if session.balancer != balancer
             && session
                 .balancer
@@ -220,7 +218,7 @@ impl Judge {
             else {
                 continue;
             };
-            session.answered();
+            session.answered(at, &mut self.faults);
             if let Some(handover) = &mut handover {
                 handover.left_fleet(at, to);
                 handover.holes.left_fleet(session.next_packet..number);

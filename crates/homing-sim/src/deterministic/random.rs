@@ -21,7 +21,16 @@ pub fn scenario_text(seed: u64) -> String {
         shared_ips: Vec::new(),
         random,
     };
+    let compound = seed % 8 == 3;
+    if compound {
+        draw.duration_ms = 30_000;
+        draw.balancers = draw.balancers.max(2);
+        draw.backends = draw.backends.max(2);
+    }
     draw.scenario(seed);
+    if compound {
+        draw.compound_fault();
+    }
     draw.text
 }
 
@@ -226,9 +235,50 @@ impl Draw {
         }
     }
 
+    /// Faults that outlast the verdict of death together, which single draws seldom line up.
+    fn compound_fault(&mut self) {
+        let (balancer, backend) = (self.below(self.balancers), self.below(self.backends));
+        let others = |nodes, spared| (0..nodes).filter(move |number| *number != spared);
+        match self.below(4) {
+            // One balancer cannot reach a backend, and those that can cannot say so.
+            0 | 1 => {
+                self.lasting("cut", "backend", backend);
+                self.word("from", &format!("balancer {balancer}"));
+                for other in others(self.balancers, balancer) {
+                    self.lasting("cut", "balancer", other);
+                    self.word("from", "config");
+                }
+                if self.chance(0.3) {
+                    self.lasting("cut", "backend", backend);
+                    self.word("from", "config");
+                }
+            }
+            // One balancer and one backend are left.
+            2 => {
+                for other in others(self.balancers, balancer) {
+                    let verb = self.pick(&["kill", "pause", "cut"]);
+                    self.lasting(verb, "balancer", other);
+                }
+                others(self.backends, backend).for_each(|it| self.lasting("kill", "backend", it));
+            }
+            _ => others(self.backends, backend).for_each(|it| self.lasting("cut", "backend", it)),
+        }
+    }
+
+    fn lasting(&mut self, verb: &str, target: &str, number: u32) {
+        self.event_within(verb, 6_000);
+        self.word("target", target);
+        self.set("first", number);
+        self.one_of("for", &["18s", "25s", "40s"]);
+    }
+
     fn event(&mut self, verb: &str) {
+        self.event_within(verb, self.duration_ms);
+    }
+
+    fn event_within(&mut self, verb: &str, millis: u32) {
         self.header("[[events]]");
-        let at = self.below(self.duration_ms);
+        let at = self.below(millis);
         self.millis("at", at);
         self.word("do", verb);
     }

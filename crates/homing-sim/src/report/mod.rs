@@ -64,6 +64,7 @@ pub struct Report {
     pub update_delay_ms: Percentiles,
     pub close_ms: Percentiles,
     pub slowest_closes: Vec<Incident>,
+    pub avoidable_gaps: Vec<Incident>,
     pub reconnect_ms: Percentiles,
     pub photo_ms: Percentiles,
     pub traffic: Traffic,
@@ -90,12 +91,15 @@ pub struct SessionFigures {
     pub broken: u64,
     pub failed_handshakes: u64,
     pub gaps_after_stop: u64,
+    pub gaps_out_of_reach: u64,
+    pub gaps_too_late: u64,
 }
 
 #[derive(Debug, Serialize)]
 pub struct PhotoFigures {
     pub confirmed: u64,
     pub restarted: u64,
+    pub restarted_in_reach: u64,
     pub unfinished: u64,
 }
 
@@ -203,16 +207,20 @@ impl Report {
                 broken: results.sessions.broken,
                 failed_handshakes: results.sessions.failed_handshakes,
                 gaps_after_stop: results.sessions.gaps_after_stop,
+                gaps_out_of_reach: results.sessions.gaps_out_of_reach,
+                gaps_too_late: results.sessions.gaps_too_late,
             },
             photos: PhotoFigures {
                 confirmed: results.photos.confirmed,
                 restarted: results.photos.restarted,
+                restarted_in_reach: results.photos.restarted_in_reach,
                 unfinished: results.photos.unfinished(),
             },
             handover: HandoverFigures::new(scenario, &results),
             update_delay_ms: (&results.update_delay).into(),
             close_ms: (&results.close).into(),
             slowest_closes: incidents(&results.slowest_closes),
+            avoidable_gaps: incidents(&results.avoidable_gaps),
             reconnect_ms: (&results.reconnect).into(),
             photo_ms: (&results.photo_time).into(),
             traffic: results.traffic,

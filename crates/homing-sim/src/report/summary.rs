@@ -109,6 +109,15 @@ impl Report {
                 ),
             ),
         ];
+        if sessions.gaps_after_stop > 0 {
+            let gaps = format!(
+                "{}: {} out of reach throughout, {} in reach too late",
+                grouped(sessions.gaps_after_stop),
+                grouped(sessions.gaps_out_of_reach),
+                grouped(sessions.gaps_too_late)
+            );
+            facts.push(("Gaps after a stop", gaps));
+        }
         let waits = [
             ("Handover stall", &self.handover.all.stall_ms),
             ("Forced excess", &self.handover.all.forced_excess_ms),
@@ -191,6 +200,7 @@ impl Report {
             .collect();
         lists.push(("Slowest handovers".to_owned(), &self.handover.slowest));
         lists.push(("Slowest closes".to_owned(), &self.slowest_closes));
+        lists.push(("Avoidable gaps".to_owned(), &self.avoidable_gaps));
         lists.retain(|(_, list)| !list.is_empty());
         lists
     }

@@ -44,6 +44,78 @@ fn p2_catches_a_late_or_missing_close() {
 }
 
 #[test]
+fn p2_counts_from_a_bare_acknowledgement_to_a_dead_owner() {
+    let close = |fault, after| {
+        let mut run = Run::new();
+        run.reply(HOME, ACK)
+            .begin(OWNER, fault)
+            .send(ACK)
+            .wait(520)
+            .send(PING);
+        run.wait(after).end(Ending::Reset).broken()
+    };
+    assert_eq!(close(Fault::Dead, 480), []);
+    assert_eq!(close(Fault::Dead, 481), [Promise::P2]);
+    assert_eq!(close(Fault::Cut, 14_900), []);
+    let mut run = Run::new();
+    let ack = run.begin(OWNER, Fault::Dead).packet(ACK);
+    let note = run.judge.phone_sent(run.now, PHONE, &Clear, 0, &ack);
+    run.judge.lost(run.now, note, Loss::Random);
+    assert_eq!(run.wait(5000).send(PING).wait(2000).broken(), [Promise::P2]);
+}
+
+#[test]
+fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
+    let orphan = |fault, backends_hit, other_balancer| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        for number in (0..backends_hit).map(|nth| (3 + nth) % 5) {
+            run.begin(Node::Backend(number), fault);
+        }
+        if let Some(fault) = other_balancer {
+            run.begin(Node::Balancer(1), fault);
+        }
+        run.send(PING).wait(16_000).broken()
+    };
+    assert_eq!(orphan(Fault::Dead, 4, Some(Fault::Cut)), [Promise::P2]);
+    assert_eq!(orphan(Fault::Dead, 5, Some(Fault::Cut)), []);
+    assert_eq!(orphan(Fault::Cut, 5, None), [Promise::P2]);
+    assert_eq!(orphan(Fault::Cut, 4, Some(Fault::Cut)), []);
+}
+
+#[test]
+fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_time() {
+    // The stop lasts from 0 to 5 s. The phone's NAT rebinds, and it next sends at `sends`.
+    let gap = |rebinds: u64, sends: u64| {
+        let mut run = Run::new();
+        run.reply(HOME, ACK).begin(OWNER, Fault::Stopping);
+        let exit = run.now + Duration::from_secs(5);
+        run.wait(rebinds);
+        run.judge.moved(run.now, 0, MoveKind::Rebind);
+        if sends < 5000 {
+            run.wait(sends - rebinds).send(PING);
+        }
+        run.now = exit;
+        run.begin(OWNER, Fault::Dead).send(PING).end(Ending::Reset);
+        run.judge.photo_restarted();
+        let results = run.results();
+        assert_eq!(results.sessions.gaps_after_stop, 1);
+        let avoidable = results.avoidable_gaps.0.len() as u64;
+        assert_eq!(results.photos.restarted_in_reach, avoidable);
+        let sessions = results.sessions;
+        [
+            sessions.gaps_out_of_reach,
+            sessions.gaps_too_late,
+            avoidable,
+        ]
+    };
+    assert_eq!(gap(239, 5000), [1, 0, 0]);
+    assert_eq!(gap(240, 5000), [0, 0, 1]);
+    assert_eq!(gap(0, 4581), [0, 1, 0]);
+    assert_eq!(gap(0, 4580), [0, 0, 1]);
+}
+
+#[test]
 fn p2_is_excused_only_by_a_loss_before_its_deadline() {
     let lose_after = |millis| {
         Run::new()
