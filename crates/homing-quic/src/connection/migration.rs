@@ -49,6 +49,7 @@ impl Connection {
         call(&mut self.paths, &mut context)
     }
 
+    #[inline]
     pub(super) fn apply(&mut self, now: Time, change: Change) {
         if change.stranded {
             return self.abandon(now, CloseReason::OutOfIds);

@@ -73,6 +73,10 @@ impl Connection {
                 closing.on_packet();
                 return outcome.or(Err(DropReason::Closed));
             }
+            if matches!(header, Header::Short) {
+                outcome = outcome.or(self.receive_short(envelope, rest));
+                break;
+            }
             let len = match &header {
                 Header::Long(header) => header.len,
                 Header::ZeroRtt { len } => *len,
@@ -80,10 +84,7 @@ impl Connection {
             };
             let (packet, after) = rest.split_at_mut(len);
             rest = after;
-            outcome = outcome.or(match header {
-                Header::Short => self.receive_short(envelope, packet),
-                header => self.receive_long(envelope, header, packet),
-            });
+            outcome = outcome.or(self.receive_long(envelope, header, packet));
         }
         if outcome.is_ok() {
             self.bytes_received += envelope.len as u64;
@@ -138,11 +139,7 @@ impl Connection {
                 else {
                     return Ok(());
                 };
-                // A probe is answered by its response, and its sender does not track it.
-                let eliciting = eliciting
-                    && (arrival.non_probing
-                        || !self.homing
-                        || arrival.challenges.is_empty() && arrival.responses.is_empty());
+
                 self.data
                     .received
                     .insert(now, number, ecn, eliciting, Some(self.recovery.rtt()));
@@ -203,7 +200,10 @@ impl Connection {
         let result = opened.check_form().and_then(|()| {
             for frame in Frames::new(payload) {
                 let frame = frame?;
-                eliciting |= frame.is_ack_eliciting();
+                // A challenge is answered by its response, and Homing tracks neither.
+                let is_path_frame =
+                    matches!(frame, Frame::PathChallenge(_) | Frame::PathResponse(_));
+                eliciting |= frame.is_ack_eliciting() && !(self.homing && is_path_frame);
                 note(&frame);
                 self.on_frame(envelope, space, frame)?;
                 if self.closing.is_some() {

@@ -151,12 +151,12 @@ impl<I: IdIssuer> Listener<I> {
 
     pub fn receive(&mut self, now: Time, route: Route, ecn: Ecn, datagram: &mut [u8]) -> Received {
         self.stats.datagrams_received += 1;
-        let is_short = Header::parse(datagram) == Some(Header::Short);
+
         let Err(reason) = self.deliver(now, route, ecn, datagram) else {
             return Received::Handled;
         };
         self.stats.dropped[reason as usize] += 1;
-        if is_short && reason == DropReason::UnknownId {
+        if reason == DropReason::UnknownId && Header::parse(datagram) == Some(Header::Short) {
             Received::NoSession
         } else {
             Received::Dropped(reason)

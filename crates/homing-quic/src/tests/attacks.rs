@@ -182,6 +182,12 @@ fn a_recent_replay_costs_one_packet_and_a_raced_copy_no_timed_repeats() {
     world.network.racers.clear();
     world.run(2000);
     assert_eq!(world.server.sent_to(racer, is_challenge).len(), 2);
+    let to_phone = world.server.sent_to(world.address(0), |_| true);
+    assert_eq!(
+        to_phone.len(),
+        1,
+        "the echo carries the check, whose response draws nothing"
+    );
 }
 
 #[test]

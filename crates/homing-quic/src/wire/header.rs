@@ -50,12 +50,18 @@ pub struct LongHeader {
 }
 
 impl Header {
+    #[inline]
     pub fn parse(packet: &[u8]) -> Option<Self> {
+        match packet.first()? & (LONG_FORM | FIXED_BIT) {
+            0 => None,
+            FIXED_BIT => Some(Self::Short),
+            _ => Self::parse_long(packet),
+        }
+    }
+
+    fn parse_long(packet: &[u8]) -> Option<Self> {
         let mut reader = Reader(packet);
         let first = reader.byte()?;
-        if first & LONG_FORM == 0 {
-            return (first & FIXED_BIT != 0).then_some(Self::Short);
-        }
         let position = |reader: &Reader<'_>| packet.len() - reader.0.len();
         let just_read = |len: usize, reader: &Reader<'_>| position(reader) - len..position(reader);
         let version = u32::from_be_bytes(reader.array()?);
