@@ -2,28 +2,23 @@
 //!
 //! A session's four expanded keys take 2.5 kB, and fetching them from memory takes longer than
 //! expanding them again. So a session holds 16 bytes for each, and a thread keeps the few that it
-//! used last in expanded form. The ciphers themselves are `aws-lc-rs`'s.
+//! used last in expanded form. The ciphers themselves are `ring`'s, which expands
+//! a key without allocating, and uses VAES on processors that lack AVX-512.
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::LocalKey;
 
-use aws_lc_rs::aead::quic::{AES_128, HeaderProtectionKey};
-use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
-use aws_lc_rs::error::Unspecified;
+use ring::aead::quic::{AES_128, HeaderProtectionKey};
+use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::{Error, SupportedCipherSuite, Tls13CipherSuite, quic};
-use zeroize::Zeroizing;
 
+use crate::key_cache::{Cache, Expanded, KEY_LEN, RawKey};
 use crate::wire::header::{LONG_FORM, TAG_LEN};
 
-const KEY_LEN: usize = 16;
 const SAMPLE_LEN: usize = 16;
-/// Enough for the uploads of one batch of datagrams, and small enough to stay in the CPU's cache.
-const EXPANDED_KEYS: usize = 61;
 
 pub(crate) static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13();
@@ -35,11 +30,9 @@ pub(crate) static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     }
 });
 
-type Cache<T> = RefCell<[Option<(u64, T)>; EXPANDED_KEYS]>;
-
 thread_local! {
-    static PACKET_KEYS: Cache<LessSafeKey> = const { RefCell::new([const { None }; _]) };
-    static HEADER_KEYS: Cache<HeaderProtectionKey> = const { RefCell::new([const { None }; _]) };
+    static PACKET_KEYS: RefCell<Cache<LessSafeKey>> = const { RefCell::new(Cache::EMPTY) };
+    static HEADER_KEYS: RefCell<Cache<HeaderProtectionKey>> = const { RefCell::new(Cache::EMPTY) };
 }
 
 /// The provider to build rustls's settings with. Any other works too, with larger sessions.
@@ -64,14 +57,11 @@ struct Compact;
 
 impl quic::Algorithm for Compact {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn quic::PacketKey> {
-        Box::new(PacketKey {
-            key: RawKey::new(&key),
-            iv,
-        })
+        Box::new(PacketKey { key: raw(&key), iv })
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn quic::HeaderProtectionKey> {
-        Box::new(HeaderKey(RawKey::new(&key)))
+        Box::new(HeaderKey(raw(&key)))
     }
 
     fn aead_key_len(&self) -> usize {
@@ -79,47 +69,24 @@ impl quic::Algorithm for Compact {
     }
 }
 
-struct RawKey {
-    bytes: Zeroizing<[u8; KEY_LEN]>,
-    /// Names it in a cache. Unlike the key, it may show in the timing of memory accesses.
-    serial: u64,
+impl Expanded for LessSafeKey {
+    fn expand(bytes: &[u8; KEY_LEN]) -> Self {
+        Self::new(UnboundKey::new(&AES_128_GCM, bytes).expect("the key has the right length"))
+    }
 }
 
-impl RawKey {
-    fn new(key: &AeadKey) -> Self {
-        static SERIAL: AtomicU64 = AtomicU64::new(0);
-        let bytes = key.as_ref().try_into();
-        Self {
-            bytes: Zeroizing::new(bytes.expect("rustls follows `aead_key_len`")),
-            serial: SERIAL.fetch_add(1, Ordering::Relaxed),
-        }
+impl Expanded for HeaderProtectionKey {
+    fn expand(bytes: &[u8; KEY_LEN]) -> Self {
+        Self::new(&AES_128, bytes).expect("the key has the right length")
     }
+}
 
-    fn expanded<T, R>(
-        &self,
-        cache: &'static LocalKey<Cache<T>>,
-        expand: impl FnOnce(&[u8]) -> Result<T, Unspecified>,
-        act: impl FnOnce(&T) -> R,
-    ) -> R {
-        cache.with_borrow_mut(|keys| match &mut keys[self.place()] {
-            Some((serial, key)) if *serial == self.serial => act(key),
-            place => {
-                let key = expand(&*self.bytes).expect("the key has the right length");
-                act(&place.insert((self.serial, key)).1)
-            }
-        })
-    }
-
-    fn forget<T>(&self, cache: &'static LocalKey<Cache<T>>) {
-        // It fails only while the thread ends, which drops every expanded key anyway.
-        let _ = cache.try_with(|keys| {
-            keys.borrow_mut()[self.place()].take_if(|(serial, _)| *serial == self.serial);
-        });
-    }
-
-    fn place(&self) -> usize {
-        (self.serial % EXPANDED_KEYS as u64) as usize
-    }
+fn raw(key: &AeadKey) -> RawKey {
+    RawKey::new(
+        key.as_ref()
+            .try_into()
+            .expect("rustls follows `aead_key_len`"),
+    )
 }
 
 struct PacketKey {
@@ -130,15 +97,13 @@ struct PacketKey {
 impl PacketKey {
     fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
         let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv, number).0);
-        let expand = |bytes: &[u8]| UnboundKey::new(&AES_128_GCM, bytes).map(LessSafeKey::new);
-        self.key
-            .expanded(&PACKET_KEYS, expand, |key| act(key, nonce))
+        PACKET_KEYS.with_borrow_mut(|cache| cache.with(&self.key, |key| act(key, nonce)))
     }
 }
 
 impl Drop for PacketKey {
     fn drop(&mut self) {
-        self.key.forget(&PACKET_KEYS);
+        PACKET_KEYS.with_borrow_mut(|cache| cache.forget(&self.key));
     }
 }
 
@@ -185,7 +150,7 @@ struct HeaderKey(RawKey);
 
 impl Drop for HeaderKey {
     fn drop(&mut self) {
-        self.0.forget(&HEADER_KEYS);
+        HEADER_KEYS.with_borrow_mut(|cache| cache.forget(&self.0));
     }
 }
 
@@ -198,10 +163,8 @@ impl HeaderKey {
         number: &mut [u8],
         protected: bool,
     ) -> Result<(), Error> {
-        let expand = |bytes: &[u8]| HeaderProtectionKey::new(&AES_128, bytes);
-        let mask = self
-            .0
-            .expanded(&HEADER_KEYS, expand, |key| key.new_mask(sample));
+        let mask =
+            HEADER_KEYS.with_borrow_mut(|cache| cache.with(&self.0, |key| key.new_mask(sample)));
         let mask = mask.map_err(|_| Error::General("a short sample".into()))?;
         let before = *first;
         *first ^= mask[0] & if before & LONG_FORM == 0 { 0x1f } else { 0x0f };

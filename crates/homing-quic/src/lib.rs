@@ -15,6 +15,7 @@ mod event_queue;
 mod handshake;
 mod id;
 mod ids;
+mod key_cache;
 #[cfg(feature = "server")]
 mod listener;
 mod paths;
