@@ -146,3 +146,18 @@ def standby_echo(record: Record, verdict: Verdict) -> None:
             echoed = arrivals(events["wrote"], events["read"])[index]
             bound = move.path.round_trip + SLACK
             verdict.in_time(move.wrote, echoed, bound, f"an echo on {move}")
+
+
+def resumes_after_darkness(record: Record, verdict: Verdict) -> None:
+    """P3, P8: once a phone is heard again, what it is owed leaves within a round trip + 200 ms"""
+    for dark in record["dark"]:
+        for session in (s for s in record.echoes if record.phones[s.phone].dark):
+            arrived = (p.event for p in session.up if p.event.kind == "up")
+            heard = next((event for event in arrived if event.sent > dark.t), None)
+            served = record.streams[session.stream]["served"]
+            owed = next((event.t for event in served if event.t > dark.t), None)
+            if session.up[0].event.t < dark.since and heard and owed:
+                data = (p.event for p in session.down if p.has("STREAM"))
+                there = (e.t for e in data if e.t > heard.t and e.outer == heard.outer)
+                bound = record.round_trip(heard.outer) + SLACK
+                verdict.in_time(owed, next(there, NEVER), bound, f"data to {session}")

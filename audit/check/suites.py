@@ -67,6 +67,7 @@ SUITES: dict[str, list[Check]] = {
         *ALWAYS,
         endings.outlasts_partitions,
         endings.survives_darkness,
+        handover.resumes_after_darkness,
         endings.keeps_alive,
         keys.rotates_by_itself,
     ],

@@ -136,3 +136,9 @@ def move_never_completes_while_the_machine_is_late(record: Record) -> None:
 @caught_by(handover.standby_echo)
 def standby_path_is_challenged_again(record: Record) -> None:
     delay(record, "read", 0.3)
+
+
+@caught_by(handover.resumes_after_darkness)
+def backend_waits_for_its_timer(record: Record) -> None:
+    for event in record["down"]:
+        event.t += 2 * (event.t > record["dark"][0].t)

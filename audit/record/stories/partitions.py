@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections.abc import Coroutine
 
 from ..fleet import Fleet
@@ -22,6 +23,7 @@ def cast(full: bool) -> list[Phone]:
         * 4,
         *[Phone(False, rebinds=True), Phone(False, moves="lose")] * 2,
         Phone(True, moves="migrate", attacked=True),
+        *[Phone(True, dark=True)] * 3,
         Phone(True, dark=True, rebinds=True),
         Phone(True, dark=True, interval=7),
         Phone(True, interval=1e6),
@@ -86,23 +88,31 @@ async def links_at_random(fleet: Fleet) -> Faults:
 
 
 async def play(stage: Stage) -> None:
+    fleet, gap = stage.fleet, 8 if stage.full else 2.5
     first = [others_muted, others_out_of_reach]
     rest = [others_stalled, every_balancer_stalled, every_backend_slow]
     rest += [one_balancer_left, links_at_random]
-    episodes = (first + rest) * 2 if stage.full else first + random.sample(rest, 2)
+    episodes = (first + rest) * 2 if stage.full else [*first, random.choice(rest)]
 
-    async def lose_coverage() -> None:
-        await asyncio.sleep(8)
-        with darkness(stage.tell_router):
-            await asyncio.sleep(120 if stage.full else 40)
+    async def next_episode() -> None:
+        await asyncio.sleep(gap)
+        await asyncio.gather(*await episodes.pop(0)(fleet))
 
     stage.tell_router(attack=True)
-    coverage = asyncio.create_task(lose_coverage())
     await asyncio.sleep(2)
-    for episode in episodes:
-        await asyncio.gather(*await episode(stage.fleet))
-        await asyncio.sleep(8 if stage.full else 2.5)
-    await coverage
+    # The last packets before the darkness wait in paused balancers, and arrive very late.
+    stall = asyncio.gather(*(node.pause(LONG) for node in fleet.balancers))
+    await asyncio.sleep(0.5)
+    with darkness(stage.tell_router):
+        dawn = time.time() + (120 if stage.full else 63)
+        await stall
+        while episodes and time.time() + gap + SEVERED < dawn:
+            await next_episode()
+        await asyncio.sleep(dawn - time.time())
+    await asyncio.sleep(5)
+    while episodes:
+        await next_episode()
+    await asyncio.sleep(gap * stage.full)
 
 
 STORY = Story(
