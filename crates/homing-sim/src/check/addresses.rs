@@ -38,6 +38,10 @@ pub(super) struct Sender {
 }
 
 impl Addresses {
+    pub fn reserve(&mut self, count: usize) {
+        self.0.reserve(count);
+    }
+
     pub fn credit(
         &mut self,
         from: SocketAddrV4,

@@ -33,6 +33,11 @@ pub(super) struct SessionIds {
 }
 
 impl Ids {
+    pub fn reserve(&mut self, issued: usize, used: usize) {
+        self.issued.reserve(issued);
+        self.used.reserve(used);
+    }
+
     /// A phone sent a datagram. Returns the other path on which its ID was sent, if there is one.
     pub fn used(
         &mut self,

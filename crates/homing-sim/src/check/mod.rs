@@ -112,6 +112,15 @@ impl Judge {
         });
     }
 
+    /// Makes room for this many addresses, and for phones that each hold `id_pool` IDs.
+    pub fn reserve(&mut self, addresses: usize, id_pool: usize) {
+        let phones = self.phones.len();
+        self.addresses.reserve(addresses);
+        // A handshake uses two IDs. A rotation or a new session issues a whole pool again.
+        self.ids
+            .reserve(2 * phones * id_pool + addresses, phones + addresses);
+    }
+
     /// Starts loading what is known of a phone into the cache.
     pub fn prefetch_phone(&self, phone: u32) {
         homing_quic::prefetch::prefetch(&self.phones[phone as usize]);

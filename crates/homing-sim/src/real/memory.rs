@@ -3,8 +3,8 @@
 //! On a virtual machine the first touch of a page can stall a thread for milliseconds, and with small
 //! pages most of a cold phone's cache misses also miss the TLB.
 
-/// Most runs use 6 to 14 kB a phone. What is missing is allocated in the usual way.
-const BYTES_A_PHONE: usize = 9_000;
+/// Large runs use 10 to 12 kB a phone. What is missing is allocated in the usual way.
+const BYTES_A_PHONE: usize = 12_000;
 /// Two fit in one of glibc's 64 MiB heaps.
 const BLOCK: usize = 31 << 20;
 

@@ -219,9 +219,10 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         let edges: Vec<_> = edges.into_iter().map(start_edge).collect();
         let trunk = trunk.map(|trunk| spawn(scope, "trunk", move || trunk.run(clock)));
         let shards = phones.into_iter().zip(&progress);
-        let shards = shards.map(|(phones, progress)| {
+        let shards = shards.map(|(mut phones, progress)| {
             spawn(scope, "phones", move || {
                 memory::reserve_for(phones.shard.phones());
+                phones.shard.size_tables();
                 stocked.wait();
                 phones.run(clock, service, progress)
             })

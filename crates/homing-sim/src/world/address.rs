@@ -117,6 +117,11 @@ impl Addresses {
         })
     }
 
+    /// Makes room for these phones, and for the gaps that released addresses leave in the table.
+    pub fn reserve(&mut self, phones: usize) {
+        self.holders.reserve(2 * phones);
+    }
+
     /// Sets addresses aside for the attacker. Call it before any phone has one.
     pub fn forge(&mut self, network: Option<NetworkId>, count: u32) -> anyhow::Result<Forged> {
         let shared = network.and_then(|network| self.shared[network].as_mut());

@@ -7,6 +7,7 @@ mod address;
 mod agenda;
 mod attack;
 mod dice;
+mod forecast;
 mod link;
 mod newcomers;
 mod phone;
@@ -64,6 +65,7 @@ pub struct Shard {
     stage: Stage,
     batch: Vec<(Time, Task)>,
     newcomers: Newcomers,
+    expected_addresses: usize,
 }
 
 impl Shard {
@@ -82,6 +84,7 @@ impl Shard {
             stage,
             batch: Vec::new(),
             newcomers: Newcomers::default(),
+            expected_addresses: forecast::addresses(&config.scenario, config.shards),
         })
     }
 
@@ -174,6 +177,17 @@ impl Shard {
             duration, settle, ..
         } = *self.stage.scenario;
         now >= duration + settle || (now >= duration && self.stage.waiting_phones == 0)
+    }
+
+    /// Gives its tables their final size. In real time, growing a large one stalls every phone.
+    pub fn size_tables(&mut self) {
+        let (phones, stage) = (self.phones.len(), &mut self.stage);
+        stage.addresses.reserve(phones);
+        stage.tickets.reserve(phones);
+        stage.judge.reserve(
+            self.expected_addresses,
+            stage.client.transport.id_pool as usize,
+        );
     }
 
     /// How many phones it plays.

@@ -17,6 +17,12 @@ pub(super) struct Tickets {
 }
 
 impl Tickets {
+    pub fn reserve(&self, phones: usize) {
+        if let Ok(mut tickets) = self.by_phone.lock() {
+            tickets.reserve(phones);
+        }
+    }
+
     /// Names the phone whose client is about to run.
     pub fn switch_to(&self, phone: u32) {
         self.phone.store(phone, Ordering::Relaxed);
