@@ -55,7 +55,9 @@ impl PhotoStore {
 
         for entry in fs::read_dir(&incoming)? {
             let path = entry?.path();
-            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+            if let Ok(file) = File::open(&path)
+                && file.try_lock().is_ok()
+            {
                 // Another process that is starting may have been quicker.
                 _ = fs::remove_file(path);
             }
@@ -73,15 +75,22 @@ impl PhotoStore {
         let path = self.path(driver, delivery);
         let target = match File::open(&path) {
             Ok(stored) => Target::Stored(Comparison(stored)),
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                let file = tempfile::Builder::new()
-                    .make_in(&self.0.incoming, |path| File::create_new(path))?;
-                file.as_file().lock()?;
-                Target::New(file)
-            }
+            Err(error) if error.kind() == ErrorKind::NotFound => Target::New(self.new_draft()?),
             Err(error) => return Err(error),
         };
         Ok(Draft { path, target })
+    }
+
+    /// Until it is locked, a process that opens the store may take the file for a dead one's.
+    fn new_draft(&self) -> io::Result<NamedTempFile> {
+        loop {
+            let file = tempfile::Builder::new()
+                .make_in(&self.0.incoming, |path| File::create_new(path))?;
+            file.as_file().lock()?;
+            if file.path().try_exists()? {
+                return Ok(file);
+            }
+        }
     }
 }
 

@@ -111,3 +111,21 @@ fn a_full_disk_has_a_refusal_of_its_own() {
     let error = StoreError::from(io::Error::from(io::ErrorKind::StorageFull));
     assert_eq!(error.refusal(), Refusal::DiskFull);
 }
+
+#[test]
+fn opening_the_store_again_and_again_costs_no_writer_its_photo() {
+    let root = tempfile::tempdir().unwrap();
+    let store = PhotoStore::open(root.path()).unwrap();
+    let incoming = root.path().join("v1/incoming");
+    let name = name("ann");
+    let writer = std::thread::spawn(move || {
+        for _ in 0..20_000 {
+            let _draft = store.begin(&name, &name).unwrap();
+            assert_eq!(count(&incoming), 1);
+        }
+    });
+    while !writer.is_finished() {
+        PhotoStore::open(root.path()).unwrap();
+    }
+    writer.join().unwrap();
+}
