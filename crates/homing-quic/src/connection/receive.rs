@@ -140,6 +140,7 @@ impl Connection {
                     return Ok(());
                 };
 
+                let silence = self.data.received.silence(now);
                 self.data
                     .received
                     .insert(now, number, ecn, eliciting, Some(self.recovery.rtt()));
@@ -148,7 +149,7 @@ impl Connection {
                     .active()
                     .is_some_and(|active| active.route.remote == route.remote)
                 {
-                    self.recovery.clear_backoff();
+                    self.on_peer_heard(now, silence);
                 }
                 if eliciting && arrival.non_probing && !self.paths.is_server() {
                     let patience = 2 * self.recovery.probe_timeout(Space::Data);

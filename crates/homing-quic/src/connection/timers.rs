@@ -4,6 +4,8 @@ use super::Connection;
 use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
 
+const OUTAGE: u64 = 2_000_000;
+
 impl Connection {
     /// Right only after `poll_transmit` has given `None`.
     pub fn next_timeout(&self) -> Option<Time> {
@@ -68,6 +70,16 @@ impl Connection {
         if deadline <= now && self.paths.active().is_some() {
             self.on_recovery_timeout(now, space);
         }
+    }
+
+    /// A fresh packet has come by the active path. After an outage, what it has not acknowledged is
+    /// lost, and may be filling the window.
+    pub(super) fn on_peer_heard(&mut self, now: Time, silence: u64) {
+        if silence >= OUTAGE && self.recovery.is_backing_off() && !self.data.sent.packets.is_empty()
+        {
+            self.owe_probes(now, Space::Data, 1);
+        }
+        self.recovery.clear_backoff();
     }
 
     fn idle_deadline(&self) -> Time {

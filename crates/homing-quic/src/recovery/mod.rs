@@ -122,7 +122,9 @@ impl Recovery {
 
     pub fn probe_deadline(&self, space: Space, from: Time) -> Time {
         let timeout = self.probe_timeout(space);
-        from.after((timeout << self.backoff).min(timeout.max(self.longest_backoff.into())))
+        // One acknowledgement that was held up inflates the estimate, but not the least round trip.
+        let slow_path = timeout.min(self.rtt.least().saturating_mul(3));
+        from.after((timeout << self.backoff).min(slow_path.max(self.longest_backoff.into())))
     }
 
     /// When `log` next needs `on_loss_timer` or a probe.
@@ -272,6 +274,10 @@ impl Recovery {
     pub fn on_probe_timeout(&mut self) {
         self.backoff = (self.backoff + 1).min(16);
         self.timeouts = self.timeouts.saturating_add(1);
+    }
+
+    pub fn is_backing_off(&self) -> bool {
+        self.backoff > 0
     }
 
     /// The peer is reachable again, so the next probe need not wait.

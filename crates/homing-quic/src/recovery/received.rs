@@ -62,6 +62,11 @@ impl ReceivedLog {
         self.ranges.last().map_or(0, |range| range.end)
     }
 
+    /// Since the newest packet came.
+    pub fn silence(&self, now: Time) -> u64 {
+        now.micros_since(self.largest_time)
+    }
+
     pub fn novelty(&mut self, now: Time, number: u64) -> Novelty {
         self.age(now);
         if number >= self.floor && !self.ranges.contains(number) {

@@ -27,6 +27,10 @@ impl Rtt {
         }
     }
 
+    pub fn least(&self) -> u64 {
+        self.least
+    }
+
     pub fn is_measured(&self) -> bool {
         self.least != u64::MAX
     }

@@ -243,3 +243,34 @@ fn the_data_of_a_lost_size_probe_is_not_risked_in_the_next() {
     };
     assert!(world.run_until(100, arrived).is_some());
 }
+
+#[test]
+fn an_acknowledgement_that_was_held_up_does_not_slow_the_return_from_an_outage() {
+    let mut world = Setup::new(60).connect();
+    world.run(1000);
+    world.echo(32);
+    world.link().up = false;
+    world.run(50);
+    let (address, held_up) = (world.address(0), world.phone.last_sent.clone());
+    world.run(12_000);
+    world.link().up = true;
+    world.network.inject(world.now, true, address, &held_up);
+    world.run(0);
+    world.link().up = false;
+    assert!(world.server.session().stats().rtt.as_secs() >= 1);
+
+    let flow = &world.phone.flows[0];
+    let (stream, bytes) = (flow.id, content(flow.echoed, 60_000));
+    world.server.session().write(stream, &bytes).unwrap();
+    world.run(1000);
+    for _ in 0..5 {
+        world.server.sent.clear();
+        world.run(4001);
+        assert!(!world.server.sent.is_empty(), "a probe every 4 s");
+    }
+    world.server.sent.clear();
+    world.link().up = true;
+    world.forge_up(&[0x01]);
+    world.run(31);
+    assert!(!world.server.sent_to(address, is_stream).is_empty());
+}
