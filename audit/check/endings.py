@@ -86,9 +86,27 @@ def dead_process(record: Record, verdict: Verdict) -> None:
             reset_promptly(record, verdict, session, packet)
 
 
+def outvoted(record: Record, loss: Event) -> bool:
+    """Whether those left could not tell this loss from being the smaller side of a partition."""
+    lost = {
+        fault.node
+        for fault in record["fault"]
+        if fault.what == "vanish" and fault.since < loss.since + 1 < fault.t
+    }
+    return 2 * len(lost) >= len(record["survivor"]) and bool(
+        lost & record.public.keys()
+    )
+
+
 def lost_machine(record: Record, verdict: Verdict) -> None:
     """P2: a silent machine's sessions are reset within 15 s if they send, or else when they next do"""
     for session, fault, ended in bereaved(record, verdict, "vanish"):
+        if outvoted(record, fault):
+            verdict.outside["half of the fleet was lost, a balancer among them"] += 1
+            back = record.next_status(fault.node, fault.t, ready=True)
+            if packet := next(answerable(record, session, back), None):
+                reset_promptly(record, verdict, session, packet)
+            continue
         phone, due = record.phones[session.phone], fault.since + 15
         later = list(answerable(record, session, fault.since + VERDICT_DUE))
         sending = (phone.own and not phone.listens) or any(

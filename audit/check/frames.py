@@ -22,6 +22,7 @@ PLAIN = {
     0x19: ("RETIRE_CONNECTION_ID", 1),
     0x1E: ("HANDSHAKE_DONE", 0),
     0x3D48: ("DRAIN", 0),
+    0x3D4F: ("DRAIN_NOTICE", 1),
 }
 
 

@@ -24,6 +24,7 @@ class Phone:
     )
     rebinds: bool = False  # its NAT changes its address unannounced
     forgotten: bool = False  # or forgets it, whenever the phone is quiet
+    round_trip: float = 0.0  # or else each network draws its own
     loss: float = 0.0
     attacked: bool = False  # its packets are raced, replayed and altered
     dark: bool = False  # it loses coverage for a while

@@ -103,7 +103,9 @@ class Router:
         if old and old.outer[1] == NAT_PORTS[0] and not phone.attacked:
             outer = (old.outer[0], NAT_PORTS[1])
         choices = ROUND_TRIPS[-2:] if phone.heavy else ROUND_TRIPS
-        round_trip = old.round_trip if old else random.choice(choices)
+        round_trip = (
+            old.round_trip if old else phone.round_trip or random.choice(choices)
+        )
         expires = time.time() + random.uniform(1.5, 3)
         new = Mapping(phone, inner, outer, round_trip, expires)
         self.by_inner[inner] = self.by_outer[outer] = new

@@ -23,7 +23,7 @@ def cast(full: bool) -> list[Phone]:
         * 4,
         *[Phone(False, rebinds=True), Phone(False, moves="lose")] * 2,
         Phone(True, moves="migrate", attacked=True),
-        *[Phone(True, dark=True)] * 3,
+        *[Phone(True, dark=True, round_trip=0.3)] * 3,
         Phone(True, dark=True, rebinds=True),
         Phone(True, dark=True, interval=7),
         Phone(True, interval=1e6),
