@@ -44,7 +44,8 @@ class Service:
     def hang_up(self) -> None:
         self.waiting = asyncio.Queue()
         while self.open:
-            self.open.pop().transport.abort()
+            if not (writer := self.open.pop()).is_closing():
+                writer.transport.abort()
 
 
 class Bench:
