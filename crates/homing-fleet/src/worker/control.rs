@@ -219,7 +219,11 @@ impl Worker {
 
     fn renewal_gap(&self, oldest: Option<u32>) -> Duration {
         let keys: Vec<_> = self.listener.issuer().keys_in_use(oldest).collect();
-        let gap = RENEWAL_GAPS_US[keys.len().saturating_sub(2).min(RENEWAL_GAPS_US.len() - 1)];
+        // Rotations in quick succession reach a worker as one step of several epochs.
+        let oldest_epoch = keys.iter().map(|key| key.0).min().unwrap_or(u32::MAX);
+        let epochs = self.node.epoch.number().saturating_sub(oldest_epoch) as usize;
+        let behind = epochs.max(keys.len().saturating_sub(1));
+        let gap = RENEWAL_GAPS_US[behind.clamp(1, RENEWAL_GAPS_US.len()) - 1];
         let new_secret = keys.windows(2).any(|pair| pair[0].1 != pair[1].1);
         Duration::from_micros(if new_secret {
             gap.min(NEW_SECRET_GAP_US)

@@ -162,3 +162,17 @@ fn a_phone_whose_nat_rebinds_before_its_turn_still_moves_in_time() {
     rig.run(ms(1000));
     assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_some()));
 }
+
+#[test]
+fn a_phone_that_has_been_asked_to_move_stays_in_reach_for_the_last_answers() {
+    let mut rig = Rig::busy(2, 1, 1);
+    rig.phones[0].every = None;
+    rig.workers[0].core.drain(rig.now, secs(2));
+    rig.run(secs(1));
+    rig.phones[0].rebindings += 1;
+    rig.run(ms(1100));
+    assert!(matches!(
+        rig.phones[0].session.close_reason(),
+        Some(CloseReason::Application { .. })
+    ));
+}

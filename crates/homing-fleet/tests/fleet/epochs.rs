@@ -367,3 +367,14 @@ fn a_routine_rotation_moves_five_sessions_a_second_and_in_the_end_all() {
     rig.run(secs(10));
     assert_eq!(renewed(&rig), 60);
 }
+
+#[test]
+fn rotations_that_reach_a_worker_as_one_step_still_hurry_its_renewal() {
+    let mut rig = Rig::busy(1, 1, 200);
+    for _ in 0..6 {
+        rig.balancers[0].core.rotate(rig.now).unwrap();
+    }
+    assert!(rig.balancers[0].core.rotate(rig.now).is_err());
+    rig.run(secs(2));
+    assert_eq!(rig.balancers[0].core.rotate(rig.now), Ok(7));
+}

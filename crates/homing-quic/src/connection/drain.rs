@@ -11,6 +11,9 @@ use crate::{Event, Time};
 /// The revision of Homing's extensions that added the notice.
 const NOTICE_REVISION: u64 = 1;
 
+/// The server's last answers must arrive within its grace period, even if a NAT rebinds first.
+const LAST_KEEP_ALIVE: u64 = 500_000;
+
 #[derive(Debug)]
 pub(super) struct Drain {
     request: Option<Delivery>,
@@ -106,6 +109,7 @@ impl Connection {
     /// Client: the request has come, or its notice has run out.
     pub(super) fn on_asked_to_move(&mut self) {
         if self.drain.request.replace(Delivery::Acked).is_none() {
+            self.idle.ping_at_least_every(LAST_KEEP_ALIVE);
             self.streams.events.push(Event::Draining);
         }
     }

@@ -51,6 +51,10 @@ impl Idle {
         }
     }
 
+    pub fn ping_at_least_every(&mut self, gap: u64) {
+        self.keep_alive = self.keep_alive.min(gap);
+    }
+
     pub fn timeout(&self) -> u64 {
         self.timeout
     }
