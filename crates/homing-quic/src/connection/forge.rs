@@ -2,6 +2,7 @@
 
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
+use crate::wire::header::MIN_DATAGRAM;
 use crate::{ConnectionId, MAX_DATAGRAM, Space, Time};
 
 impl Connection {
@@ -21,6 +22,25 @@ impl Connection {
         });
         let len = self.seal(now, self.route(), true, datagram).unwrap();
         buffer[..len].to_vec()
+    }
+
+    /// A full datagram with a packet of the handshake, if the session has that space's keys.
+    pub(crate) fn forge_long(
+        &mut self,
+        now: Time,
+        space: Space,
+        payload: &[u8],
+    ) -> Option<Vec<u8>> {
+        let id = self.peer_ids.get(0)?;
+        let mut buffer = [0; MIN_DATAGRAM];
+        let mut datagram = Datagram::new(&mut buffer, MIN_DATAGRAM);
+        datagram.pad_to = MIN_DATAGRAM;
+        self.draft(&mut datagram, space, &id, |_, out| {
+            out.bytes(payload);
+            Contents::default()
+        });
+        self.seal(now, self.route(), true, datagram)?;
+        Some(buffer.to_vec())
     }
 
     /// Takes the peer to have an ID of its own, as a stock client has, so that it may issue more.

@@ -135,6 +135,15 @@ impl<I: IdIssuer> Listener<I> {
         Ok(Some(key))
     }
 
+    /// Lets a test play a server that breaks the rules.
+    #[cfg(test)]
+    pub(crate) fn handshakes_mut(&mut self) -> impl Iterator<Item = &mut Connection> {
+        let slots = self.slots.iter_mut().map(|(_, slot)| slot);
+        slots
+            .filter(|slot| !slot.held)
+            .map(|slot| &mut *slot.session)
+    }
+
     pub(super) fn reply(&mut self, route: Route, datagram: Vec<u8>) {
         if self.replies.len() < MAX_REPLIES {
             self.replies.push_back((route, datagram));

@@ -4,6 +4,7 @@ mod admission;
 mod attacks;
 mod endurance;
 mod handshake;
+mod hostile_handshake;
 mod hostile_ids;
 mod hostile_peer;
 mod id_pools;
