@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from types import SimpleNamespace as Event
 
-from .record import NEVER, Record
+from .record import NEVER, Record, overlaps
 from .sessions import Session, each
 from .verdict import Verdict
 
@@ -201,3 +201,27 @@ def keeps_alive(record: Record, verdict: Verdict) -> None:
                     verdict.in_time(
                         before, after, KEEP_ALIVE + 0.1, f"a ping on {session}"
                     )
+
+
+def back_off_is_capped(record: Record, verdict: Verdict) -> None:
+    """Transport: with data unacknowledged, our client probes every 2 s and a backend every 4 s"""
+    for dark in record["dark"]:
+        stalls = [
+            (fault.since, fault.t + 1)
+            for fault in record["fault"]
+            if fault.node in record.public and fault.what not in ("split", "mute")
+        ]
+        for session in record.echoes:
+            phone = record.phones[session.phone]
+            if not phone.dark or phone.interval > 1:
+                continue
+            unseen = stalls + [(f.since, f.t + 1) for f in record.faults(session)]
+            sent = sorted(packet.event.sent for packet in session.up)
+            for before, after in pairwise(t for t in sent if dark.since < t < dark.t):
+                verdict.in_time(before, after, 2.1, f"a probe from {session}")
+            sent = [
+                packet.event.t for packet in session.down if packet.event.t > dark.since
+            ]
+            for before, after in pairwise(sent):
+                if after < dark.t and not overlaps(unseen, before, before + 4.1):
+                    verdict.in_time(before, after, 4.1, f"a probe to {session}")

@@ -69,6 +69,7 @@ SUITES: dict[str, list[Check]] = {
         endings.survives_darkness,
         handover.resumes_after_darkness,
         endings.keeps_alive,
+        endings.back_off_is_capped,
         keys.rotates_by_itself,
     ],
     "deaths": [

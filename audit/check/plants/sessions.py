@@ -160,3 +160,9 @@ def photo_sent_again_after_a_drain(record: Record) -> None:
     first, *_ = next(iter(drains.attempts(record).values()))
     last = [session for session in record.sessions if session.phone == first.phone]
     max(last, key=lambda session: session.up[0].event.t).up += first.up
+
+
+@caught_by(endings.back_off_is_capped)
+def back_off_goes_on_doubling(record: Record) -> None:
+    for session in record.echoes:
+        session.down = session.down[::5]
