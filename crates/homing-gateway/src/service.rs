@@ -1,3 +1,5 @@
+//! Where the service behind a gateway listens.
+
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;

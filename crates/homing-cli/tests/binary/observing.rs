@@ -175,3 +175,26 @@ async fn traces_and_key_logs_are_written_when_asked_for_and_kept_private() {
     })
     .await;
 }
+
+#[test]
+fn no_command_panics_when_its_reader_has_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    for (args, code) in [
+        ("sim seeds --count 2", 0),
+        ("sim missing.toml", 2),
+        ("init", 0),
+        ("check", 0),
+        ("init", 2),
+        ("--help", 0),
+    ] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let status = std::process::Command::new(env!("CARGO_BIN_EXE_homing"))
+            .args(args.split(' '))
+            .current_dir(&dir)
+            .stdout(writer.try_clone().unwrap())
+            .stderr(writer)
+            .status();
+        assert_eq!(status.unwrap().code(), Some(code), "{args}");
+    }
+}

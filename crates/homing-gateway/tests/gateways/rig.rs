@@ -1,3 +1,5 @@
+//! A gateway, a client's settings for it, and a service that the test plays.
+
 use std::time::Duration;
 
 use homing::rustls::pki_types::PrivateKeyDer;

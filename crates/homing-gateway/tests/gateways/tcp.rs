@@ -1,3 +1,5 @@
+//! TCP forwarding, and the local port that leads to it.
+
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;

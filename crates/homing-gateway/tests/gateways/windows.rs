@@ -1,3 +1,5 @@
+//! The gateways' windows keep streams apart.
+
 use homing::{Client, RecvStream, SendStream};
 use homing_gateway::{TCP_ALPN, transport_config};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

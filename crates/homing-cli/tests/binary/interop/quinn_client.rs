@@ -1,3 +1,5 @@
+//! A stock quinn client against the fleet.
+
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
