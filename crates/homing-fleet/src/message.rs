@@ -70,6 +70,7 @@ pub(crate) struct Beat {
 pub(crate) struct Suspect {
     pub worker: SocketAddr,
     pub incarnation: u32,
+    /// It is reported closed, or may be at any moment, so the witness should prod the worker.
     pub port_closed: bool,
 }
 

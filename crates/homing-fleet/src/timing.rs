@@ -16,7 +16,11 @@ pub const UNANSWERED: Duration = Duration::from_millis(200);
 /// A starting balancer has heard every living worker after this long.
 pub const CATCH_UP: Duration = Duration::from_millis(600);
 
-/// Two missed heartbeats: the node gets no new sessions, and the other balancers are asked.
+/// One missed heartbeat: the worker gets no new sessions, and the other balancers are asked. Their
+/// answers are then in by the time that a machine which sends one ICMP report a second has sent one.
+pub const OVERDUE: Duration = Duration::from_millis(650);
+
+/// Two missed heartbeats: the node is no longer heard.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1200);
 
 /// A message counts only if it echoes a reading of its receiver's clock that is at most this old.

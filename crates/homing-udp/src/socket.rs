@@ -1,6 +1,6 @@
 //! Binding, and what a socket reports beside datagrams.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::{io, mem};
 
@@ -124,7 +124,8 @@ impl Socket {
             .connect(&SocketAddr::new(self.local.ip(), DISCARD_PORT).into())
     }
 
-    /// The next destination that was reported closed by ICMP, if any. Other errors are skipped.
+    /// The next destination that was reported closed by ICMP, if any. Other errors are skipped, and
+    /// so are refusals by a firewall on the way, which say nothing of the destination.
     pub fn take_closed_port(&self) -> Option<SocketAddr> {
         loop {
             let (mut name, mut control) = (Name::EMPTY, Control::EMPTY);
@@ -140,6 +141,7 @@ impl Socket {
                             (level, kind),
                             (IPPROTO_IP, libc::IP_RECVERR) | (IPPROTO_IPV6, libc::IPV6_RECVERR)
                         ) && data.starts_with(&libc::ECONNREFUSED.to_ne_bytes())
+                            && reporter(data) == Some(name.address().ip())
                     });
             if refused {
                 return Some(name.address());
@@ -171,6 +173,17 @@ impl Socket {
         // Linux doubles what it grants, to allow for its own bookkeeping.
         Ok(self.inner.recv_buffer_size()? / 2)
     }
+}
+
+/// The sender of an ICMP report, from the data of its control message (`SO_EE_OFFENDER` in ip(7)).
+fn reporter(error: &[u8]) -> Option<IpAddr> {
+    let name = error.get(size_of::<libc::sock_extended_err>()..)?;
+    let ip = match c_int::from(u16::from_ne_bytes(*name.first_chunk()?)) {
+        libc::AF_INET => IpAddr::from(*name.get(4..)?.first_chunk::<4>()?),
+        libc::AF_INET6 => IpAddr::from(*name.get(8..)?.first_chunk::<16>()?),
+        _ => return None,
+    };
+    Some(ip.to_canonical())
 }
 
 impl AsFd for Socket {

@@ -28,7 +28,7 @@ impl Balancer {
             suspects.extend(doubt.silence.keys().map(|&incarnation| Suspect {
                 worker: self.config.range.expand(worker),
                 incarnation,
-                port_closed: doubt.port_closed.is_some(),
+                port_closed: doubt.port_closed.or(doubt.overdue).is_some(),
             }));
             self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
@@ -137,8 +137,11 @@ impl Balancer {
             .values_mut()
             .for_each(|silence| *silence = ago.min(*silence));
         doubt.port_closed.take_if(|closed| ago < now - *closed);
+        if doubt.overdue.take_if(|since| ago < now - *since).is_some() {
+            doubt.asked = [None; 2];
+        }
         if let Some(witness) = witness
-            && doubt.port_closed.is_none()
+            && doubt.port_closed.or(doubt.overdue).is_none()
             && ago < SUSPECT_AFTER
         {
             let heard = before(now, ago);

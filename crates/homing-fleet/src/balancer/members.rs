@@ -46,11 +46,15 @@ pub(super) struct Doubt {
     pub silence: BTreeMap<u32, Duration>,
     /// When its port was first reported closed, if no balancer has heard it since.
     pub port_closed: Option<Time>,
-    /// The first two inquiries since then. The first has the others prod the worker, and only the
-    /// answers to the second can show the result.
-    pub asked_since_closed: [Option<Time>; 2],
+    /// When its heartbeat became overdue, if that was lately and no balancer has heard it since.
+    pub overdue: Option<Time>,
+    /// The first two inquiries since either of those. The first has the others prod the worker, and
+    /// only the answers to the second can show the result.
+    pub asked: [Option<Time>; 2],
     /// A balancer that hears it, and when that one last did.
     pub relay: Option<(SocketAddr, Time)>,
+    /// That balancer's heartbeats arrive, and tell which keys the worker uses.
+    pub spoken_for: bool,
     /// The nodes through which a probe last reached it.
     pub detour: Option<Vec<SocketAddr>>,
     /// How many balancers probes have been sent through.
@@ -77,6 +81,11 @@ impl Member {
     /// Packets can go straight to it.
     pub fn is_heard(&self) -> bool {
         self.heard.is_some() && self.doubt.is_none()
+    }
+
+    /// It has missed one heartbeat at the most.
+    pub fn was_heard_lately(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < SUSPECT_AFTER)
     }
 
     pub fn is_deaf(&self, now: Time) -> bool {
@@ -111,8 +120,10 @@ impl Member {
                 .into_iter()
                 .collect(),
             port_closed: None,
-            asked_since_closed: [None; 2],
+            overdue: None,
+            asked: [None; 2],
             relay: None,
+            spoken_for: false,
             detour: None,
             tried: 0,
             next_inquiry: now,
@@ -121,11 +132,8 @@ impl Member {
 
     /// Its last report, unless another balancer hears it better and speaks for it.
     pub fn own_report(&self) -> Option<Report> {
-        self.report.filter(|_| {
-            self.doubt
-                .as_ref()
-                .is_none_or(|doubt| doubt.relay.is_none())
-        })
+        self.report
+            .filter(|_| self.doubt.as_ref().is_none_or(|doubt| !doubt.spoken_for))
     }
 }
 
@@ -147,7 +155,7 @@ impl Members {
         if news {
             doubt.silence.insert(owner.incarnation, Duration::ZERO);
             // An earlier report of a closed port may be from before this incarnation began.
-            (doubt.port_closed, doubt.next_inquiry) = (None, now);
+            (doubt.port_closed, doubt.overdue, doubt.next_inquiry) = (None, None, now);
         }
         news
     }

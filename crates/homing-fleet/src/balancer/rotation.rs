@@ -5,7 +5,6 @@ use std::net::SocketAddrV4;
 use homing_quic::Time;
 
 use super::Balancer;
-use super::members::Member;
 use crate::epoch::{oldest_routable, whole_secs};
 use crate::{Event, Report, Wait};
 
@@ -90,12 +89,18 @@ impl Balancer {
     /// Holds travel in heartbeats, so they outlast this balancer, which its doubts do not.
     pub(super) fn hold_suspects_keys(&mut self, now: Time, suspects: &[SocketAddrV4]) {
         for worker in suspects {
-            let report = self
-                .members
-                .by_address
-                .get(worker)
-                .and_then(Member::own_report);
-            self.hold_key(now, report);
+            let Some(member) = self.members.by_address.get(worker) else {
+                continue;
+            };
+            let doubt = member.doubt.as_ref();
+            if member.report.is_none()
+                && doubt.is_some_and(|doubt| doubt.detour.is_some() && !doubt.spoken_for)
+            {
+                // Only probes show that it runs, so its sessions may hold any key.
+                self.node.epoch.hold(0, now + self.config.phone_memory);
+            } else if member.port_closed().is_some() || !member.was_heard_lately(now) {
+                self.hold_key(now, member.own_report());
+            }
         }
     }
 

@@ -10,8 +10,8 @@ use super::members::Doubt;
 use super::{Balancer, LONGEST_TICK, TICK};
 use crate::message::{Body, Finding, PAGE};
 use crate::timing::{
-    BEAT, CLOSED_INQUIRY, CLOSED_VERDICT, CLOSED_VERDICT_UNANSWERED, FRESH, MEMORY, SILENT_VERDICT,
-    SUSPECT_AFTER,
+    BEAT, CLOSED_INQUIRY, CLOSED_VERDICT, CLOSED_VERDICT_UNANSWERED, FRESH, MEMORY, OVERDUE,
+    SILENT_VERDICT, SUSPECT_AFTER,
 };
 use crate::{Cause, Event};
 
@@ -55,7 +55,10 @@ impl Balancer {
             return false;
         };
         let doubt = member.doubt(now);
-        (doubt.port_closed, doubt.asked_since_closed) = (Some(now), [None; 2]);
+        doubt.port_closed = Some(now);
+        if doubt.overdue.is_none() {
+            doubt.asked = [None; 2];
+        }
         // A firewall that refuses this balancer alone would keep it asking without pause.
         let news = doubt.relay.is_none() && doubt.detour.is_none();
         if news {
@@ -80,20 +83,20 @@ impl Balancer {
         for (&worker, member) in &mut self.members.by_address {
             if let Some(doubt) = &mut member.doubt {
                 doubt.age(footing);
-            } else if member
-                .heard
-                .is_some_and(|heard| now - heard >= SUSPECT_AFTER)
-            {
-                member.doubt(now);
+            } else if member.heard.is_some_and(|heard| now - heard >= OVERDUE) {
+                member.doubt(now).overdue = Some(now);
                 self.changed = true;
             }
             let Some(doubt) = &mut member.doubt else {
                 continue;
             };
+            doubt.overdue.take_if(|since| now - *since >= SUSPECT_AFTER);
             let lapsed = doubt
                 .relay
                 .take_if(|(_, heard)| now - *heard >= SUSPECT_AFTER);
             self.changed |= lapsed.is_some();
+            let relay = doubt.relay.and_then(|(relay, _)| self.peers.get(relay));
+            doubt.spoken_for = relay.is_some_and(|relay| relay.is_heard(now));
             for (&incarnation, &silence) in &doubt.silence {
                 let owner = Owner {
                     worker,
@@ -212,7 +215,7 @@ impl Doubt {
     }
 
     fn verdict(&self, footing: Footing, silence: Duration) -> Option<Cause> {
-        if let (Some(_), [_, Some(asked)]) = (self.port_closed, self.asked_since_closed)
+        if let (Some(_), [_, Some(asked)]) = (self.port_closed, self.asked)
             && footing.reached_anyone >= Some(asked)
         {
             let wait = if footing.reached_witnesses >= Some(asked) {
@@ -232,16 +235,13 @@ impl Doubt {
         if now < self.next_inquiry {
             return false;
         }
-        if let Some(turn) = self
-            .asked_since_closed
-            .iter_mut()
-            .find(|asked| asked.is_none())
-        {
+        if let Some(turn) = self.asked.iter_mut().find(|asked| asked.is_none()) {
             *turn = Some(now);
         }
         let hurried = self
-            .port_closed
-            .is_some_and(|closed| now - closed < SUSPECT_AFTER);
+            .overdue
+            .is_some_and(|since| now - since < CLOSED_VERDICT)
+            || (self.port_closed).is_some_and(|closed| now - closed < SUSPECT_AFTER);
         self.next_inquiry = now + if hurried { CLOSED_INQUIRY } else { BEAT - TICK };
         true
     }

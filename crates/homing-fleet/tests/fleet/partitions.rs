@@ -137,3 +137,30 @@ fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
         );
     }
 }
+
+#[test]
+fn a_rotation_keeps_the_keys_of_a_worker_that_only_probes_reach() {
+    for restarts in [false, true] {
+        let mut rig = Rig::busy(3, 4, 24);
+        rig.lose = Box::new(|sent| {
+            let blind = is_blind_spot(sent) || is_between(sent, balancer(2), worker(0));
+            blind || sent.is_control() && touches(sent, balancer(1))
+        });
+        if restarts {
+            (0..3)
+                .step_by(2)
+                .for_each(|index| rig.start_balancer(index, Disk::Empty));
+        }
+        // Past the hold that a restart of its own brings.
+        rig.phones
+            .iter_mut()
+            .for_each(|phone| phone.every = Some(secs(2)));
+        rig.run(secs(if restarts { 205 } else { 15 }));
+        for _ in 0..10 {
+            let _ = rig.balancers[0].core.rotate(rig.now);
+            rig.run(secs(2));
+        }
+        assert_eq!(rig.balancers[0].core.report().epoch, 6);
+        rig.assert_flowing();
+    }
+}

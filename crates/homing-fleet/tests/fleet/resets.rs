@@ -429,3 +429,15 @@ fn balancers_that_all_hear_each_other_need_no_majority() {
         assert_eq!(rig.deaths().len(), lost);
     }
 }
+
+#[test]
+fn a_first_report_that_comes_a_second_late_brings_the_verdict_at_once() {
+    for phase in 0..10 {
+        let mut rig = Rig::busy(2, 2, 12);
+        rig.run(ms(50 * phase));
+        rig.workers[0].life = Life::Vanished;
+        rig.run(secs(1));
+        rig.balancers[0].core.port_closed(rig.now, worker(0));
+        rig.until(ms(100), "the verdict", |rig| !rig.deaths().is_empty());
+    }
+}
