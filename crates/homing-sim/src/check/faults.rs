@@ -1,5 +1,6 @@
 //! The record of what was done to each node, which decides what a promise excuses.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Fault, Node};
@@ -22,6 +23,8 @@ pub(super) struct Span {
 pub(super) struct FaultLog {
     balancers: Vec<Vec<Span>>,
     backends: Vec<Vec<Span>>,
+    /// The grace period of each stop that the scenario has for a node.
+    pub graces: Vec<(Node, Range<Duration>)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
     /// The links between balancers and backends were made to lose packets.
@@ -59,7 +62,7 @@ impl FaultLog {
             .get_mut(backend as usize)
             .into_iter()
             .flatten();
-        for span in spans.filter(|span| (opened..=at).contains(&span.from)) {
+        for span in spans.filter(|span| (opened..=at).contains(&span.from) && at <= span.until) {
             span.last_sign = at;
         }
     }
@@ -77,6 +80,18 @@ impl FaultLog {
         };
         let overlaps = move |span: &&Span| span.from <= until && span.until >= from;
         spans.into_iter().flatten().filter(overlaps)
+    }
+
+    /// The grace period of the first stop of a backend in this time.
+    pub fn stop(&self, backend: u32, from: Duration, until: Duration) -> Option<Range<Duration>> {
+        let mut spans = self.during(Node::Backend(backend), from, until);
+        let span = spans.find(|span| span.fault == Fault::Stopping)?;
+        let graces = self
+            .graces
+            .iter()
+            .filter(|it| it.0 == Node::Backend(backend));
+        let nearest = graces.min_by_key(|it| it.1.start.abs_diff(span.from));
+        Some(span.from..nearest.map_or(span.until, |it| it.1.end))
     }
 
     pub fn hit(&self, node: Node, from: Duration, until: Duration) -> bool {
@@ -134,16 +149,16 @@ impl FaultLog {
         (0..self.balancers.len() as u32).any(|number| self.hit(Node::Balancer(number), from, until))
     }
 
-    /// Whether, during a cut from one balancer, no other could reach the backend either, for longer
-    /// than P3 covers.
+    /// Whether, from some time in a cut from one balancer, none could reach the backend for longer
+    /// than P3 covers. The backend's own silence may make up a part of that time.
     fn out_of_reach(&self, backend: u32, cut: &Span, until: Duration) -> bool {
         let Some((balancers, _)) = self.size else {
             return false;
         };
-        let until = until.min(cut.until);
         let obstacles = |number: u32| {
+            let own = [Fault::CutFromBalancer(number), Fault::Cut, Fault::Paused];
             let cuts = self.during(Node::Backend(backend), cut.from, until);
-            let cuts = cuts.filter(move |span| span.fault == Fault::CutFromBalancer(number));
+            let cuts = cuts.filter(move |span| own.contains(&span.fault));
             let outages = self.during(Node::Balancer(number), cut.from, until);
             cuts.chain(outages.filter(|span| span.fault != Fault::CutFromConfig))
         };
@@ -160,7 +175,7 @@ impl FaultLog {
             end.min(until).saturating_sub(from) > SILENCE_SURVIVED
         };
         let mut starts = (0..balancers).flat_map(obstacles).map(|span| span.from);
-        starts.any(|from| (0..balancers).all(|number| blocked(number, from)))
+        starts.any(|from| from <= cut.until && (0..balancers).all(|number| blocked(number, from)))
     }
 
     fn spans_mut(&mut self, node: Node) -> &mut Vec<Span> {

@@ -1,8 +1,7 @@
 //! Whether a phone that a planned stop left without a session could have been spared that.
 
+use std::ops::Range;
 use std::time::Duration;
-
-use super::faults::Span;
 
 /// What P8 allows the fleet, beyond the network's own delays.
 const ALLOWANCE: Duration = Duration::from_millis(200);
@@ -14,7 +13,7 @@ const ROUND_TRIPS_TO_MOVE: u32 = 5;
 /// Why a stop left a gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Gap {
-    /// The phone had lost its address, and sent nothing until its backend had gone.
+    /// The phone had lost its address, and sent nothing until the grace period was over.
     OutOfReach,
     /// It first sent when there was no time left for a handshake.
     TooLate,
@@ -39,8 +38,8 @@ impl Reach {
         }
     }
 
-    /// The phone lost its address. `stop` is its owner's, if one has begun.
-    pub fn hide(&mut self, at: Duration, stop: Option<&Span>, rtt: Duration) {
+    /// The phone lost its address. `stop` is its owner's grace period, if one has begun.
+    pub fn hide(&mut self, at: Duration, stop: Option<Range<Duration>>, rtt: Duration) {
         if let Some(from) = self.spell(stop)
             && at >= from + rtt + ALLOWANCE
         {
@@ -56,11 +55,11 @@ impl Reach {
         }
     }
 
-    /// The session ended at `at`, with no other in its place. Also gives how long the stop ran on
-    /// after the phone's first chance to hear of it.
-    pub fn judge(&self, at: Duration, stop: &Span, rtt: Duration) -> (Gap, Duration) {
-        let chance = self.chance.or(self.spell(Some(stop)));
-        let left = chance.and_then(|chance| at.min(stop.until).checked_sub(chance));
+    /// The session has ended with no other in its place. Also gives how much of the grace period
+    /// was left at the phone's first chance, whether or not the backend used it.
+    pub fn judge(&self, stop: Range<Duration>, rtt: Duration) -> (Gap, Duration) {
+        let chance = self.chance.or(self.spell(Some(stop.clone())));
+        let left = chance.and_then(|chance| stop.end.checked_sub(chance));
         let gap = match left {
             None => Gap::OutOfReach,
             Some(left) if left < ROUND_TRIPS_TO_MOVE * rtt + ALLOWANCE => Gap::TooLate,
@@ -69,7 +68,7 @@ impl Reach {
         (gap, left.unwrap_or_default())
     }
 
-    fn spell(&self, stop: Option<&Span>) -> Option<Duration> {
-        (!self.is_hidden).then_some(self.since.max(stop?.from))
+    fn spell(&self, stop: Option<Range<Duration>>) -> Option<Duration> {
+        (!self.is_hidden).then_some(self.since.max(stop?.start))
     }
 }

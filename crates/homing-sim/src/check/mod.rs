@@ -98,6 +98,11 @@ impl Judge {
         self.faults.lossy_links = true;
     }
 
+    /// The node will be asked to stop `at` this time, and killed after `grace`.
+    pub fn expect_stop(&mut self, node: Node, at: Duration, grace: Duration) {
+        self.faults.graces.push((node, at..at + grace));
+    }
+
     /// Adds the shard's next phone. `number` names it in the whole scenario.
     pub fn add_phone(&mut self, number: u32, group: GroupId) {
         self.phones.push(Phone {

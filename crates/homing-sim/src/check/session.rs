@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::net::SocketAddrV4;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::faults::{FaultLog, Span};
+use super::faults::FaultLog;
 use super::gaps::{Gap, Reach};
 use super::ids::SessionIds;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
@@ -28,7 +29,7 @@ pub(super) struct Session {
     pub serial: u32,
     /// Known once the handshake is done.
     pub owner: Option<u32>,
-    /// When it sent its first packet.
+    /// When it sent its first packet or, once it has had one, when its owner first answered.
     pub opened: Duration,
     pub ids: SessionIds,
     /// What the phone has heard and not yet been seen to answer, and where it heard it. `None`
@@ -53,7 +54,7 @@ pub(super) struct Session {
     /// Since its first packet of any kind to a dead owner, and since the first that asks a failed
     /// owner for an answer. A loss that excuses the one may not excuse the other.
     orphaned: [Option<Orphaned>; 2],
-    last_answer: Duration,
+    last_answer: Option<Duration>,
     reach: Reach,
     /// How many packets a healthy fleet has not answered, and when the last of them came.
     ignored: Option<(u32, Duration)>,
@@ -87,7 +88,7 @@ impl Session {
             last_loss: None,
             last_failed_balancer: None,
             orphaned: [None; 2],
-            last_answer: at,
+            last_answer: None,
             reach: Reach::new(at),
             ignored: None,
         }
@@ -97,13 +98,10 @@ impl Session {
     pub fn sent(&mut self, at: Duration, asks: bool, faults: &FaultLog) {
         let Some(owner) = self.owner else { return };
         for span in faults.during(Node::Backend(owner), self.opened, at) {
-            let dead = span.fault == Fault::Dead;
-            let silent = matches!(span.fault, Fault::Paused | Fault::Cut) && span.until > at;
             // An answer since a death has ended came from the next process, which is its owner.
-            let begins = [
-                dead && self.last_answer <= span.until,
-                asks && (dead || silent),
-            ];
+            let dead = span.fault == Fault::Dead && self.last_answer <= Some(span.until);
+            let silent = matches!(span.fault, Fault::Paused | Fault::Cut) && span.until > at;
+            let begins = [dead, asks && (dead || silent)];
             for (wait, _) in self.orphaned.iter_mut().zip(begins).filter(|it| it.1) {
                 wait.get_or_insert(Orphaned {
                     since: at,
@@ -160,7 +158,9 @@ impl Session {
         if let Some(owner) = self.owner {
             faults.note_sign(at, owner, self.opened);
         }
-        self.last_answer = at;
+        if self.last_answer.replace(at).is_none() {
+            self.opened = at;
+        }
         (self.orphaned, self.ignored) = ([None; 2], None);
     }
 
@@ -172,7 +172,7 @@ impl Session {
     /// Whether its owner was stopped, and it could have heard of that in time to open another.
     pub fn had_time_to_leave(&self, at: Duration, faults: &FaultLog) -> bool {
         (self.stop(at, faults))
-            .is_some_and(|stop| self.reach.judge(at, stop, self.rtt()).0 == Gap::Avoidable)
+            .is_some_and(|stop| self.reach.judge(stop, self.rtt()).0 == Gap::Avoidable)
     }
 
     /// It ended, and the phone has no other.
@@ -181,18 +181,17 @@ impl Session {
             return;
         };
         results.sessions.gaps_after_stop += 1;
-        match self.reach.judge(at, stop, self.rtt()) {
+        match self.reach.judge(stop, self.rtt()) {
             (Gap::OutOfReach, _) => results.sessions.gaps_out_of_reach += 1,
             (Gap::TooLate, _) => results.sessions.gaps_too_late += 1,
             (Gap::Avoidable, left) => results.avoidable_gaps.offer(left, at, || {
-                format!("{self} came in reach {} before its end", Millis(left))
+                format!("{self} came in reach with {} of grace left", Millis(left))
             }),
         }
     }
 
-    fn stop<'a>(&self, at: Duration, faults: &'a FaultLog) -> Option<&'a Span> {
-        let mut spans = faults.during(Node::Backend(self.owner?), self.opened, at);
-        spans.find(|span| span.fault == Fault::Stopping)
+    fn stop(&self, at: Duration, faults: &FaultLog) -> Option<Range<Duration>> {
+        faults.stop(self.owner?, self.opened, at)
     }
 
     fn rtt(&self) -> Duration {

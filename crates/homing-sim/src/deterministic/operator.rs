@@ -136,8 +136,7 @@ impl Operator {
             (FaultKind::Kill { .. } | FaultKind::Stop { .. }, None) => return,
             (FaultKind::Kill { .. }, Some(_)) => return self.exit(now, hit, fleet, judge),
             (FaultKind::Stop { grace, .. }, Some(process)) => {
-                // As an operator would, leave time to say goodbye before the supervisor kills it.
-                process.drain(time, grace.mul_f64(0.9));
+                process.drain(time, schedule::drain_within(grace));
                 self.stopping.push(hit);
                 self.plan(now + grace, Task::Kill(hit));
             }

@@ -300,7 +300,9 @@ fn command(plan: &Plan, install: &Install, node: Node, dir: &Path, hits: &[Hit])
                 FaultKind::Stop { grace, .. } if hit.node == node => Some(grace),
                 _ => None,
             });
-            let drain = graces.min().map(|grace| grace.mul_f64(0.9).as_millis());
+            let drain = graces
+                .min()
+                .map(|grace| super::schedule::drain_within(grace).as_millis());
             settings.extend(drain.map(|millis| format!("backend.drain={millis}ms")));
         }
     }

@@ -64,6 +64,11 @@ impl Hit {
     }
 }
 
+/// What an operator sets a node's drain to, so that it says goodbye before its supervisor kills it.
+pub fn drain_within(grace: Duration) -> Duration {
+    grace - (grace / 10).min(Duration::from_millis(100))
+}
+
 /// Every fault that starts before the load ends, in the file's order.
 pub fn hits(scenario: &Scenario) -> Vec<Hit> {
     let mut hits = Vec::new();

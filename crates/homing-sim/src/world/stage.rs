@@ -114,6 +114,11 @@ impl Stage {
         tls.resumption = Resumption::store(tickets.clone());
         let mut judge = Judge::new();
         judge.expect_fleet(scenario.fleet.balancers, scenario.fleet.backends);
+        for hit in crate::real::schedule::hits(&scenario) {
+            if let crate::scenario::FaultKind::Stop { grace, .. } = hit.kind {
+                judge.expect_stop(hit.node, hit.at, grace);
+            }
+        }
         let networks = scenario.networks.iter();
         Ok(Self {
             now: Time::ZERO,

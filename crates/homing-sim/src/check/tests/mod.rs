@@ -85,14 +85,16 @@ fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
 
 #[test]
 fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_time() {
-    // The stop lasts from 0 to 5 s. The phone's NAT rebinds, and it next sends at `sends`.
-    let gap = |rebinds: u64, sends: u64| {
+    // The grace lasts from 0 to 5 s. The phone's NAT rebinds, and it next sends at `sends`.
+    let gap_after = |rebinds: u64, sends: u64, exits: u64| {
         let mut run = Run::new();
         run.reply(HOME, ACK).begin(OWNER, Fault::Stopping);
-        let exit = run.now + Duration::from_secs(5);
+        let exit = run.now + Duration::from_millis(exits);
+        run.judge
+            .expect_stop(OWNER, run.now, Duration::from_secs(5));
         run.wait(rebinds);
         run.judge.moved(run.now, 0, MoveKind::Rebind);
-        if sends < 5000 {
+        if sends < exits {
             run.wait(sends - rebinds).send(PING);
         }
         run.now = exit;
@@ -109,6 +111,8 @@ fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_t
             avoidable,
         ]
     };
+    assert_eq!(gap_after(0, 2000, 2000), [0, 0, 1]);
+    let gap = |rebinds, sends| gap_after(rebinds, sends, 5000);
     assert_eq!(gap(239, 5000), [1, 0, 0]);
     assert_eq!(gap(240, 5000), [0, 0, 1]);
     assert_eq!(gap(0, 4581), [0, 1, 0]);
@@ -167,6 +171,19 @@ fn p3_excuses_a_cut_from_one_balancer_only_if_no_other_is_left() {
     };
     assert_eq!(cut(2), []);
     assert_eq!(cut(3), [Promise::P3]);
+
+    let then_silent = |millis| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        run.begin(OWNER, Fault::CutFromBalancer(0)).wait(5000);
+        run.begin(Node::Balancer(1), Fault::Dead).wait(4000);
+        run.begin(OWNER, Fault::Cut);
+        run.judge
+            .fault_ended(run.now, OWNER, Fault::CutFromBalancer(0));
+        run.wait(millis).end(Ending::Reset).broken()
+    };
+    assert_eq!(then_silent(4001), []);
+    assert_eq!(then_silent(4000), [Promise::P3]);
 }
 
 #[test]
