@@ -79,13 +79,18 @@ impl Balancer {
         };
         self.peers
             .tick(now, footing.ran * footing.is_fit.into(), &self.config.seeds);
-        let (mut due, mut verdicts) = (Vec::new(), Vec::new());
+        let (mut late, mut due, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
         for (&worker, member) in &mut self.members.by_address {
             if let Some(doubt) = &mut member.doubt {
                 doubt.age(footing);
             } else if member.heard.is_some_and(|heard| now - heard >= OVERDUE) {
                 member.doubt(now).overdue = Some(now);
                 self.changed = true;
+            } else if member
+                .heard
+                .is_some_and(|heard| now - heard >= OVERDUE - TICK)
+            {
+                late.push(worker);
             }
             let Some(doubt) = &mut member.doubt else {
                 continue;
@@ -112,6 +117,10 @@ impl Balancer {
             self.hold_suspects_keys(now, &due);
         }
         self.announce(now, verdicts);
+        // Most often only a heartbeat was lost, which need trouble no other balancer.
+        for worker in late {
+            self.beat_worker(now, worker, |beat| beat.urgent = true);
+        }
         self.inquire(now, &due);
         self.forget(now);
     }

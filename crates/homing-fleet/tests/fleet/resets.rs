@@ -441,3 +441,20 @@ fn a_first_report_that_comes_a_second_late_brings_the_verdict_at_once() {
         rig.until(ms(100), "the verdict", |rig| !rig.deaths().is_empty());
     }
 }
+
+#[test]
+fn one_lost_heartbeat_casts_no_doubt() {
+    for phase in 0..10 {
+        let mut rig = Rig::new(2, 1);
+        rig.run(ms(1000 + 30 * phase));
+        let (view, lost) = (
+            rig.balancers[0].core.view().clone(),
+            std::cell::Cell::new(false),
+        );
+        rig.lose = Box::new(move |sent| {
+            (sent.from, sent.to) == (worker(0), balancer(0)) && !lost.replace(true)
+        });
+        rig.run(secs(2));
+        assert!(std::sync::Arc::ptr_eq(&view, rig.balancers[0].core.view()));
+    }
+}
