@@ -7,3 +7,4 @@ mod observing;
 mod reloading;
 mod serving;
 mod support;
+mod trials;

@@ -134,9 +134,11 @@ impl Fleet {
         until("the node's death", async || !node.is_running()).await;
     }
 
-    pub fn spawn(&mut self, node: &Node) {
+    /// Gives the new process's ID.
+    pub fn spawn(&mut self, node: &Node) -> i32 {
         self.processes
             .spawn(Command::new(&node.argv[0]).args(&node.argv[1..]));
+        self.processes.children.last().unwrap().id() as i32
     }
 
     pub async fn start_again(&mut self, node: &Node) {
