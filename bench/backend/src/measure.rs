@@ -28,6 +28,9 @@ pub struct Options {
     /// Echoes a second in the paced phase. Moves come at half this rate.
     #[arg(long, default_value_t = 10_000.0)]
     rate: f64,
+    /// Delays what each server sends by this long, and keeps more work under way to match.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u16,
     /// Threads that play the phones.
     #[arg(long, default_value_t = 8)]
     pub load_threads: usize,
@@ -76,7 +79,8 @@ pub fn run(
     record: &mut dyn FnMut(Row, f64),
 ) -> Result<()> {
     let server = Process::start(stack, identity, options.workers)?;
-    let load = Load::new(server.address, identity, options.load_threads)?;
+    let round_trip = Duration::from_millis(options.round_trip_ms.into());
+    let load = Load::new(server.address, identity, options.load_threads, round_trip)?;
     let mut run = Run {
         server,
         load,
@@ -219,7 +223,13 @@ impl Run<'_> {
     }
 
     fn counted(&self, work: Work, count: usize, at_once: usize) -> Phase {
-        let pace = Pace::AtOnce(at_once * usize::from(self.options.workers));
+        let Options {
+            workers,
+            round_trip_ms,
+            ..
+        } = *self.options;
+        let pace =
+            Pace::AtOnce(at_once * usize::from(workers) * usize::from(1 + round_trip_ms / 6));
         Phase {
             work,
             pace,

@@ -1,13 +1,14 @@
 //! One thread's phones, all on one wildcard socket.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use bytes::BytesMut;
 use homing_udp::{Envelope, RecvBatch, SendBatch, Socket};
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint};
@@ -34,6 +35,9 @@ pub struct Crowd {
     server: SocketAddr,
     socket: Socket,
     batch: RecvBatch,
+    round_trip: Duration,
+    /// The server's datagrams wait out the round trip here, with their address and ECN bits.
+    on_the_way: VecDeque<(Instant, IpAddr, u8, BytesMut)>,
     out: SendBatch,
     scratch: Vec<u8>,
     endpoint: Endpoint,
@@ -51,7 +55,12 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    pub fn new(server: SocketAddr, identity: &Identity, seed: u64) -> Result<Self> {
+    pub fn new(
+        server: SocketAddr,
+        identity: &Identity,
+        round_trip: Duration,
+        seed: u64,
+    ) -> Result<Self> {
         let (tickets, mut tls) = (Arc::<Tickets>::default(), identity.client_tls()?);
         let verifier = Arc::new(CountingVerifier {
             inner: identity.verifier()?,
@@ -71,6 +80,8 @@ impl Crowd {
             server,
             socket: Socket::bind(([0, 0, 0, 0], 0).into(), options)?,
             batch: RecvBatch::new(64),
+            round_trip,
+            on_the_way: VecDeque::new(),
             out: SendBatch::new(),
             scratch: Vec::new(),
             endpoint: Endpoint::new(Arc::default(), None, false, None),
@@ -195,16 +206,18 @@ impl Crowd {
         let now = Instant::now();
         for datagram in self.batch.iter_mut() {
             tally.datagrams += 1;
-            let (ecn, bytes) = (
-                EcnCodepoint::from_bits(datagram.ecn),
-                (&*datagram.bytes).into(),
-            );
+            let (to, bytes) = (datagram.to.ip(), (&*datagram.bytes).into());
+            self.on_the_way
+                .push_back((now + self.round_trip, to, datagram.ecn, bytes));
+        }
+        while let Some((_, to, ecn, bytes)) = self.on_the_way.pop_front_if(|it| it.0 <= now) {
+            let ecn = EcnCodepoint::from_bits(ecn);
             let event = self
                 .endpoint
                 .handle(now, self.server, None, ecn, bytes, &mut self.scratch);
             if let Some(DatagramEvent::ConnectionEvent(ConnectionHandle(index), event)) = event
                 && let phone = &mut self.phones[index]
-                && datagram.to.ip() == address(index, phone)
+                && to == address(index, phone)
             {
                 phone.connection.handle_event(event);
                 mark(phone, index, &mut self.touched);

@@ -65,8 +65,13 @@ pub struct Tally {
 pub struct Load(Vec<Crowd>);
 
 impl Load {
-    pub fn new(server: SocketAddr, identity: &Identity, threads: usize) -> Result<Self> {
-        let crowds = (0..threads).map(|seed| Crowd::new(server, identity, seed as u64));
+    pub fn new(
+        server: SocketAddr,
+        identity: &Identity,
+        threads: usize,
+        round_trip: Duration,
+    ) -> Result<Self> {
+        let crowds = (0..threads).map(|seed| Crowd::new(server, identity, round_trip, seed as u64));
         Ok(Self(crowds.collect::<Result<_>>()?))
     }
 
