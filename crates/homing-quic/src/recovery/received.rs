@@ -8,8 +8,8 @@ use crate::{Ecn, Time};
 /// Under the 25 ms that is advertised, by enough for a late timer.
 const ACK_DELAY: u64 = 20_000;
 const ACK_DELAY_EXPONENT: u32 = 3;
-/// Bulk data is acknowledged four times a round trip, or every this many packets.
-const ACK_EVERY: u8 = 10;
+/// Bulk data is acknowledged three times a round trip, or every this many packets.
+const ACK_EVERY: u8 = 24;
 const MAX_RANGES: usize = 32;
 /// A packet is "just seen" for between one and two of these. It covers a raced copy's lead over
 /// its original: half a slow round trip, and a link's queue.
@@ -100,7 +100,7 @@ impl ReceivedLog {
             // One packet waits in the hope of riding on a reply.
             Some(_) if self.unacked == 1 => ACK_DELAY,
             // Below a timer's step, waiting would only stall the sender.
-            Some(rtt) if rtt >= 4000 => rtt / 4,
+            Some(rtt) if rtt >= 4000 => rtt / 3,
             _ => 0,
         };
         self.ack_due = self.ack_due.min(now.after(delay));
