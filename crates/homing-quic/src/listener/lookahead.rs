@@ -45,12 +45,16 @@ impl<I: IdIssuer> Listener<I> {
                 list.push(SessionId(key));
             }
         }
+        self.start_loading(&mut found);
+        found
+    }
+
+    pub(super) fn start_loading(&self, found: &mut Addressees) {
         for id in &found.cold {
             prefetch(&self.slots[id.0 as usize]);
             self.timers.prefetch(id.0);
         }
-        (0..LEAD).for_each(|_| self.load_next(&mut found));
-        found
+        (0..LEAD).for_each(|_| self.load_next(found));
     }
 
     /// Call before each `receive` of the batch. A CPU waits for only so many lines at once, so

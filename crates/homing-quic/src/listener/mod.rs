@@ -188,7 +188,14 @@ impl<I: IdIssuer> Listener<I> {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        while let Some(key) = self.timers.pop_due(now) {
+        let mut due = Addressees::default();
+        due.cold.extend(std::iter::from_fn(|| {
+            self.timers.pop_due(now).map(SessionId)
+        }));
+        self.start_loading(&mut due);
+        for index in 0..due.cold.len() {
+            self.load_next(&mut due);
+            let SessionId(key) = due.cold[index];
             self.slots[key as usize].session.handle_timeout(now);
             self.touch(key);
         }
