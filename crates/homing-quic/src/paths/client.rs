@@ -285,7 +285,7 @@ impl ClientPaths {
         let probe = leg.take_probe(context);
         Probe {
             with_ack: true,
-            with_copies: probe.repeated || probe.challenge.is_some(),
+            with_copies: probe.with_copies || probe.challenge.is_some(),
             ..probe
         }
     }

@@ -2,6 +2,7 @@
 
 use super::challenge::Purpose;
 use super::{Context, Probe, ProbeData};
+use crate::recovery::congested;
 use crate::{Event, PathEvent, Time};
 
 /// A move cannot afford the second that RFC 9000 §8.2.1 allows between challenges.
@@ -93,15 +94,18 @@ impl Leg {
         let decisive = responses
             .iter()
             .any(|data| !context.homing || Purpose::of(data) == Purpose::NewPath);
+        let is_slow = self.rtt.is_some_and(|rtt| congested(rtt).is_some()) || self.tries > 3;
         let mut probe = Probe {
             responses,
-            repeated: decisive,
+            repeated: decisive && !is_slow,
+            with_copies: decisive,
             ..Probe::default()
         };
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::NewPath, self.local));
             probe.repeated |= self.tries == 0;
-            let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(FIRST_RETRY);
+            let soonest = congested(context.rtt).unwrap_or(FIRST_RETRY);
+            let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(soonest);
             self.challenge_at =
                 now.after((first << self.tries.min(4)).min(LONGEST_RETRY.max(first)));
             self.tries = self.tries.saturating_add(1);

@@ -217,7 +217,10 @@ impl ServerPaths {
             }),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),
-            repeated: drawn != Some(false) && !candidate.mere_replay,
+            // A move that has dragged on is late anyway, and may be waiting in a queue.
+            repeated: drawn != Some(false)
+                && !candidate.mere_replay
+                && now <= candidate.first_heard.after(CHALLENGE_INTERVAL),
             // A client whose window is full may be unable to respond until it is acknowledged.
             with_ack: candidate.claim.is_some(),
             with_copies: false,

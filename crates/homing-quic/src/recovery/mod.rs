@@ -14,6 +14,7 @@ use self::mtu::Mtu;
 use self::pacer::{Pacer, Rate};
 pub(crate) use self::received::{Novelty, ReceivedLog};
 use self::rtt::Rtt;
+pub(crate) use self::rtt::congested;
 pub(crate) use self::sent::{Delivery, Fate, SentFrame, SentFrames, SentLog, SentPacket};
 use crate::frame::Ack;
 use crate::wire::header::MIN_DATAGRAM;
@@ -287,7 +288,7 @@ impl Recovery {
 
     /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
     pub fn on_new_path(&mut self, rtt: Option<u64>, is_server: bool) {
-        self.rtt = Rtt::new(rtt);
+        self.rtt = Rtt::new(rtt.or(congested(self.rtt.smoothed)));
         self.congestion = Congestion::new(if is_server {
             WINDOW_AFTER_MOVE
         } else {

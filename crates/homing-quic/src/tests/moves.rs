@@ -249,3 +249,33 @@ fn a_server_repeats_only_what_may_be_lost_and_would_come_too_late() {
         );
     }
 }
+
+#[test]
+fn a_move_behind_a_long_queue_adds_few_packets_to_it() {
+    let mut world = Setup::new(60).connect();
+    world.link().rtt_ms = 1000;
+    (0..20).for_each(|_| _ = world.echo(32));
+    world.run(5000);
+    let before = world.server.listener.stats();
+    world.hard_move(1000);
+    world.echo(32);
+    world.run(5000);
+    let after = world.server.listener.stats();
+    let received = after.datagrams_received - before.datagrams_received;
+    let sent = after.datagrams_sent - before.datagrams_sent;
+    assert!(received + sent <= 20, "{received} and {sent}");
+}
+
+#[test]
+fn a_response_carries_lost_small_messages_on_a_slow_path_too() {
+    let mut world = Setup::new(60).connect();
+    world.hard_move(600);
+    world.echo(32);
+    world.run(3000);
+    world.link().up = false;
+    world.phone.send(0, 32);
+    world.run(10);
+    world.link().up = true;
+    world.rebind();
+    assert!(world.echo(32) <= 1210);
+}
