@@ -27,10 +27,10 @@ const HEADERS_LEN: usize = 42;
 const STAMP_AT: usize = 40;
 const STAMP_LEN: usize = 24;
 pub const MIN_SIZE: usize = STAMP_AT + STAMP_LEN + 8;
-const MAGIC: u64 = 0x6863_6e65_6267_6d68;
 
 /// As in `rig.bpf.c`.
-pub const START_LEN: usize = 160;
+pub const VARIES_AT: usize = 24;
+pub const PART_LEN: usize = 56;
 
 /// A generator sends what is due at these intervals, as one run, but no more than this many frames.
 const TICK: Duration = Duration::from_micros(40);
@@ -55,6 +55,11 @@ pub enum Shape {
 }
 
 impl Shape {
+    /// How many parts a record needs, to hold a frame as far as its ID or the MAC goes.
+    pub fn parts(self) -> usize {
+        if self == Self::Replies { 2 } else { 1 }
+    }
+
     /// The stamp's offset in a frame that enters the balancer, and in one that leaves it.
     pub fn stamp_at(self) -> (usize, usize) {
         let (bare, tunnelled) = (HEADERS_LEN + STAMP_AT, HEADERS_LEN + HEADER_LEN + STAMP_AT);
@@ -68,9 +73,11 @@ impl Shape {
 
 pub struct Load {
     pub shape: Shape,
-    /// The starts of the frames, in the order of sending.
-    pub starts: Vec<[u8; START_LEN]>,
-    frame_len: usize,
+    /// The start of every frame.
+    pub constant: [u8; VARIES_AT],
+    /// What follows in each frame, and then the end of its stamp, in the order of sending.
+    pub records: Vec<u8>,
+    pub frame_len: usize,
 }
 
 impl Load {
@@ -78,7 +85,7 @@ impl Load {
     pub fn new(shape: Shape, size: usize, addresses: usize, keys: &View) -> Result<Self> {
         let mut rng = Rng::with_seed(1);
         let owners: Vec<_> = (0..SESSIONS).map(|_| worker(rng.u32(..WORKERS))).collect();
-        let (mut starts, mut frame) = (Vec::new(), Vec::new());
+        let (mut records, mut frame) = (Vec::new(), Vec::new());
         for index in 0..addresses {
             let worker = owners[index * SESSIONS / addresses];
             let phone = SocketAddrV4::new(
@@ -101,14 +108,6 @@ impl Load {
                 Shape::Replies => phone,
             };
             let left = ((size - STAMP_AT) as u16).to_ne_bytes();
-            let stamp = [
-                &MAGIC.to_ne_bytes()[..],
-                &[0; 8],
-                &expected.ip().octets(),
-                &expected.port().to_be_bytes(),
-                &left,
-            ];
-            payload[STAMP_AT..][..STAMP_LEN].copy_from_slice(&stamp.concat());
 
             let (from, to) = if shape == Shape::Replies {
                 (worker, TUNNEL)
@@ -134,18 +133,20 @@ impl Load {
             ip.udp(from.port(), to.port()).write(&mut frame, &payload)?;
             // With no UDP checksum nobody pays to verify one, as if the card had.
             frame[HEADERS_LEN - 2..HEADERS_LEN].fill(0);
-            starts.push(std::array::from_fn(|at| {
-                frame.get(at).copied().unwrap_or(0)
-            }));
+            let varying = &frame[VARIES_AT..][..shape.parts() * PART_LEN - 8];
+            let (ip, port) = (expected.ip().octets(), expected.port().to_be_bytes());
+            records.push([varying, &ip, &port, &left].concat());
         }
         // Squaring gives every address a turn, and the busiest 1% of sessions 10% of the packets.
-        let turns = 2 * addresses;
-        let turn = |turn: usize| starts[turn * turn * addresses / (turns * turns)];
-        let mut starts: Vec<_> = (0..turns).map(turn).collect();
-        rng.shuffle(&mut starts);
+        let turns = 2 * addresses as u128;
+        let turn =
+            |turn: u128| &records[(turn * turn * addresses as u128 / (turns * turns)) as usize][..];
+        let mut in_turn: Vec<_> = (0..turns).map(turn).collect();
+        rng.shuffle(&mut in_turn);
         Ok(Self {
             shape,
-            starts,
+            constant: frame[..VARIES_AT].try_into()?,
+            records: in_turn.concat(),
             frame_len: frame.len(),
         })
     }

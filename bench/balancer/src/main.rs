@@ -38,7 +38,7 @@ struct Arguments {
     /// The lengths of QUIC packet to send
     #[arg(long, value_delimiter = ',', default_values_t = [100, 1200])]
     sizes: Vec<usize>,
-    /// How many client addresses send, up to 100,000
+    /// How many client addresses send, each under an ID of its own
     #[arg(long, default_value_t = 100_000)]
     addresses: usize,
     #[arg(

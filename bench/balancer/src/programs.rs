@@ -5,7 +5,7 @@ use aya::maps::{Array, CpuMap, Map, MapError, PerCpuArray};
 use aya::programs::{self, Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader, Pod};
 
-use crate::load::{Load, START_LEN};
+use crate::load::{Load, PART_LEN, VARIES_AT};
 
 static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/rig.bpf.o"));
 
@@ -16,12 +16,15 @@ const DELAY_BUCKETS: usize = 2000;
 /// As many frames as a server's network card can hold for one queue.
 const RING_FRAMES: u32 = 8192;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C)]
 struct Settings {
+    constant: [u8; VARIES_AT],
     wire: u32,
     ring: u32,
-    starts: u32,
+    turns: u32,
+    parts_per_record: u32,
+    last_at: u32,
     stamp_in: u32,
     stamp_out: u32,
     circulate: u32,
@@ -62,15 +65,31 @@ pub struct Programs {
 
 impl Programs {
     /// `wire` is the index of the interface that leads to the balancer.
-    pub fn load(wire: u32) -> Result<Self> {
+    pub fn load(wire: u32, load: &Load) -> Result<Self> {
+        let (parts, _) = load.records.as_chunks::<PART_LEN>();
         let object = EbpfLoader::new()
             .map_max_entries("rings", crate::cores::possible()? as u32)
+            .map_max_entries("parts", parts.len() as u32)
             .load(OBJECT)?;
+        let (stamp_in, stamp_out) = load.shape.stamp_at();
         let settings = Settings {
+            constant: load.constant,
             wire,
-            ..Settings::default()
+            ring: 0,
+            turns: (parts.len() / load.shape.parts()) as u32,
+            parts_per_record: load.shape.parts() as u32,
+            last_at: load.frame_len as u32 - 8,
+            stamp_in: stamp_in as u32,
+            stamp_out: stamp_out as u32,
+            circulate: 0,
         };
-        Ok(Self { object, settings })
+        let mut programs = Self { object, settings };
+        let mut map: Array<_, [u8; PART_LEN]> = programs.map("parts")?;
+        for (index, part) in (0..).zip(parts) {
+            map.set(index, part, 0)?;
+        }
+        programs.write_settings()?;
+        Ok(programs)
     }
 
     pub fn attach(&mut self, name: &str, interfaces: &[String]) -> Result<()> {
@@ -90,18 +109,6 @@ impl Programs {
         let mut rings: CpuMap<_> = self.map("rings")?;
         rings.set(core as u32, RING_FRAMES, Some(&program), 0)?;
         self.settings.ring = core as u32;
-        self.write_settings()
-    }
-
-    /// Says what to make of the generators' blank frames, and what the sink should expect.
-    pub fn set_load(&mut self, load: &Load) -> Result<()> {
-        let mut starts: Array<_, [u8; START_LEN]> = self.map("starts")?;
-        for (index, start) in (0..).zip(&load.starts) {
-            starts.set(index, start, 0)?;
-        }
-        let (stamp_in, stamp_out) = load.shape.stamp_at();
-        self.settings.starts = load.starts.len() as u32;
-        (self.settings.stamp_in, self.settings.stamp_out) = (stamp_in as u32, stamp_out as u32);
         self.write_settings()
     }
 

@@ -8,8 +8,8 @@
 #define FINE_BUCKETS 1000
 #define COARSE_US 20
 #define DELAY_BUCKETS 2000
-#define MAX_STARTS 200000
-#define START_LEN 160
+#define VARIES_AT 24
+#define PART_WORDS 7
 
 struct headers {
     __u8 mac[12];
@@ -18,7 +18,7 @@ struct headers {
     __u16 from_port, to_port, len, checksum;
 } __attribute__((packed));
 
-// As `load.rs` writes it.
+// `load.rs` writes its last word.
 struct stamp {
     __u64 magic;
     __u64 sent_ns;
@@ -28,9 +28,13 @@ struct stamp {
 } __attribute__((packed));
 
 struct settings {
+    // The start of every frame.
+    __u64 constant[VARIES_AT / 8];
     // The outer end's interface, and the core whose receive ring generators feed.
     __u32 wire, ring;
-    __u32 starts;
+    __u32 turns, parts_per_record;
+    // Where a frame's last word is.
+    __u32 last_at;
     // Where the stamp is in a frame that enters the balancer, and in one that leaves it.
     __u32 stamp_in, stamp_out;
     // Whether a frame that has come out goes in again, as another client's.
@@ -56,13 +60,14 @@ struct {
     __type(value, struct tally);
 } tally SEC(".maps");
 
-// The starts of the frames, in the order of sending. Drawing each at random would cost a cache miss.
+// What differs between clients' frames, in the order of sending: a record of one or two parts
+// has the words from VARIES_AT on, then the stamp's last. Drawing each at random would cost a cache miss.
 struct {
     __uint(type, BPF_MAP_TYPE_ARRAY);
-    __uint(max_entries, MAX_STARTS);
+    __uint(max_entries, 1); // The loader sets it.
     __type(key, __u32);
-    __type(value, __u8[START_LEN]);
-} starts SEC(".maps");
+    __type(value, __u64[PART_WORDS]);
+} parts SEC(".maps");
 
 // How many frames this core has made.
 struct {
@@ -80,8 +85,15 @@ struct {
     __type(value, struct bpf_cpumap_val);
 } rings SEC(".maps");
 
-// Makes a frame of the right length some client's packet. No two are alike, since a balancer would
-// take that for a replay.
+static __always_inline void copy(void *to, const __u64 *from, int words)
+{
+#pragma unroll
+    for (int word = 0; word < words; word++)
+        ((volatile __u64 *)to)[word] = from[word];
+}
+
+// Makes a frame of the right length some client's packet, with no calls, since the looped rig counts
+// this against the balancer. No two are alike, since a balancer would take that for a replay.
 static __always_inline int dress(struct xdp_md *context, struct settings *set, int timed)
 {
     __u32 first = 0, *count = bpf_map_lookup_elem(&made, &first);
@@ -89,19 +101,31 @@ static __always_inline int dress(struct xdp_md *context, struct settings *set, i
         return 0;
     __u64 serial = ((__u64)bpf_get_smp_processor_id() << 32) + ++*count;
     __u64 noise = serial * 0x9e3779b97f4a7c15;
-    __u32 index = serial % set->starts;
     noise ^= noise >> 32;
-    __u64 len = set->stamp_in + sizeof(struct stamp);
-    void *start = bpf_map_lookup_elem(&starts, &index);
-    if (!start || len > START_LEN)
+    __u64 now = timed && noise % 16 == 0 ? bpf_ktime_get_ns() : 0;
+    __u32 index = serial % set->turns * set->parts_per_record;
+    __u64 *part = bpf_map_lookup_elem(&parts, &index);
+    void *start = (void *)(long)context->data, *end = (void *)(long)context->data_end;
+    if (!part || start + VARIES_AT + 8 * PART_WORDS > end)
         return 0;
-    bpf_xdp_store_bytes(context, 0, start, len);
-    bpf_xdp_store_bytes(context, set->stamp_in - 10, &noise, 8);
-    bpf_xdp_store_bytes(context, context->data_end - context->data - 8, &noise, 8);
-    if (timed && noise % 16 == 0) {
-        __u64 now = bpf_ktime_get_ns();
-        bpf_xdp_store_bytes(context, set->stamp_in + 8, &now, 8);
+    copy(start, set->constant, VARIES_AT / 8);
+    copy(start + VARIES_AT, part, PART_WORDS);
+    if (set->parts_per_record > 1) {
+        index++;
+        part = bpf_map_lookup_elem(&parts, &index);
+        if (!part || start + VARIES_AT + 16 * PART_WORDS > end)
+            return 0;
+        copy(start + VARIES_AT + 8 * PART_WORDS, part, PART_WORDS);
     }
+
+    __u64 *sample = start + ((set->stamp_in - 10) & 0xff), *last = start + (set->last_at & 0x7ff);
+    __u64 *stamp = (void *)sample + 10;
+    if ((void *)(stamp + 3) > end || (void *)(last + 1) > end)
+        return 0;
+    *sample = *last = noise;
+    stamp[0] = MAGIC;
+    stamp[1] = now;
+    stamp[2] = part[PART_WORDS - 1];
     return 1;
 }
 

@@ -79,8 +79,7 @@ impl Rig {
             generators - 1
         ));
 
-        let mut programs = Programs::load(outside.enter(|| if_nametoindex(wire.as_str()))?)?;
-        programs.set_load(load)?;
+        let mut programs = Programs::load(outside.enter(|| if_nametoindex(wire.as_str()))?, load)?;
         let injectors: Vec<_> = (0..generators).map(|n| format!("inject{n}")).collect();
         outside.enter(|| {
             programs.attach("sink", std::slice::from_ref(&wire))?;
