@@ -11,6 +11,7 @@ mod frame;
 mod layout;
 mod lookout;
 mod next_hop;
+mod opened;
 mod workers;
 
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
@@ -19,10 +20,11 @@ use aya_ebpf::macros::{map, xdp};
 use aya_ebpf::maps::{Array, PerCpuArray};
 use aya_ebpf::programs::XdpContext;
 use homing_route::tunnel::{COVERED_LEN, HEADER_LEN, Header, Kind};
-use homing_route::{DropReason, Endpoint, MIN_SHORT_LEN, Route, route};
+use homing_route::{Endpoint, MIN_SHORT_LEN, decode};
 
 use crate::frame::{Datagram, Frame};
 use crate::layout::{Counters, Settings, worker_key};
+use crate::opened::Opened;
 use crate::workers::Reach;
 
 /// Time passes in windows of 2^27 ns, about 134 ms.
@@ -76,13 +78,17 @@ fn to_backend(
     if start[0] & 0x80 != 0 || !frame::is_ordinary_source(&from_phone.from) {
         return None;
     }
-    let owner = match route(start, settings, &settings.range) {
-        Route::Owner { decoded, .. } => decoded.id.owner,
-        Route::Drop(DropReason::InvalidId) => {
-            counters.invalid_id += 1;
-            return Some(XDP_DROP);
+    let opened = Opened::place(start)?;
+    let owner = match opened.recall(start, settings.serial) {
+        Some(worker) => worker,
+        None => {
+            let Some(decoded) = decode(start[1..].first_chunk()?, settings, &settings.range) else {
+                counters.invalid_id += 1;
+                return Some(XDP_DROP);
+            };
+            opened.keep(start, settings.serial, decoded.id.owner.worker);
+            decoded.id.owner.worker
         }
-        _ => return None,
     };
     // SAFETY: the helper has no conditions. The kernel makes it a load, where a clock is a call.
     let window =
@@ -92,11 +98,11 @@ fn to_backend(
     }
     let tunnelled = Datagram {
         from: settings.tunnel,
-        to: settings.range.endpoint(owner.worker),
+        to: settings.range.endpoint(owner),
         ecn: 0,
         len: HEADER_LEN + from_phone.len,
     };
-    let (worker, serial) = (worker_key(owner.worker), settings.serial);
+    let (worker, serial) = (worker_key(owner), settings.serial);
     let Reach::Link(link) = workers::reach(frame, worker, &tunnelled, window, serial)? else {
         counters.no_next_hop += 1;
         return Some(XDP_PASS);

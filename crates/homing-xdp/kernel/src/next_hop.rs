@@ -3,7 +3,7 @@
 use aya_ebpf::bindings::{BPF_FIB_LKUP_RET_SUCCESS, bpf_fib_lookup};
 use aya_ebpf::helpers::generated;
 
-use crate::frame::{Datagram, Frame, Link, UDP};
+use crate::frame::{Datagram, Frame, Link, UDP, opaque};
 
 const AF_INET: u8 = 2;
 const AF_INET6: u8 = 10;
@@ -19,9 +19,8 @@ struct Lookup {
     tos: u32,
     from: [u64; 2],
     to: [u64; 2],
-    vlan: u32,
-    /// The source's Ethernet address, then the destination's.
-    link: [u16; 6],
+    /// Four bytes for a VLAN, the source's Ethernet address, then the destination's.
+    answer: [u64; 2],
 }
 
 const _: () = assert!(size_of::<Lookup>() == size_of::<bpf_fib_lookup>());
@@ -43,21 +42,15 @@ pub fn find(frame: &Frame, datagram: &Datagram) -> Option<Link> {
         tos: 0,
         from,
         to,
-        vlan: 0,
-        link: [0; 6],
+        // Plain zeros would become a call of `memset`.
+        answer: [opaque(0) as u64; 2],
     };
     let (context, len) = (frame.context().cast(), size_of::<Lookup>() as i32);
     // SAFETY: the pointer and the length describe `lookup`.
     let result = unsafe { generated::bpf_fib_lookup(context, (&raw mut lookup).cast(), len, 0) };
-    // SAFETY: as above. Reading each half-word alone keeps every access to the stack aligned.
-    let half = |index: usize| u32::from(unsafe { (&raw const lookup.link[index]).read_volatile() });
-    (result == BPF_FIB_LKUP_RET_SUCCESS.into() && lookup.interface == frame.interface()).then(
-        || {
-            [
-                half(3) | half(4) << 16,
-                half(5) | half(0) << 16,
-                half(1) | half(2) << 16,
-            ]
-        },
-    )
+    let [low, high] = lookup.answer;
+    let (from, to) = (low >> 32 | (high & 0xffff) << 32, high >> 16);
+    let link = [to, to >> 32 | from << 16, from >> 16].map(|word| word as u32);
+    (result == BPF_FIB_LKUP_RET_SUCCESS.into() && lookup.interface == frame.interface())
+        .then_some(link)
 }
