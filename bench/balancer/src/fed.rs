@@ -14,6 +14,7 @@ use crate::cores::{self, pin};
 use crate::load::Load;
 use crate::rig::Rig;
 use crate::subject::Subject;
+use crate::summary::median;
 
 /// What one generator can keep up without bursts.
 const RATE_PER_GENERATOR: f64 = 250_000.0;
@@ -84,8 +85,9 @@ impl<'a> Fed<'a> {
                 misses += 1;
             }
         }
-        // The best of many short trials flatters, so the figure comes from a fresh one.
-        Ok(self.trial(best_rate, 1000)?.delivered)
+        // The best of many short trials flatters, so the figure comes from fresh ones.
+        let fresh = (0..5).map(|_| Ok(self.trial(best_rate, 300)?.delivered));
+        Ok(median(&mut fresh.collect::<Result<Vec<_>>>()?))
     }
 
     /// The highest rate that loses under 0.01% over a second, stepping down from the peak.

@@ -14,6 +14,7 @@ use homing_fleet::{Role, View};
 use homing_route::Owner;
 use homing_route::tunnel::{Header, Kind};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use support::network::{Network, two_secrets};
 use support::workers::StubWorker;
 use support::{mint, packet, soon};
@@ -120,7 +121,8 @@ impl Rig {
         } else {
             rng.usize(38..1400)
         };
-        let mut bytes = packet(&mint(keys, rng.u32(..8), owner, rng.u32(..)), len, rng);
+        // IDs come again, whole or one bit off, so that they meet the kernel program's cache.
+        let mut bytes = packet(&mint(keys, rng.u32(..8), owner, rng.u32(..16)), len, rng);
         let sort = rng.u8(..20);
         match sort {
             0 => bytes[rng.usize(1..18)] ^= 1 << rng.u8(..8),
@@ -276,6 +278,47 @@ fn a_dead_workers_packets_leave_the_kernel_path() {
     rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
     soon("another reset", || rig.arrival());
     assert_eq!(counter(&rig, "xdp_to_backend_packets"), before);
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn a_cached_id_passes_only_whole_and_only_while_its_key_is_held() {
+    let network = Network::new("10.1.0.");
+    let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(4));
+    let keys = support::keys(support::secrets(), network.range);
+    let header = random_header(&mut rng);
+    let id = mint(&keys, 0, rig.workers[0].owner, 1);
+    let counter = |name| rig.balancer.counters().get(name).unwrap();
+    // Each CPU has its own cache, and a veth receives on its sender's.
+    let mut this_cpu = CpuSet::new();
+    this_cpu.set(sched_getcpu());
+    sched_setaffinity(None, &this_cpu).unwrap();
+    soon("the kernel path", || {
+        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+        (counter("xdp_to_backend_packets") > 0).then_some(())
+    });
+
+    let bits = 8 * id.len();
+    for bit in 0..bits {
+        let mut altered = id;
+        altered[bit / 8] ^= 1 << (bit % 8);
+        rig.send_from_phone(&header, &packet(&altered, 100, &mut rng));
+        soon("a drop", || {
+            (counter("invalid_id") > bit as u64).then_some(())
+        });
+    }
+
+    let new_secret = two_secrets().without_old().unwrap();
+    rig.balancer.reload(new_secret, Vec::new());
+    // A stale cache would go on forwarding it until the worker fell silent, and then pass it up.
+    soon("the kernel program to drop the ID", || {
+        let forwarded_or_passed =
+            || counter("xdp_to_backend_packets") + counter("xdp_passed_packets");
+        let before = (counter("invalid_id"), forwarded_or_passed());
+        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+        sleep(Duration::from_millis(5));
+        (counter("invalid_id") > before.0 && forwarded_or_passed() == before.1).then_some(())
+    });
 }
 
 #[test]

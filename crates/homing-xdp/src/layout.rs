@@ -25,6 +25,8 @@ pub struct Settings {
     pub serial: u32,
     /// The length of the kernel's tick, in which the program tells the time.
     pub tick_ns: u32,
+    /// The key to the program's cache of opened IDs. A new one empties it.
+    pub mask_key: [u64; 10],
 }
 
 /// A key's place after [`Settings::first_cipher`].

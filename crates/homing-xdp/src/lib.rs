@@ -9,6 +9,7 @@ mod host;
 mod layout;
 
 use std::collections::HashSet;
+use std::io;
 use std::net::SocketAddr;
 
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
@@ -39,6 +40,9 @@ pub struct Xdp {
     settings: Array<MapData, Settings>,
     active: Array<MapData, u32>,
     serial: u32,
+    /// The ID keys in use, and the key to the cache of what they have opened.
+    id_keys: [Option<[u8; 16]>; ID_KEYS],
+    mask_key: [u64; 10],
     workers: HashMap<MapData, u64, NextHop>,
     known_workers: HashSet<u64>,
     counters: PerCpuArray<MapData, Counters>,
@@ -70,6 +74,8 @@ impl Xdp {
                 settings: take_map(&mut program, "SETTINGS")?,
                 active: take_map(&mut program, "ACTIVE")?,
                 serial: 0,
+                id_keys: [None; ID_KEYS],
+                mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
                 known_workers: HashSet::new(),
                 counters: take_map(&mut program, "COUNTERS")?,
@@ -141,6 +147,14 @@ impl Xdp {
     }
 
     fn prepare(&mut self, view: &View, copy: u32) -> Result<Settings, Cause> {
+        let id_keys = id_keys(view);
+        if id_keys != self.id_keys {
+            // An ID must stop working when its key goes.
+            for word in &mut self.mask_key {
+                *word = getrandom::u64().map_err(|error| Cause::Host(io::Error::other(error)))?;
+            }
+            self.id_keys = id_keys;
+        }
         let mut settings = Settings {
             tunnel: self.tunnel.into(),
             // No unicast address is all ones.
@@ -152,6 +166,7 @@ impl Xdp {
             id_keys_held: 0,
             first_cipher: copy * ID_KEYS as u32,
             serial: self.serial,
+            mask_key: self.mask_key,
             tick_ns: host::tick_ns(),
         };
         for (slot, ip) in settings
@@ -161,18 +176,25 @@ impl Xdp {
         {
             *slot = Endpoint::from(SocketAddr::new(ip, 0)).ip;
         }
-        for label in 0..LABELS as u8 {
-            for attempt in ATTEMPTS {
-                if let Some(key) = view.id_keys().key(label, attempt) {
-                    let index = id_key_index(label, attempt) as u32;
-                    self.ciphers
-                        .install(settings.first_cipher + index, key.bytes())?;
-                    settings.id_keys_held |= 1 << index;
-                }
+        for (index, key) in (0..).zip(id_keys) {
+            if let Some(key) = key {
+                self.ciphers.install(settings.first_cipher + index, &key)?;
+                settings.id_keys_held |= 1 << index;
             }
         }
         Ok(settings)
     }
+}
+
+fn id_keys(view: &View) -> [Option<[u8; 16]>; ID_KEYS] {
+    let mut keys = [None; ID_KEYS];
+    for label in 0..LABELS as u8 {
+        for attempt in ATTEMPTS {
+            let key = view.id_keys().key(label, attempt);
+            keys[id_key_index(label, attempt)] = key.map(|key| *key.bytes());
+        }
+    }
+    keys
 }
 
 fn take_map<M: TryFrom<Map, Error = MapError>>(

@@ -20,11 +20,10 @@ use aya_ebpf::macros::{map, xdp};
 use aya_ebpf::maps::{Array, PerCpuArray};
 use aya_ebpf::programs::XdpContext;
 use homing_route::tunnel::{COVERED_LEN, HEADER_LEN, Header, Kind};
-use homing_route::{Endpoint, MIN_SHORT_LEN, decode};
+use homing_route::{Endpoint, MIN_SHORT_LEN};
 
 use crate::frame::{Datagram, Frame};
 use crate::layout::{Counters, Settings, worker_key};
-use crate::opened::Opened;
 use crate::workers::Reach;
 
 /// Time passes in windows of 2^27 ns, about 134 ms.
@@ -78,17 +77,10 @@ fn to_backend(
     if start[0] & 0x80 != 0 || !frame::is_ordinary_source(&from_phone.from) {
         return None;
     }
-    let opened = Opened::place(start)?;
-    let owner = match opened.recall(start, settings.serial) {
-        Some(worker) => worker,
-        None => {
-            let Some(decoded) = decode(start[1..].first_chunk()?, settings, &settings.range) else {
-                counters.invalid_id += 1;
-                return Some(XDP_DROP);
-            };
-            opened.keep(start, settings.serial, decoded.id.owner.worker);
-            decoded.id.owner.worker
-        }
+    let id = start[1..].first_chunk()?;
+    let Some(owner) = opened::owner(id, settings) else {
+        counters.invalid_id += 1;
+        return Some(XDP_DROP);
     };
     // SAFETY: the helper has no conditions. The kernel makes it a load, where a clock is a call.
     let window =

@@ -1,56 +1,68 @@
-//! IDs that this CPU has opened lately, so that an upload's packets need no AES.
+//! The owners of the IDs that this CPU has opened lately. The kernel's AES is a dozen calls deep, and
+//! would be half of the program's time.
+//!
+//! It is a cache of fixed size, and a miss costs only that AES. An entry is a worker's address,
+//! masked by a secret hash of the ID. Under any other ID it unmasks to noise, which must pass the
+//! checks that a decrypted ID must: 16 zero bits, and a worker within the range.
 
 use core::net::{Ipv4Addr, SocketAddrV4};
 
 use aya_ebpf::macros::map;
 use aya_ebpf::maps::PerCpuArray;
-use homing_route::MIN_SHORT_LEN;
+use homing_route::{ID_LEN, decode};
 
-use crate::frame::le64;
-use crate::layout::worker_key;
+use crate::frame::le32;
+use crate::layout::{Settings, worker_key};
 
-const SHELVES: u32 = 4;
-const SHELF_LEN: u32 = 1024;
+/// A set fills a cache line. The table is in shelves because an entry of a per-CPU map holds at
+/// most 32 kB.
+const WAYS: usize = 8;
+const SHELF_LEN: u32 = 512;
+const SHELVES: u32 = 32;
 
 #[map]
-static OPENED: PerCpuArray<[Opened; SHELF_LEN as usize]> =
+static OPENED: PerCpuArray<[[u64; WAYS]; SHELF_LEN as usize]> =
     PerCpuArray::with_max_entries(SHELVES, 0);
 
-#[repr(C)]
-pub struct Opened {
-    block: [u64; 2],
-    worker: u64,
-    serial: u32,
-    first: u32,
+/// The worker that `id` names, if it is valid.
+#[inline(always)]
+pub fn owner(id: &[u8; ID_LEN], settings: &Settings) -> Option<SocketAddrV4> {
+    // The block is ciphertext, so it needs no hashing to spread over the sets.
+    let place = le32(id, 1) % (SHELVES * SHELF_LEN);
+    // SAFETY: the entry is this CPU's.
+    let shelf = unsafe { &mut *OPENED.get_ptr_mut(place / SHELF_LEN)? };
+    let set = &mut shelf[(place % SHELF_LEN) as usize];
+    let mask = mask(id, settings);
+    if let Some(key) = set
+        .iter()
+        .map(|entry| entry ^ mask)
+        .find(|key| key >> 48 == 0)
+    {
+        let worker = SocketAddrV4::new(Ipv4Addr::from_bits((key >> 16) as u32), key as u16);
+        if settings.range.contains(worker) {
+            return Some(worker);
+        }
+    }
+    let worker = decode(id, settings, &settings.range)?.id.owner.worker;
+    // The oldest entry goes.
+    for way in (1..WAYS).rev() {
+        // SAFETY: it is a reference. A plain loop would become a call of `memmove`.
+        set[way] = unsafe { (&raw const set[way - 1]).read_volatile() };
+    }
+    set[0] = worker_key(worker) ^ mask;
+    Some(worker)
 }
 
-impl Opened {
-    /// Where the ID in `start` would be.
-    #[inline(always)]
-    pub fn place(start: &[u8; MIN_SHORT_LEN]) -> Option<&'static mut Self> {
-        let place = le64(start, 10) as u32 % (SHELVES * SHELF_LEN);
-        // SAFETY: the entry is this CPU's.
-        let shelf = unsafe { &mut *OPENED.get_ptr_mut(place / SHELF_LEN)? };
-        Some(&mut shelf[(place % SHELF_LEN) as usize])
-    }
-
-    #[inline(always)]
-    pub fn recall(&self, start: &[u8; MIN_SHORT_LEN], serial: u32) -> Option<SocketAddrV4> {
-        let known = self.block[0] == le64(start, 2)
-            && self.block[1] == le64(start, 10)
-            && self.first == start[1].into()
-            && self.serial == serial;
-        let ip = Ipv4Addr::from_bits((self.worker >> 16) as u32);
-        known.then(|| SocketAddrV4::new(ip, self.worker as u16))
-    }
-
-    #[inline(always)]
-    pub fn keep(&mut self, start: &[u8; MIN_SHORT_LEN], serial: u32, worker: SocketAddrV4) {
-        *self = Self {
-            block: [le64(start, 2), le64(start, 10)],
-            worker: worker_key(worker),
-            serial,
-            first: start[1].into(),
-        };
-    }
+/// A multilinear hash. Whichever two IDs are chosen, their masks differ at random in the top 49 bits.
+#[inline(always)]
+fn mask(id: &[u8; ID_LEN], settings: &Settings) -> u64 {
+    let [offset, of_first, factors @ ..] = &settings.mask_key;
+    let [first, block @ ..] = id;
+    let pieces = block.as_chunks().0.iter().zip(factors);
+    pieces.fold(
+        offset.wrapping_add(of_first.wrapping_mul((*first).into())),
+        |sum, (piece, factor)| {
+            sum.wrapping_add(factor.wrapping_mul(u16::from_le_bytes(*piece).into()))
+        },
+    )
 }
