@@ -1,0 +1,38 @@
+# An audit from the manual alone
+
+**The problem.** The first audit played one story on one fleet, and passed 38 of 38 checks at the first release. That
+release had known holes in P2 and P3. So the pass said that the story was narrow. A second reading also found that three
+allowances, each added after a failure, were wider than the promises.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Lengthen the one story | No new machinery | It took 11 minutes already. Most faults also need a fleet of another shape: with 4 balancers and 4 backends, a balancer cut from its peers has no majority, so it cannot give a wrong verdict |
+| Several stories, side by side | Each has the fleet and the phones that provoke its faults. A short run stays near 100 s | It wants 12 cores to keep time |
+| Draw every fault at random | Finds the unforeseen | A minute of real time holds four faults of 14 s. The deterministic simulator does this far better |
+
+The choice is six stories. Planted faults show only that a check reads the record. The better evidence is that the new
+stories fail on the first release, wherever it was known to be wrong, and pass since the fixes.
+
+## What the new stories found
+
+| Fault | Shown by |
+|---|---|
+| A live backend was declared dead by a balancer cut from it, while the others exchanged no heartbeats (known), or were merely cut from that balancer | `partitions`: 10 of 28 sessions reset |
+| A phone that only acknowledged waited 20 s for its reset (known) | `deaths` |
+| Five of six backends lost in silence drew no reset (known) | `deaths` |
+| With every worker full, a new client got silence and no refusal | `trials` |
+| An acknowledgement that waited 12 s in a paused balancer stretched the backend's probe timeout to 14 s, and the downstream stalled after lost coverage | One of four dark phones in a full run |
+| A NAT rebinding during a drain lost a photo's receipt. The photo was sent again, 20 s later | One of 1,045 photos in a full run |
+| A rotation suspends the standby path's one round trip; the manual did not say so | A margin of 8 ms in `standby_echo` |
+
+## What went wrong
+
+- A run on an overloaded machine excused 935 cases, and would have passed had none been infinite. Hence `VOID`.
+- The first attempt to provoke the stalled downstream provoked nothing: on a 20 ms path no acknowledgement is in flight when
+  the balancers pause. On 300 ms paths the timeout stretched to 28 s, yet data still flowed, because the window was not full.
+  So the cap on the back-off has a check of its own.
+- Nothing provokes the lost receipt on purpose. A pass says little about its fix.
+- The bound on unread bytes was cut to the documented window, and failed within minutes: the window had just been widened,
+  in the manual too. The bound follows the manual.
