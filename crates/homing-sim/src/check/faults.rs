@@ -29,6 +29,8 @@ pub(super) struct FaultLog {
     pub size: Option<(u32, u32)>,
     /// The links between balancers and backends were made to lose packets.
     pub lossy_links: bool,
+    /// A fault may truly begin this long after the time that it is logged at.
+    pub slack: Duration,
 }
 
 impl FaultLog {

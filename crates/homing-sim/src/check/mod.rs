@@ -103,6 +103,11 @@ impl Judge {
         self.faults.graces.push((node, at..at + grace));
     }
 
+    /// Faults are made by someone else, up to `slack` after they are announced.
+    pub fn expect_late_faults(&mut self, slack: Duration) {
+        self.faults.slack = slack;
+    }
+
     /// Adds the shard's next phone. `number` names it in the whole scenario.
     pub fn add_phone(&mut self, number: u32, group: GroupId) {
         self.phones.push(Phone {

@@ -101,7 +101,9 @@ impl Session {
             // An answer since a death has ended came from the next process, which is its owner.
             let dead = span.fault == Fault::Dead && self.last_answer <= Some(span.until);
             let silent = matches!(span.fault, Fault::Paused | Fault::Cut) && span.until > at;
-            let begins = [dead, asks && (dead || silent)];
+            // An owner that was still alive shows it only to a packet that asks.
+            let surely_dead = dead && at >= span.from + faults.slack;
+            let begins = [surely_dead, asks && (dead || silent)];
             for (wait, _) in self.orphaned.iter_mut().zip(begins).filter(|it| it.1) {
                 wait.get_or_insert(Orphaned {
                     since: at,

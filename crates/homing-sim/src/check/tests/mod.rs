@@ -65,6 +65,19 @@ fn p2_counts_from_a_bare_acknowledgement_to_a_dead_owner() {
 }
 
 #[test]
+fn p2_counts_from_a_bare_acknowledgement_only_once_a_late_death_is_certain() {
+    let unanswered = |frames, after| {
+        let mut run = Run::new();
+        run.judge.expect_late_faults(Duration::from_secs(2));
+        run.begin(OWNER, Fault::Dead).wait(after).send(frames);
+        run.wait(5000).broken()
+    };
+    assert_eq!(unanswered(ACK, 1999), []);
+    assert_eq!(unanswered(ACK, 2000), [Promise::P2]);
+    assert_eq!(unanswered(PING, 0), [Promise::P2]);
+}
+
+#[test]
 fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
     let orphan = |fault, backends_hit, other_balancer| {
         let mut run = Run::new();
