@@ -115,8 +115,17 @@ fn one_machine_plays_a_fleet_that_churns() {
     assert_eq!(processes_in(&run.path("work")), 0);
 }
 
+/// One test, because runs across hosts use fixed ports.
 #[test]
-fn five_hosts_play_their_shares_and_merge_them() {
+fn hosts_play_their_shares_and_merge_them() {
+    let apart = "--balancers 127.0.9.1 --backends 127.0.9.2,127.0.9.3 --phones 127.0.9.4,127.0.9.5";
+    play_and_merge(5, apart);
+    // One real machine has room for one edge, so the whole fleet shares it.
+    let direct = "--balancers 127.0.9.1 --backends 127.0.9.1 --phones 127.0.9.2 --direct-return";
+    play_and_merge(2, direct);
+}
+
+fn play_and_merge(count: u32, roles: &str) {
     let run = Run::new(CHURN);
     let init =
         "init --dir fleet --name localhost --balancer 127.0.0.1:4434 --backend-network 127.0.0.0/8";
@@ -126,10 +135,9 @@ fn five_hosts_play_their_shares_and_merge_them() {
         .unwrap()
         .as_secs()
         + 6;
-    let hosts = (1..=5).map(|host| {
+    let hosts = (1..=count).map(|host| {
         run.start(&format!(
-            "sim play scenario.toml --balancers 127.0.9.1 --backends 127.0.9.2,127.0.9.3 \
-             --phones 127.0.9.4,127.0.9.5 --host 127.0.9.{host} --start {start} --shards 2 \
+            "sim play scenario.toml {roles} --host 127.0.9.{host} --start {start} --shards 2 \
              --fleet fleet --results {host}.results --store-photos"
         ))
     });
@@ -137,10 +145,10 @@ fn five_hosts_play_their_shares_and_merge_them() {
         let output = host.wait_with_output().unwrap();
         assert!(output.status.success(), "{}", output.stderr.escape_ascii());
     }
-    let merge =
-        "sim merge scenario.toml --report report.json 1.results 2.results 3.results 4.results";
-    assert_eq!(run.start(merge).wait().unwrap().code(), Some(2));
-    let merge = run.start(&format!("{merge} 5.results"));
+    let all_but_the_last: String = (1..count).map(|host| format!(" {host}.results")).collect();
+    let merge = format!("sim merge scenario.toml --report report.json{all_but_the_last}");
+    assert_eq!(run.start(&merge).wait().unwrap().code(), Some(2));
+    let merge = run.start(&format!("{merge} {count}.results"));
     run.assert_churn_was_survived(&merge.wait_with_output().unwrap());
 }
 

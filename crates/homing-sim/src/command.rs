@@ -77,6 +77,9 @@ struct Rig {
     /// Store photos, and check at the end that each with a receipt is whole on disk
     #[arg(long)]
     store_photos: bool,
+    /// Have backends reply straight from the public address
+    #[arg(long)]
+    direct_return: bool,
     /// Override a key of every node's configuration
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
@@ -255,6 +258,7 @@ impl Rig {
             fleet_files: None,
             balancer_threads: self.balancer_threads.unwrap_or(balancer_threads.max(1)),
             store_photos: self.store_photos,
+            direct_return: self.direct_return,
             lossy_fleet: false,
             settings: self.settings,
             traced: self.trace.unwrap_or_default(),

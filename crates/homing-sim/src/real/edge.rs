@@ -1,5 +1,6 @@
 //! The edge on a balancer's machine. It unwraps phones' datagrams and sends them on from their
 //! virtual addresses, so that the balancer sees only plain UDP, and it wraps the replies.
+//! With direct return a backend's machine has one too, for the replies alone.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
@@ -15,6 +16,7 @@ use super::bundle::{self, Bundle, Entry};
 use super::clock::{Clock, TICK};
 use super::layout::{EDGE_THREADS, Layout};
 use super::link::{self, BATCH, Traffic};
+use crate::check::Node;
 use crate::world::FIRST_VIRTUAL_IP;
 
 /// One thread of an edge.
@@ -59,7 +61,8 @@ impl Edge {
             let trunk = layout.shard_host(shard) / EDGE_THREADS;
             lanes.insert(shard as u16, Lane { socket, trunk });
         }
-        let local = |number| Some(layout.public(number)).filter(|public| *public.ip() == host);
+        let is_here = |number| *layout.tunnel(Node::Balancer(number)).ip() == host;
+        let local = |number| is_here(number).then(|| layout.public(number));
         Ok(Self {
             socket: link::bind(Layout::edge(host, thread))?,
             lanes,

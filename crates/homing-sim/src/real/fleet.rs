@@ -1,6 +1,6 @@
 //! This machine's nodes, and the faults that the scenario deals them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -295,6 +295,11 @@ fn command(plan: &Plan, install: &Install, node: Node, dir: &Path, hits: &[Hit])
                 format!("courier.discard={}", !plan.store_photos),
                 format!("courier.photos={}", dir.join("photos").display()),
             ]);
+            if plan.direct_return {
+                let publics = (0..layout.balancers).map(|n| layout.public(n).to_string());
+                let publics = Vec::from_iter(publics.collect::<BTreeSet<_>>());
+                settings.push(format!("backend.direct_return={publics:?}"));
+            }
             // An operator sets the drain to end within the time that the supervisor allows.
             let graces = hits.iter().filter_map(|hit| match hit.kind {
                 FaultKind::Stop { grace, .. } if hit.node == node => Some(grace),

@@ -128,9 +128,14 @@ impl Layout {
         }
     }
 
-    /// Where the router sends a balancer's share of the public address's traffic.
+    /// Where the router sends a balancer's share of the public address's traffic. Across
+    /// machines that is an address which they all own, as a real public address is.
     pub fn public(&self, balancer: u32) -> SocketAddrV4 {
-        deal(&self.balancer_hosts, balancer, BALANCER_PUBLIC_PORT)
+        let mut public = deal(&self.balancer_hosts, balancer, BALANCER_PUBLIC_PORT);
+        if !self.phone_hosts.is_empty() {
+            public.set_ip(Ipv4Addr::LOCALHOST);
+        }
+        public
     }
 
     /// The machine that plays a shard, as an index into `phone_hosts`.

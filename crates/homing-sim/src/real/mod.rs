@@ -71,6 +71,8 @@ pub struct Plan {
     pub fleet_files: Option<PathBuf>,
     pub balancer_threads: u32,
     pub store_photos: bool,
+    /// Backends reply straight from the public address.
+    pub direct_return: bool,
     /// Someone has made the links between balancers and backends lose packets.
     pub lossy_fleet: bool,
     /// `KEY=VALUE` settings for every node.
@@ -120,9 +122,13 @@ impl Plan {
     }
 
     fn edges(&self) -> anyhow::Result<Vec<Edge>> {
+        let faces_phones = |host| {
+            self.layout.balancer_hosts.contains(host)
+                || self.direct_return && self.layout.backend_hosts.contains(host)
+        };
         match self.part {
-            Part::Host { host, mtu, .. } if self.layout.balancer_hosts.contains(&host) => {
-                let open = |thread| Edge::open(&self.layout, host, thread, mtu);
+            Part::Host { ref host, mtu, .. } if faces_phones(host) => {
+                let open = |thread| Edge::open(&self.layout, *host, thread, mtu);
                 (0..layout::EDGE_THREADS).map(open).collect()
             }
             _ => Ok(Vec::new()),
@@ -146,6 +152,9 @@ impl Plan {
         shard.trace(self.traced.clone());
         if self.store_photos {
             shard.keep_receipts();
+        }
+        if let Faults::Outside { slack } = self.faults {
+            shard.judge().expect_late_faults(slack);
         }
         if self.lossy_fleet {
             shard.judge().expect_loss_in_fleet();
