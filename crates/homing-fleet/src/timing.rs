@@ -41,6 +41,9 @@ pub const CLOSED_INQUIRY: Duration = Duration::from_millis(100);
 /// Silence that means death: an 8 s pause, a heartbeat either side of it, and a second to spare.
 pub const SILENT_VERDICT: Duration = Duration::from_secs(10);
 
+/// A worker that has had no answer for this long may have been declared dead meanwhile.
+pub const MAYBE_CONDEMNED: Duration = Duration::from_secs(9);
+
 /// How long a silent balancer's address is remembered, and a death at the least.
 pub const MEMORY: Duration = Duration::from_secs(600);
 

@@ -12,7 +12,7 @@ use super::Worker;
 use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message};
 use crate::node::Contact;
-use crate::timing::{BEAT, EAGER_BEAT, UNANSWERED};
+use crate::timing::{BEAT, EAGER_BEAT, MAYBE_CONDEMNED, UNANSWERED};
 use crate::{Event, Report, Role, State};
 
 /// By how many keys a worker's sessions are behind, the time between moving one to new IDs and the
@@ -89,8 +89,11 @@ impl Worker {
                 self.beat_one(now, new);
             }
         }
-        let condemned = beat.condemned == Some(self.listener.issuer().owner().incarnation);
+        let present = self.listener.issuer().owner().incarnation;
+        let condemned = (beat.condemned).is_some_and(|it| it == present || Some(it) == self.former);
+        let silence = now - std::mem::replace(&mut self.answered, now);
         if condemned && self.state() != State::Stopped {
+            self.former = None;
             // Its reset tokens are out, so anyone could end its sessions.
             self.listener.abandon_all(now);
             self.listener.issuer_mut().forget_all();
@@ -101,6 +104,12 @@ impl Worker {
             self.node.set_state(State::Ready);
             self.node.choose_secret(self.links.secrets(now));
             self.mint_under_keys(now);
+            self.beat_all(now);
+        } else if silence >= MAYBE_CONDEMNED && matches!(self.state(), State::Ready | State::Full) {
+            // A balancer that is away just now may know of a verdict that this one has forgotten.
+            // New sessions must not fall under it.
+            self.former = Some(present);
+            self.reincarnate(now);
             self.beat_all(now);
         } else if beat.urgent {
             self.beat_one(now, link);

@@ -96,6 +96,10 @@ pub struct Worker {
     next_beat: Time,
     /// When the last heartbeats will be overdue for an answer.
     next_check: Time,
+    /// When a balancer last answered a heartbeat.
+    answered: Time,
+    /// The incarnation that it left after a long silence, which a late answer may yet condemn.
+    former: Option<u32>,
     intake: Intake,
     drain: Option<Drain>,
     resets: VecDeque<Reset>,
@@ -143,6 +147,8 @@ impl Worker {
             ticketer,
             next_beat: now,
             next_check: Time::NEVER,
+            answered: now,
+            former: None,
             intake: Intake::default(),
             drain: None,
             resets: VecDeque::new(),

@@ -458,3 +458,20 @@ fn one_lost_heartbeat_casts_no_doubt() {
         assert!(std::sync::Arc::ptr_eq(&view, rig.balancers[0].core.view()));
     }
 }
+
+#[test]
+fn a_verdict_that_only_an_absent_balancer_remembers_ends_no_later_session() {
+    let mut rig = Rig::new(2, 2);
+    rig.cut_off([worker(0)]);
+    rig.run(secs(12));
+    assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
+    rig.balancers[0].life = Life::Paused;
+    rig.start_balancer(1, Disk::Empty);
+    rig.heal();
+    rig.run(secs(2));
+    rig.connect(12);
+    rig.phones_of(0);
+    rig.balancers[0].life = Life::Running;
+    rig.run(secs(3));
+    rig.assert_flowing();
+}
