@@ -5,10 +5,6 @@ use crate::paths::{Change, ClientPaths, Context, Paths};
 use crate::recovery::Fate;
 use crate::{CloseReason, Space, Time};
 
-/// On a path this quick, a lost packet is sent again well within the handover's bound, so the
-/// server's first flight needs no copies.
-const AFFORDABLE_TIMEOUT: u64 = 100_000;
-
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
     /// until the new one answers. A move before `Event::Connected` waits for it; if the
@@ -68,11 +64,7 @@ impl Connection {
             // A server moves only on a non-probing packet.
             self.ping_owed |= !self.paths.is_server();
             self.recovery.clear_backoff();
-            if !self.paths.is_server()
-                || self.recovery.probe_timeout(Space::Data) > AFFORDABLE_TIMEOUT
-            {
-                self.gate.begin_first_flight(now);
-            }
+            self.gate.begin_first_flight(now);
         }
     }
 

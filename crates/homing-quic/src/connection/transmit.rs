@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Destination, Paths, Probe, Repeat};
+use crate::paths::{COPY_GAP, Cargo, Destination, Paths, Probe, Repeat};
 use crate::recovery::{Delivery, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -16,6 +16,9 @@ const UNANSWERED_WINDOW: u64 = 2400;
 /// Keeps an acknowledgement from crowding out data, or a probe's copy out of its budget.
 const MAX_ACK: usize = 160;
 const MAX_PROBE_ACK: usize = 16;
+
+/// A server's copy of data waits this long at most for the acknowledgement that makes it needless.
+const AFFORDABLE_WAIT: u64 = 60_000;
 
 /// What the next 1-RTT packet on the active path may hold.
 #[derive(Clone, Copy, Default)]
@@ -152,8 +155,11 @@ impl Connection {
         if !repeated {
             return Repeat::NEVER;
         }
+        let ack_wait = self.recovery.ack_wait();
+        let can_wait = self.paths.is_server() && !probe.repeated && ack_wait <= AFFORDABLE_WAIT;
         Repeat {
             times: self.config.move_copies,
+            gap: if can_wait { ack_wait } else { COPY_GAP },
             number: self.data.sent.next_number.saturating_sub(1),
             challenge: probe.challenge,
         }

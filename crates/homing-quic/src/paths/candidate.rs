@@ -136,13 +136,17 @@ impl Candidate {
         let proven = self.proof.is_some_and(|proof| {
             proof.id == arrival.id && now < proof.answered.after(PROOF_REFRESH)
         });
-        let too_soon = self
+        let earliest = self
             .last_challenge
-            .is_some_and(|last| now < last.after(CHALLENGE_INTERVAL));
-        if too_soon || (proven && !arrival.non_probing && arrival.challenges.is_empty()) {
+            .map_or(now, |last| last.after(CHALLENGE_INTERVAL).max(now));
+        // An answer stopped the timed repeats, but proves nothing for this packet's ID.
+        let outgrown = self.proof.is_some_and(|proof| proof.id != arrival.id);
+        if (earliest > now && !outgrown)
+            || (proven && !arrival.non_probing && arrival.challenges.is_empty())
+        {
             return false;
         }
-        (self.challenge_at, self.drawn) = (now, true);
+        (self.challenge_at, self.drawn) = (earliest, true);
         // Most duplicates are replays, and get no more than they draw.
         self.repeats_left = if self.original { TIMED_REPEATS } else { 0 };
         true

@@ -5,7 +5,7 @@ use super::Paths;
 use crate::{Route, Time, Transmit};
 
 /// Far enough apart to escape a short burst of loss.
-const COPY_GAP: u64 = 2_000;
+pub(crate) const COPY_GAP: u64 = 2_000;
 const MAX_WAITING: usize = 16;
 /// How many packets make the first flight of a move, and how soon they must follow it.
 const FIRST_FLIGHT: u8 = 3;
@@ -56,6 +56,7 @@ pub(crate) enum Cargo {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Repeat {
     pub times: u8,
+    pub gap: u64,
     pub number: u64,
     pub challenge: Option<u64>,
 }
@@ -63,6 +64,7 @@ pub(crate) struct Repeat {
 impl Repeat {
     pub const NEVER: Self = Self {
         times: 1,
+        gap: 0,
         number: 0,
         challenge: None,
     };
@@ -99,7 +101,7 @@ impl Gate {
             return None;
         }
         for copy in (1..u64::from(repeat.times)).take(MAX_WAITING - self.waiting.len()) {
-            let due = now.after(copy * COPY_GAP);
+            let due = now.after(copy * repeat.gap);
             self.waiting.push(Copy {
                 of: repeat,
                 due,

@@ -2,12 +2,14 @@
 
 use super::challenge::Purpose;
 use super::{Context, Probe, ProbeData};
-use crate::recovery::congested;
+
 use crate::{Event, PathEvent, Time};
 
 /// A move cannot afford the second that RFC 9000 §8.2.1 allows between challenges.
 const FIRST_RETRY: u64 = 100_000;
 const LONGEST_RETRY: u64 = 1_000_000;
+/// A move that has needed more is waiting in a queue, which copies would only lengthen.
+const TRIES_WITH_COPIES: u8 = 3;
 const UNRESPONSIVE_AFTER: u64 = 3_000_000;
 
 #[derive(Debug)]
@@ -94,18 +96,18 @@ impl Leg {
         let decisive = responses
             .iter()
             .any(|data| !context.homing || Purpose::of(data) == Purpose::NewPath);
-        let is_slow = self.rtt.is_some_and(|rtt| congested(rtt).is_some()) || self.tries > 3;
+
         let mut probe = Probe {
             responses,
-            repeated: decisive && !is_slow,
+            repeated: decisive && self.tries <= TRIES_WITH_COPIES,
             with_copies: decisive,
             ..Probe::default()
         };
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::NewPath, self.local));
             probe.repeated |= self.tries == 0;
-            let soonest = congested(context.rtt).unwrap_or(FIRST_RETRY);
-            let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(soonest);
+
+            let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(FIRST_RETRY);
             self.challenge_at =
                 now.after((first << self.tries.min(4)).min(LONGEST_RETRY.max(first)));
             self.tries = self.tries.saturating_add(1);

@@ -13,6 +13,8 @@ use crate::{Event, PathEvent, Route, Time};
 const KEPT_CANDIDATES: usize = 8;
 /// Between one round of sending and the next there may be more, so that none misses its challenge.
 const MAX_CANDIDATES: usize = 128;
+/// A move that drags on for longer is late anyway, and may be waiting in a queue.
+const COPIES_WITHIN: u64 = 250_000;
 /// Tries at the full-size validation that follows a small one (RFC 9000 §8.2.1).
 const SIZE_CHECKS: u8 = 3;
 
@@ -217,10 +219,10 @@ impl ServerPaths {
             }),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),
-            // A move that has dragged on is late anyway, and may be waiting in a queue.
+
             repeated: drawn != Some(false)
                 && !candidate.mere_replay
-                && now <= candidate.first_heard.after(CHALLENGE_INTERVAL),
+                && now <= candidate.first_heard.after(COPIES_WITHIN),
             // A client whose window is full may be unable to respond until it is acknowledged.
             with_ack: candidate.claim.is_some(),
             with_copies: false,

@@ -14,7 +14,7 @@ use self::mtu::Mtu;
 use self::pacer::{Pacer, Rate};
 pub(crate) use self::received::{Novelty, ReceivedLog};
 use self::rtt::Rtt;
-pub(crate) use self::rtt::congested;
+
 pub(crate) use self::sent::{Delivery, Fate, SentFrame, SentFrames, SentLog, SentPacket};
 use crate::frame::Ack;
 use crate::wire::header::MIN_DATAGRAM;
@@ -28,6 +28,7 @@ const TRICKLE_INTERVAL: u64 = 200_000;
 const TRICKLE_BURST: u64 = 3;
 /// Probe timeouts in a row after which the path is taken to be a new one (RFC 9002 §7.6).
 const PERSISTENT_TIMEOUTS: u8 = 3;
+const TIMER_SLACK: u64 = 2_000;
 /// With this many packets in flight, one that the window does not bound replaces the oldest.
 const FULL_LOG: usize = 1024;
 
@@ -119,6 +120,11 @@ impl Recovery {
             0
         };
         self.rtt.probe_timeout() + u64::from(peer_delay)
+    }
+
+    /// How long a packet's acknowledgement takes at most, on a steady path.
+    pub fn ack_wait(&self) -> u64 {
+        self.rtt.smoothed * 5 / 4 + u64::from(self.peer_max_ack_delay) + TIMER_SLACK
     }
 
     pub fn probe_deadline(&self, space: Space, from: Time) -> Time {
@@ -288,7 +294,7 @@ impl Recovery {
 
     /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
     pub fn on_new_path(&mut self, rtt: Option<u64>, is_server: bool) {
-        self.rtt = Rtt::new(rtt.or(congested(self.rtt.smoothed)));
+        self.rtt = Rtt::new(rtt);
         self.congestion = Congestion::new(if is_server {
             WINDOW_AFTER_MOVE
         } else {

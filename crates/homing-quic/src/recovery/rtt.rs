@@ -4,12 +4,6 @@
 const INITIAL: u64 = 125_000;
 const GRANULARITY: u64 = 1_000;
 
-/// A round trip this long may be a queue in front of the fleet, which a new path would meet too, and
-/// which copies and quick retries would only lengthen. Gives the guess for a new path, if so.
-pub(crate) fn congested(rtt: u64) -> Option<u64> {
-    (rtt > 400_000).then_some(rtt.min(1_000_000))
-}
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
     pub smoothed: u64,

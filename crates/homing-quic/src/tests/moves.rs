@@ -251,19 +251,46 @@ fn a_server_repeats_only_what_may_be_lost_and_would_come_too_late() {
 }
 
 #[test]
-fn a_move_behind_a_long_queue_adds_few_packets_to_it() {
+fn a_move_that_drags_on_is_sent_no_more_copies() {
     let mut world = Setup::new(60).connect();
-    world.link().rtt_ms = 1000;
-    (0..20).for_each(|_| _ = world.echo(32));
-    world.run(5000);
-    let before = world.server.listener.stats();
-    world.hard_move(1000);
+    let local = world.hard_move(2000);
     world.echo(32);
-    world.run(5000);
-    let after = world.server.listener.stats();
-    let received = after.datagrams_received - before.datagrams_received;
-    let sent = after.datagrams_sent - before.datagrams_sent;
-    assert!(received + sent <= 20, "{received} and {sent}");
+    let challenges = world.server.sent_to(world.address(local), is_challenge);
+    let is_copy = |pair: &&[(Time, usize)]| pair[1].0.micros_since(pair[0].0) == 2000;
+    let last_copy = challenges.windows(2).rfind(is_copy).unwrap()[0].0;
+    let late = challenges[0].0.after(250_000);
+    assert!(last_copy <= late && late < challenges.last().unwrap().0);
+}
+
+#[test]
+fn a_quick_path_gets_the_copy_of_a_lost_echo_before_any_timeout() {
+    let mut world = Setup::new(20).connect();
+    let address = world.rebind();
+    world.phone.send(0, 32);
+    let echo_left = |world: &mut World| !world.server.sent_to(address, is_stream).is_empty();
+    world.run_until(100, echo_left).unwrap();
+    world.link().up = false;
+    world.run(15);
+    world.link().up = true;
+    assert!((30..=50).contains(&world.await_echo(200)));
+}
+
+#[test]
+fn an_address_that_changes_its_id_just_after_answering_is_challenged_again() {
+    let mut world = Setup::new(10).connect();
+    let local = world.network.add_link(10);
+    world.phone.session.set_standby(world.now, local);
+    world.run(16);
+    world.server.listener.issuer_mut().rotate();
+    world
+        .server
+        .listener
+        .renew_ids(world.now, std::time::Duration::ZERO);
+    world.run(10);
+    world.lose_path(0);
+    world.phone.local = local;
+    world.run(1);
+    assert!(world.run_until(80, World::has_followed).is_some());
 }
 
 #[test]
