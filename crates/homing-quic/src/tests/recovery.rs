@@ -175,6 +175,22 @@ fn a_phone_on_a_slow_path_asks_a_silent_backend_again_within_a_second() {
 }
 
 #[test]
+fn a_probe_does_not_stand_in_for_the_small_packet_that_a_late_verdict_can_reset() {
+    for rtt_ms in (10..300).step_by(10) {
+        let mut world = Setup::new(rtt_ms).connect();
+        world.echo(32);
+        world.run(6000);
+        world.link().up = false;
+        world.phone.send(0, 1000);
+        world.run(899);
+        let before = world.phone.session.stats();
+        world.run(2);
+        let after = world.phone.session.stats();
+        assert!(after.packets_sent > before.packets_sent, "{rtt_ms} ms");
+    }
+}
+
+#[test]
 fn asking_again_draws_nothing_from_a_backend_that_is_only_slow() {
     let mut world = Setup::new(1500).connect();
     world.server.echoes = false;
