@@ -21,7 +21,7 @@ pub struct Options {
     #[arg(long, value_delimiter = ',')]
     only: Vec<Part>,
     #[arg(long, default_value_t = 20_000)]
-    sessions: usize,
+    pub sessions: usize,
     /// How long each timed phase lasts.
     #[arg(long, default_value_t = 2.0)]
     seconds: f64,

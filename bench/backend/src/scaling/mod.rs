@@ -19,7 +19,7 @@ use crate::servers::Stack;
 use crate::table::Row;
 
 const WORKERS: u16 = 8;
-const SESSIONS_PER_WORKER: usize = 5000;
+
 const THREADS_PER_WORKER: usize = 2;
 
 pub fn run(identity: &Identity, options: &Options, record: &mut dyn FnMut(Row, f64)) -> Result<()> {
@@ -30,7 +30,7 @@ pub fn run(identity: &Identity, options: &Options, record: &mut dyn FnMut(Row, f
         (format!("{WORKERS} workers"), 1, WORKERS),
         (format!("{WORKERS} processes"), WORKERS, 1),
     ] {
-        let (rate, busy) = flat_out(identity, processes, workers, options.phase_length())?;
+        let (rate, busy) = flat_out(identity, processes, workers, options)?;
         record(Row::Note(format!("Echoes/s, {name}")), rate);
         record(Row::Note(format!("... busy cores, {name}")), busy);
         rates.push((name, rate));
@@ -46,7 +46,7 @@ fn flat_out(
     identity: &Identity,
     processes: u16,
     workers: u16,
-    lasts: Duration,
+    options: &Options,
 ) -> Result<(f64, f64)> {
     let servers = (0..processes).map(|_| Process::start(Stack::HomingFleet, identity, workers));
     let mut servers: Vec<_> = servers.collect::<Result<_>>()?;
@@ -54,12 +54,12 @@ fn flat_out(
     let addresses = servers.iter().flat_map(|server| &server.workers);
     let targets: Vec<_> = addresses.flat_map(|&it| [it; THREADS_PER_WORKER]).collect();
     let cpu = || servers.iter().map(Process::cpu).sum::<Result<Duration>>();
+    let (count, lasts) = (options.sessions / targets.len(), options.phase_length());
     let connected = Barrier::new(targets.len() + 1);
     thread::scope(|scope| {
         let spawn = |&worker| {
             let connected = &connected;
             scope.spawn(move || {
-                let count = SESSIONS_PER_WORKER / THREADS_PER_WORKER;
                 let phones = Tunnellers::connect(identity, worker, count);
                 connected.wait();
                 phones?.echo_for(lasts)

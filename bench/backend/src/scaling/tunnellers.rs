@@ -94,8 +94,9 @@ impl Tunnellers {
         while let now = self.now()
             && now < end
         {
-            while self.phones.len() - self.idle.len() < ECHOES_AT_ONCE {
-                let index = self.idle.pop_front().context("too few phones")?;
+            while self.phones.len() - self.idle.len() < ECHOES_AT_ONCE
+                && let Some(index) = self.idle.pop_front()
+            {
                 let phone = &mut self.phones[index];
                 let offset = rng.random_range(..NOISE.len() - work::ECHO_LEN);
                 phone.expected = &NOISE[offset..][..work::ECHO_LEN];
