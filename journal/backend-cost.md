@@ -58,3 +58,32 @@ io_uring or AF_XDP on the backend, which is what the kernel's share of an upload
 
 On idle machines, ms per MB with GSO, three rounds each: before, 1.97 against quiche's 1.71 and s2n-quic's 3.76; after, 1.60 against quiche's 1.30. So the page
 faults left the profile, but the ratio to quiche did not improve (1.16, then 1.23, within the ranges). One session's upload went from 1.28 to 1.78 times quinn's.
+
+## The second round: datagrams, ciphers and the floor
+
+At 03ee914 a saturated echo cost 0.60 of quiche's, a move 0.57, and an upload 0.91, or 1.23 with GSO. Ratios below are to quiche in the same run, on an
+idle Zen 3 guest, unless a share of a profile is given.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Dropping a copy whose original has arrived; a stock client's full-size check only when bulk data needs it; a quick path's copy waiting for the acknowledgement | A rebinding on loopback went from 6 datagrams to 3, and a move to 4. On a 60 ms path they take 5 and 6 | Yes: see [the repeat policy](repeat-policy.md) |
+| A turn as a view of the receive batch, and one decoding for each run of an ID | The turn's 5.6 kB list and its re-parsing left the profile (3 to 4%) | Yes |
+| Caching header keys | 82 ns a packet to 9. The `aes` crate spreads its round keys over AVX-512 registers on every call | Yes |
+| `ring` (04b36d1) against `aws-lc-rs` (e8da2d8), five runs each | Upload 0.89 (0.65-1.00) against 1.17 (0.89-1.22); with GSO 0.78 (0.62-0.96) against 1.08 (0.84-1.34); saturated echo 0.50 (0.45-0.66) against 0.69 (0.53-0.88) | `ring`, at the price of a second library |
+| `graviola` | Key setup and sealing 220 bytes: 572 ns, against 309 for `ring` and 271 for `aws-lc-rs`, on Zen 4 | No |
+| Caching a key only from its second use | The copy into the cache, 1.5% of an echo, left the profile. With `ring`, four runs: saturated echo 0.46 (0.42-0.55) | Yes |
+| Reusing the logs of sent packets | `malloc` left an echo's profile | Yes |
+| Prefetching one session for each datagram served, instead of a batch at once | The stalls stayed near 10%: they are on the prefetch instructions, so probably page walks. Huge pages in the guest did not move them | Yes, since timers now use it too |
+| Acknowledging bulk data every 24 packets or three times a round trip, instead of 10 and four | `mid-upload.toml` on the virtual clock: 26% fewer datagrams from backends, and the median photo 3.8% slower | Yes |
+
+We had guessed from a Zen 4 machine, where the two libraries are level, that `ring` was not worth having. aws-lc has VAES code only for AVX-512.
+
+We had also said that the kernel and the cipher leave no room for half of quiche's upload, without measuring it. `--only floor` now does: a loop that only
+receives, decrypts and checksums took 1.2 ms a megabyte, and 0.55 with GSO, where quiche took 2.6 and 1.7.
+
+## Scaling
+
+With quinn's clients and a real balancer, eight workers did 3.7 times one's work, and were 75% busy: the load filled the machine. Homing's own clients,
+tunnelling straight to the workers, keep all eight busy. With 5,000 sessions for each worker they gave 4.2 times (4.1-5.2) on Zen 3, and eight separate
+processes gave 4.7 (4.3-4.9), so the limit was the machine. One worker's 5,000 sessions probably fit in its last cache, and 40,000 do not. The benchmark now
+spreads the same 20,000 sessions over one worker or eight, as its other rows have.

@@ -37,3 +37,17 @@ The simulator loses packets independently. On a radio that loses them in bursts 
   204 / 327 ms (p99 / p99.9) to 173 / 194, with 0.5% fewer photos confirmed.
 - **Expecting copies to cure the outage case.** The echo was quick, but a fresh update took 393 to 395 ms at p99 with one, two or three
   copies. The cause was the window: see [congestion control](congestion-control.md).
+
+## Fewer copies
+
+Copies cost a backend half of a move's datagrams, and they lengthen a queue that is already long. Four ways of sending fewer were tried, on the virtual clock.
+
+| Rule | Gain | Cost, in excess p99.9 | Kept |
+|---|---|---|---|
+| No copy of a backend's data on a path of 25 ms or less, where one timeout fits the bound (33bbf76) | One datagram a move | `quick-lossy-path.toml`: 121 to 275 ms, since two losses cost two timeouts | No |
+| That copy waits for the acknowledgement instead | The same | 122 ms; p99 goes from 26 to 77 | Yes |
+| A round trip over 400 ms is taken for a queue before the fleet: no copy of a response, and it paces the next path's retries (deb57a8) | A move at a round trip of 1 s: 40 datagrams to 19 | `slow-old-path.toml`: 65 to 266 ms. A slow Wi-Fi is the usual reason to move | No |
+| No copies once a move has taken 250 ms, or three tries | Fewer packets behind a long queue | `slow-old-path.toml`: 160 ms, which is two losses in a row and one retry | Yes |
+
+The two that were dropped passed 30,000 random seeds and the standard scenarios. P8 is absolute only without loss, so only a percentile on a lossy path shows
+such a fault. Both files were written for that.
