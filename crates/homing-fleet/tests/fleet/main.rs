@@ -2,6 +2,7 @@
 
 mod admin;
 mod balancers;
+mod closed_ports;
 mod draining;
 mod epochs;
 mod floods;

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use homing_fleet::{Event, State, WorkerConfig};
+use homing_fleet::{Event, State};
 use homing_quic::{CloseReason, IdIssuer, Serial};
 
-use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
+use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, secs, worker};
 
-fn all_reset(rig: &Rig, phones: &[usize]) -> bool {
+pub fn all_reset(rig: &Rig, phones: &[usize]) -> bool {
     phones
         .iter()
         .all(|&phone| rig.phones[phone].session.close_reason() == Some(&CloseReason::Reset))
@@ -315,109 +315,6 @@ fn old_packets_in_a_woken_balancers_socket_do_not_delay_a_verdict() {
 }
 
 #[test]
-fn a_silent_balancer_does_not_slow_the_verdict_on_a_closed_port() {
-    for phase in 0..10 {
-        let mut rig = Rig::new(3, 5);
-        rig.cut_off([balancer(1)]);
-        rig.run(ms(2000 + 50 * phase));
-        rig.workers[0].life = Life::Killed;
-        rig.balancers[0].core.port_closed(rig.now, worker(0));
-        rig.until(ms(350), "the verdict", |rig| {
-            rig.deaths().contains(&worker(0))
-        });
-    }
-}
-
-#[test]
-fn a_phone_whose_last_packet_is_a_bare_acknowledgement_is_reset() {
-    for restart in [false, true] {
-        let mut rig = Rig::busy(2, 1, 1);
-        let echoed = rig.phones[0].echoed;
-        rig.until(secs(1), "an echo", |rig| rig.phones[0].echoed > echoed);
-        rig.phones[0].every = None;
-        rig.workers[0].life = Life::Killed;
-        rig.run(ms(100));
-        if restart {
-            rig.start_worker(0, Disk::Kept);
-        }
-        let acknowledgement = rig.phones[0].last_sent.clone();
-        rig.until(ms(500), "it is reset", |rig| all_reset(rig, &[0]));
-        assert_eq!(rig.phones[0].last_sent, acknowledgement);
-    }
-}
-
-#[test]
-fn a_late_reset_keeps_a_forged_address_within_three_times_what_it_sent() {
-    let mut rig = Rig::busy(1, 1, 1);
-    let forged = SocketAddr::from(([198, 18, 0, 1], 9));
-    let before = rig.phones[0].written;
-    rig.until(secs(1), "it sends", |rig| rig.phones[0].written > before);
-    let packet = rig.phones[0].last_sent.clone();
-    rig.arrive(0, forged, &packet);
-    rig.run(ms(500));
-    let answers = rig.strays.len();
-    rig.workers[0].life = Life::Killed;
-    rig.balancers[0].core.port_closed(rig.now, worker(0));
-    rig.run(secs(2));
-    assert!(answers > 0 && rig.strays.len() == answers + 1);
-    let sent: usize = rig.strays.iter().map(|stray| stray.bytes.len()).sum();
-    assert!(sent <= 3 * packet.len(), "{sent} for {}", packet.len());
-}
-
-#[test]
-fn one_report_of_a_closed_port_is_enough_for_every_worker_of_a_process() {
-    for killed in [true, false] {
-        let mut rig = Rig::new(1, 1);
-        rig.siblings = (0..8)
-            .map(|nth| (worker(9).ip(), 7100 + nth).into())
-            .collect();
-        for (index, address) in rig.siblings.clone().into_iter().enumerate() {
-            let config = WorkerConfig {
-                backend: u32::from(index == 7),
-                workers: 7,
-                ..WorkerConfig::new(address, range(), vec![balancer(0)])
-            };
-            rig.start_worker_with(index, Disk::Empty, config);
-        }
-        rig.run(secs(2));
-        rig.events.clear();
-        // The last is another process, and only paused.
-        (0..if killed { 8 } else { 1 }).for_each(|index| rig.workers[index].life = Life::Vanished);
-        rig.balancers[0].core.port_closed(rig.now, rig.siblings[0]);
-        rig.run(secs(1));
-        let dead = &rig.siblings[..if killed { 7 } else { 1 }];
-        assert_eq!(rig.deaths(), dead.iter().copied().collect());
-    }
-}
-
-#[test]
-fn a_last_heartbeat_that_is_read_after_the_only_report_does_not_undo_it() {
-    let mut rig = Rig::new(1, 1);
-    rig.workers[0].core.handle_timeout(rig.now + ms(500));
-    let mut buffer = [0; homing_fleet::MAX_DATAGRAM];
-    let beat = rig.workers[0].core.poll_transmit(rig.now, &mut buffer);
-    rig.workers[0].life = Life::Vanished;
-    rig.run(ms(5));
-    rig.balancers[0].core.port_closed(rig.now, worker(0));
-    rig.send(worker(0), balancer(0), buffer[..beat.unwrap().len].to_vec());
-    rig.until(ms(650), "the verdict", |rig| !rig.deaths().is_empty());
-}
-
-#[test]
-fn dead_processes_are_reported_while_one_other_node_answers() {
-    for life in [Life::Killed, Life::Vanished] {
-        let mut rig = Rig::busy(3, 5, 30);
-        let phones: Vec<_> = (0..4).flat_map(|index| rig.phones_of(index)).collect();
-        (1..3).for_each(|index| rig.balancers[index].life = life);
-        (0..4).for_each(|index| rig.workers[index].life = Life::Killed);
-        rig.until(RTT + secs(1), "their phones are reset", |rig| {
-            all_reset(rig, &phones)
-        });
-        rig.assert_flowing_except(&[0, 1, 2, 3]);
-    }
-}
-
-#[test]
 fn balancers_that_all_hear_each_other_need_no_majority() {
     for (balancers, lost) in [(3, 5), (2, 6), (1, 5)] {
         let mut rig = Rig::busy(balancers, 6, 48);
@@ -427,18 +324,6 @@ fn balancers_that_all_hear_each_other_need_no_majority() {
             all_reset(rig, &phones)
         });
         assert_eq!(rig.deaths().len(), lost);
-    }
-}
-
-#[test]
-fn a_first_report_that_comes_a_second_late_brings_the_verdict_at_once() {
-    for phase in 0..10 {
-        let mut rig = Rig::busy(2, 2, 12);
-        rig.run(ms(50 * phase));
-        rig.workers[0].life = Life::Vanished;
-        rig.run(secs(1));
-        rig.balancers[0].core.port_closed(rig.now, worker(0));
-        rig.until(ms(100), "the verdict", |rig| !rig.deaths().is_empty());
     }
 }
 
