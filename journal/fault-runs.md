@@ -17,11 +17,8 @@
 No run in the table but `rotations` broke a promise. The handover figures leave out those that met a failed node. `third-vanishes` and `backend-silence` also each had a run
 with late handovers (99 and 21) while three more scenarios shared the machine.
 
-Two scenarios were changed after a run:
-
-- `rolling-restart` first gave backends 5 s of grace. Then 366 of 28,219 sessions left their phone without one, and 4 photos restarted, because a quiet
-  phone whose NAT has rebound cannot be asked to move. It now gives 28 s. The default is 30 s, and the manual states the limit.
-- `rotations` first rotated every 2 s. Rotations then waited, as they should, for quiet phones' old IDs. They are now 5 s apart.
+Two scenarios were eased after a run that they failed: `rolling-restart` from 5 s of grace to 28 s, and `rotations` from 2 s apart to 5 s. That was wrong,
+and both are back as first written. [Planned stops](planned-stops.md) tells what it took.
 
 At 206c92d, one of two real backends was killed 1,000 times in 250 s and restarted from its old disk, while 10,000 phones arrived. None of 469,392 IDs
 repeated, and all 9,283 of its sessions were closed in time. The machine's clock ran on meanwhile.

@@ -32,6 +32,6 @@ Each of these first showed as a violation in a random scenario or in the demo.
 | Replies go through the phone's own balancer | For one heartbeat after that balancer returns, they go through another, which may have failed | That counts as interrupted |
 | Any packet ends a run of silent paths | A standby path may answer while 23 new paths do not | Only the new path ends it |
 
-A second reader found one that was too lax: a loss after P2's deadline excused a close that was already late. One limit remains. P2's clock starts at a packet that asks for an answer, because a bare acknowledgement that arrives before the verdict draws no reset and is never repeated.
+A second reader found one that was too lax: a loss after P2's deadline excused a close that was already late. P2's clock once started only at a packet that asks for an answer. It now starts at any, since [balancers answer bare acknowledgements too](verdict-of-death.md#the-bare-acknowledgement).
 
 Seed 19210 reported an ID as issued twice. It was one frame, delivered twice to a closed session: the checker remembered only the last session that had ended, so a closing packet opened a second record for an earlier one. It now opens a record only for a higher serial.

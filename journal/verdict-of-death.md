@@ -35,3 +35,55 @@ uploading to nobody. The bounds are 1 s for a dead process, 15 s for a silent ma
 - **Three delays that random seeds found,** each past the bound by a little. A worker that restarted within 50 ms left no verdict on its earlier life. A
   balancer waking from a pause vouched for a dead worker on the strength of old packets in its socket. And one silent balancer made the others wait for
   heartbeats from most of the fleet.
+
+## A witness that cannot speak
+
+Seed 199292: balancer 0 cannot reach a worker, and balancer 1, which can, exchanges no heartbeats. To balancer 0 that looks like two silent machines, which
+P2 wants closed in 15 s. We first wrote it off as undecidable. It is not, because balancer 1 still forwards.
+
+| Option | Outcome |
+|---|---|
+| No verdict while any balancer is silent | Breaks P2 when a third of the machines vanish. Rejected on paper. |
+| Workers report which balancers bring them packets, and the verdict waits for those | Shows that the balancer runs, not that the worker does, so a true death would wait too. With few phones no other worker sees any. Rejected on paper. |
+| The worker sends its signs of life through other balancers | It must know the judge, and it costs for as long as any balancer is down. Rejected on paper. |
+| **A source-routed probe on the packet path** | Built. It also gives the blind balancer a relay, so its phones keep flowing. |
+
+A test that fails each direction of each link at random then found three more of the kind:
+
+- A worker that got no heartbeats from its own balancer counted as deaf, and was reset by the balancer that served it. Hence the direct probe.
+- A witness that answers may still be unable to prod the worker. So probes go through every balancer, not only the silent ones.
+- Hearing others does not show that one's own packets get through. A verdict on a closed port now needs an echo of a time after the inquiry.
+
+Random seeds found two more. A rotation dropped the keys of a worker that only probes reached, since a relay was taken to speak for it (74923). And a worker
+came back to a balancer that had forgotten its death, took new sessions, and lost them when another balancer woke (2199091).
+
+With the echo in place, the majority was no longer needed for a closed port. Nor is it for silence, when every balancer is heard: there is no other side.
+
+## ICMP is rationed
+
+On real machines 266 of 15,513 closes came up to 1.9 s late after power losses. Loopback is exempt from `icmp_ratelimit`, so no local run showed it. Over a veth pair,
+with 500 packets a second, these are the seconds from the kill to each verdict:
+
+| | Before | One report covers its process | And inquiries begin at 650 ms |
+|---|---|---|---|
+| 1 worker | 0.32 | 0.32 | 0.31 |
+| 12 workers | 0.32 for three, then one a second | 0.31 to 0.36 | 0.30 to 0.32 |
+| 1 worker, the machine silent for 100 ms | 1.32 | 1.32 | 1.00 |
+| 12 workers, silent for 100 ms | 1.31, then one a second | 1.32 to 1.38 | 1.01 to 1.03 |
+| The same with `icmp_ratelimit = 0` | 0.48 to 0.55 | 0.43 to 0.51 | 0.41 to 0.43 |
+
+The third row fits the real runs: a verdict at 1.3 s misses the phone's ping at 0.9 s, and meets the one at 1.8 s. We did not capture packets on those machines.
+The second row is a worse fault, which they hid by running one worker a backend.
+
+Doubting after one missed heartbeat made each lost one cost a new view and an inquiry to every balancer. So the worker alone is prodded 100 ms earlier.
+
+## The bare acknowledgement
+
+If a phone's first packet after a death is an acknowledgement, nothing follows it for up to 20 s.
+
+| Option | Outcome |
+|---|---|
+| Repeat the acknowledgement after 900 ms | The repeat is then the last packet, with the same gap. |
+| Make each lone acknowledgement ask for an answer | Sound, but three packets for each update in place of two. Not built. |
+| Reset the packets that ICMP quotes | Rationed, and a dying process keeps its socket open while its memory is freed. Not built. |
+| **Remember small packets, and reset them at the verdict** | Built. No packet is added while the owner lives. The worker may have answered them, so P6 needs 21 bytes kept back. |
