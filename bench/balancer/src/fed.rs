@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 
 use crate::cores::{self, pin};
 use crate::load::Load;
-use crate::rig::Rig;
+use crate::rig::{COALESCE_FOR_SOCKETS, Rig};
 use crate::subject::Subject;
 use crate::summary::median;
 
@@ -56,7 +56,11 @@ impl<'a> Fed<'a> {
         let mut rig = Rig::start(subject, load, &all[..1], 1, generators.len())?;
         match ring {
             Ring::Veth => {
-                rig.arm.coalesce(COALESCE, 2);
+                let every = match subject.uses_sockets() {
+                    true => COALESCE_FOR_SOCKETS,
+                    false => COALESCE,
+                };
+                rig.arm.coalesce(every, 2);
                 rig.arm.receive_on(all[0])?;
             }
             Ring::Deep => rig.programs.feed_through_ring(all[0])?,

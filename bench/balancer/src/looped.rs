@@ -11,15 +11,12 @@ use anyhow::Result;
 
 use crate::cores::{self, pin};
 use crate::load::Load;
-use crate::rig::Rig;
+use crate::rig::{COALESCE_FOR_SOCKETS, Rig};
 use crate::subject::Subject;
 
 /// Frames in flight for each core. In the kernel they must fit a veth's ring, and sockets queue more.
 const KERNEL_WINDOW: usize = 192;
 const SOCKET_WINDOW: usize = 3072;
-
-/// Without it, a socket's every packet would take a turn of the receive path to itself.
-const COALESCE: Duration = Duration::from_micros(200);
 
 const SETTLE: Duration = Duration::from_millis(100);
 
@@ -41,7 +38,7 @@ impl<'a> Looped<'a> {
         let start = |cores| {
             let rig = Rig::start(subject, load, cores, cores::possible()?, threads)?;
             if subject.uses_sockets() {
-                rig.wire.coalesce(COALESCE, 2);
+                rig.wire.coalesce(COALESCE_FOR_SOCKETS, 2);
             }
             Ok(rig)
         };

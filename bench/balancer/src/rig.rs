@@ -15,6 +15,10 @@ use crate::support::namespace::Namespace;
 pub const ARM_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
 pub const WIRE_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
 
+/// How long a card holds back its interrupts for a balancer in user space, which any less would
+/// interrupt for nearly every packet.
+pub const COALESCE_FOR_SOCKETS: Duration = Duration::from_micros(200);
+
 pub struct Rig {
     /// It comes first so that it stops first.
     pub running: Running,
