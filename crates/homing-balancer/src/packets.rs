@@ -20,8 +20,9 @@ use crate::shared::Shared;
 const RECV_SLOTS: usize = 64;
 
 /// Datagrams or runs to take from one socket before sending. The further a thread falls behind,
-/// the longer the runs that each worker gets and the less a packet costs.
-const MAX_BURST: usize = 2048;
+/// the longer the runs that each worker gets and the less a packet costs, until the burst
+/// outgrows the processor's cache.
+const MAX_BURST: usize = 8192;
 const MAX_BURST_BYTES: usize = 2 << 20;
 
 /// Under a crowd, a turn that finds less than this much is followed by a sleep until the end of
