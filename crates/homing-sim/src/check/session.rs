@@ -274,9 +274,17 @@ impl Session {
         if let Some(since) = first.filter(|_| closed) {
             let wait = at.saturating_sub(since);
             results.close.record(wait);
-            results
-                .slowest_closes
-                .offer(wait, since, || describe(since));
+            results.slowest_closes.offer(wait, since, || {
+                let mut text = describe(since);
+                let losses = orphaned.iter().flatten().filter_map(|it| it.first_loss);
+                if let Some(lost) = losses.min() {
+                    text += &format!("; lost a packet or its path at {lost:.3?}");
+                }
+                if self.met_failed_balancer(faults, since, at) {
+                    text += "; met a failed balancer";
+                }
+                text
+            });
         }
         let waits = orphaned.iter().zip([false, true]);
         let binding = waits.filter_map(|(wait, asked)| {
