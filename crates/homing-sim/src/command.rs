@@ -166,7 +166,9 @@ fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Re
         .phones()
         .div_ceil(PHONES_A_SHARD)
         .max(by_connects as u32);
-    let shards = rig.shards.unwrap_or(by_load.clamp(1, cores().div_ceil(2)));
+    let shards = rig
+        .shards
+        .unwrap_or(by_load.clamp(1, (cores() * 3 / 4).max(1)));
     let (layout, _claim) = Layout::on_loopback(&scenario, shards)?;
     let fleet = &scenario.fleet;
     eprintln!(
@@ -176,7 +178,9 @@ fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Re
         scenario.phones()
     );
     // Enough for the others to carry the load when one balancer is down.
-    let balancer_threads = (shards / 2).div_ceil(fleet.balancers.max(2) - 1);
+    let balancer_threads = (shards / 2)
+        .min(cores() / 4)
+        .div_ceil(fleet.balancers.max(2) - 1);
     let (plan, _scratch) = rig.plan(scenario, layout, balancer_threads)?;
     let share = real::play(&plan, firewall.as_ref())?;
     output.write(real::merge(title, &plan.scenario, vec![share])?)

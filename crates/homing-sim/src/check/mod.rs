@@ -316,12 +316,21 @@ impl Judge {
         } else {
             missed
         }) += 1;
-        self.ran(at, due);
+        match load {
+            Load::Connects => self.ran_handshake(at, due),
+            _ => self.ran(at, due),
+        }
     }
 
     /// `count` scheduled actions were never carried out.
     pub fn not_offered(&mut self, load: Load, count: u64) {
         self.results.offered.entry(load).or_default().1 += count;
+    }
+
+    /// The same as [`ran`](Self::ran), for a phone with no session. No promise times those.
+    pub fn ran_handshake(&mut self, at: Duration, due: Duration) {
+        let lateness = &mut self.results.handshake_lateness;
+        lateness.record(at.saturating_sub(due));
     }
 
     /// The simulator did something else that fell `due`, such as delivering a datagram.

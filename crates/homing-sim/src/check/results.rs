@@ -86,6 +86,8 @@ pub struct Results {
     /// How many scheduled actions were carried out, and how many were not.
     pub offered: BTreeMap<Load, (u64, u64)>,
     pub lateness: Distribution,
+    /// The same for phones with no session, which a late shard puts off.
+    pub handshake_lateness: Distribution,
     pub timeline: Vec<Step>,
     /// Fingerprints of the IDs that backends issued.
     pub(super) issued_ids: Vec<u64>,
@@ -233,6 +235,7 @@ impl Results {
             *ours = (ours.0 + done, ours.1 + missed);
         }
         self.lateness.merge(&other.lateness);
+        self.handshake_lateness.merge(&other.handshake_lateness);
         for (index, theirs) in other.timeline.iter().enumerate() {
             self.step(STEP * index as u32).merge(theirs);
         }

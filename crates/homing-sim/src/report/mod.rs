@@ -163,6 +163,7 @@ pub struct OfferedFigures {
     /// The simulator ran too late to show that P2 and P8 were kept.
     pub late: bool,
     pub lateness_ms: Percentiles,
+    pub handshake_lateness_ms: Percentiles,
 }
 
 #[derive(Debug, Serialize)]
@@ -288,6 +289,7 @@ impl OfferedFigures {
             overloaded: share < LEAST_SHARE,
             late: lateness_ms.p999 > MOST_LATENESS_MS,
             lateness_ms,
+            handshake_lateness_ms: Percentiles::from(&results.handshake_lateness),
         }
     }
 }

@@ -183,9 +183,10 @@ impl Report {
         facts.push((
             "Load offered",
             format!(
-                "{:.1}%; simulator's lateness {}",
+                "{:.1}%; simulator's lateness {}; for handshakes p99.9 {} ms",
                 self.offered.share * 100.0,
-                self.offered.lateness_ms
+                self.offered.lateness_ms,
+                millis(self.offered.handshake_lateness_ms.p999)
             ),
         ));
         facts.extend(self.notes.iter().map(|note| ("Note", note.clone())));

@@ -244,7 +244,11 @@ impl Shard {
     fn deliver(&mut self, due: Time, packet: Box<Packet>) {
         let (stage, index) = (&mut self.stage, packet.holder.phone as usize);
         let at = stage.at();
-        stage.judge.ran(at, since_start(due));
+        if self.phones[index].is_newcomer() {
+            stage.judge.ran_handshake(at, since_start(due));
+        } else {
+            stage.judge.ran(at, since_start(due));
+        }
         if self.phones[index].receive(&packet, stage) {
             stage
                 .judge

@@ -299,4 +299,7 @@ fn a_late_shard_connects_phones_only_once_it_has_caught_up() {
         assert!(junk == 500 || switched_on(&shard) == 0);
     }
     assert_eq!(switched_on(&shard), 20);
+    let results = shard.finish(now);
+    assert_eq!(results.handshake_lateness.count(), 20);
+    assert_eq!(results.lateness.count(), 500);
 }
