@@ -276,7 +276,8 @@ impl Forwarder {
                     if reach.is_none() && self.sightings.strangers.len() < MAX_SIGHTINGS {
                         self.sightings.strangers.insert(decoded.id.owner);
                     }
-                    if packet.len() <= SMALL_DATAGRAM && !long_header {
+                    // Uploads would fill the record, so they are noted only for an owner in doubt.
+                    if !long_header && (packet.len() <= SMALL_DATAGRAM || reach.is_none()) {
                         self.recent.note(now, wire_id, header.client, header.public);
                     }
                     view.range.expand(decoded.id.owner.worker)

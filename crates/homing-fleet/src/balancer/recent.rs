@@ -1,4 +1,4 @@
-//! The small packets that a thread has forwarded lately.
+//! The packets that a thread has forwarded lately: small ones, and any to an owner in doubt.
 //!
 //! A phone never repeats a bare acknowledgement. If one went to a worker that was dead but not yet
 //! known to be, only this record lets the phone be told before it next has something to send.

@@ -188,8 +188,11 @@ impl Worker {
     }
 
     pub(super) fn check_links(&mut self, now: Time) {
-        self.links.check(now, &self.config.seeds);
         self.next_check = Time::NEVER;
+        // Most often one datagram was lost, and replies need not stay away until the next heartbeat.
+        for link in self.links.check(now, &self.config.seeds) {
+            self.beat_one(now, link);
+        }
     }
 
     fn reincarnate(&mut self, now: Time) {

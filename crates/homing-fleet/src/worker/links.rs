@@ -171,19 +171,23 @@ impl Links {
     }
 
     /// Stops replying through quiet balancers. Forgets long-silent ones, if others are heard.
-    pub fn check(&mut self, now: Time, seeds: &[SocketAddr]) {
+    /// Gives those that have only now gone quiet.
+    pub fn check(&mut self, now: Time, seeds: &[SocketAddr]) -> Vec<u16> {
+        let mut newly_quiet = Vec::new();
         for index in self.indexes() {
             let link = self.get_mut(index);
             if !link.is_quiet(now) {
                 continue;
             }
             let (address, last) = (link.address, link.contact.heard.unwrap_or(link.added));
+            newly_quiet.extend(link.usable.then_some(index));
             self.set_usable(index, false);
             if now - last > MEMORY && !self.usable.is_empty() && !seeds.contains(&address) {
                 self.get_mut(index).forgotten = true;
                 self.by_address.remove(&address);
             }
         }
+        newly_quiet
     }
 
     /// What each balancer that is heard, or is yet to answer, holds.

@@ -2,10 +2,10 @@
 
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
-use crate::paths::{Arrival, ProbeData, Repeat};
+use crate::paths::{Arrival, ProbeData, Repeat, less_late_reset};
 use crate::protection::Opened;
 use crate::recovery::{Fate, Novelty, SentFrame, Settled};
-use crate::wire::header::{Header, MIN_DATAGRAM};
+use crate::wire::header::{Header, LONG_FORM, MIN_DATAGRAM};
 use crate::{
     CloseReason, Direction, DropReason, Ecn, ErrorCode, Plaintext, ResetToken, Route, Space, Time,
     TransportError,
@@ -56,7 +56,11 @@ impl Connection {
         id: u64,
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
-        if !self.paths.admit(route, datagram.len(), self.confirmed) {
+        let credited = match datagram.first() {
+            Some(first) if first & LONG_FORM == 0 => less_late_reset(datagram.len()),
+            _ => datagram.len(),
+        };
+        if !self.paths.admit(route, credited, self.confirmed) {
             return Err(DropReason::WrongPath);
         }
         let envelope = Envelope {

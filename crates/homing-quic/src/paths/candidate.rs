@@ -85,7 +85,7 @@ impl Candidate {
     pub fn on_arrival(&mut self, now: Time, arrival: &Arrival, leads: bool) {
         self.mere_replay = self.claim.is_none() && arrival.non_probing && !arrival.fresh && !leads;
         (self.route, self.id, self.last_heard) = (arrival.route, arrival.id, now);
-        self.budget.earn(arrival.len);
+        self.budget.earn(super::less_late_reset(arrival.len));
         self.original |= arrival.fresh;
         if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {
             if self.claim.is_none() {

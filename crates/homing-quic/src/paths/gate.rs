@@ -13,12 +13,16 @@ const FIRST_FLIGHT_WINDOW: u64 = 50_000;
 
 /// No datagram of only acknowledgements and path responses from Homing's client is longer.
 pub const SMALL_DATAGRAM: usize = 224;
-/// If the server dies, a balancer may answer each small datagram with a reset of this length, even
-/// one that the server has answered already. It is the shortest that RFC 9000 §10.3 allows.
+/// If the server dies, a balancer may answer a short-header datagram with a reset of this length,
+/// even one that the server has answered already. It is the shortest that RFC 9000 §10.3 allows.
 pub const LATE_RESET_LEN: usize = 21;
 
-/// What may be sent to an address that is not validated: three times what came from it, less what
-/// a balancer may yet send.
+/// How much of a short-header datagram earns credit. The rest pays for that reset.
+pub(crate) fn less_late_reset(len: usize) -> usize {
+    len.saturating_sub(LATE_RESET_LEN.div_ceil(3))
+}
+
+/// What may be sent to an address that is not validated: three times what came from it.
 #[derive(Clone, Copy, Debug, Default)]
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 pub(crate) struct Budget(u32);
@@ -26,9 +30,7 @@ pub(crate) struct Budget(u32);
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 impl Budget {
     pub fn earn(&mut self, received: usize) {
-        let kept_back = LATE_RESET_LEN * usize::from(received <= SMALL_DATAGRAM);
-        let earned = (3 * received).saturating_sub(kept_back);
-        self.0 = self.0.saturating_add(earned as u32);
+        self.0 = self.0.saturating_add(3 * received as u32);
     }
 
     pub fn left(self) -> usize {

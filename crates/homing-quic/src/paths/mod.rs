@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::challenge::SessionKey;
 pub(crate) use self::client::ClientPaths;
-pub(crate) use self::gate::{COPY_GAP, Cargo, Gate, Repeat};
+pub(crate) use self::gate::{COPY_GAP, Cargo, Gate, Repeat, less_late_reset};
 pub use self::gate::{LATE_RESET_LEN, SMALL_DATAGRAM};
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
