@@ -163,7 +163,8 @@ async def round_trip(bench: Bench, size: int) -> bool:
     writer.write(data := random.randbytes(size))
     writer.write_eof()
     whole = await reader.read() == data
-    service.cancel()
+    # It may be serving another caller's connection, so it must not be cancelled.
+    await service
     writer.close()
     return whole
 
