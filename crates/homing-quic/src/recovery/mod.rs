@@ -213,9 +213,9 @@ impl Recovery {
             .newest
             .filter(|&(number, _)| number == ack.largest && is_new_largest);
         let mut largest_sent = newest.map(|(_, time)| time);
-        let mut any_acked = false;
+        let mut last_acked = None;
         log.acknowledge(ack, |packet| {
-            any_acked = true;
+            last_acked = last_acked.max(Some(packet.time));
             if packet.number == ack.largest {
                 largest_sent = Some(packet.time);
             }
@@ -226,6 +226,7 @@ impl Recovery {
             }
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
         })?;
+        let any_acked = last_acked.is_some();
         if log.clears_suspects(ack) {
             self.rtt.on_reordering();
             self.congestion.undo_loss();
@@ -243,6 +244,12 @@ impl Recovery {
                     self.congestion.on_rtt(now, sent, rtt);
                 }
             }
+        } else if let Some(sent) = last_acked
+            && now.micros_since(sent) > self.probe_timeout(space)
+        {
+            // The largest is a probe of another path, or an old ACK. While it always is, a timeout
+            // that is too short would never be corrected, and nothing would be settled.
+            self.sample_rtt(now, space, sent, ack.delay);
         }
         self.on_loss_timer(now, space, log, settled);
         if any_acked {

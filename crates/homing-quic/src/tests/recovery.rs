@@ -290,3 +290,16 @@ fn an_acknowledgement_that_was_held_up_does_not_slow_the_return_from_an_outage()
     world.run(31);
     assert!(!world.server.sent_to(address, is_stream).is_empty());
 }
+
+#[test]
+fn a_path_that_has_slowed_is_timed_though_no_largest_packet_is_tracked() {
+    let mut world = Setup::new(60).connect();
+    world.run(1000);
+    world.link().rtt_ms = 500;
+    world.phone.send(0, 32);
+    for _ in 0..500 {
+        world.run(10);
+        world.forge_up(&[0x00]);
+    }
+    assert!(world.phone.session.stats().rtt.as_millis() > 100);
+}
