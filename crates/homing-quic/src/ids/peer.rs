@@ -30,6 +30,8 @@ pub(crate) struct PeerIds {
     retire_prior_to: u64,
     /// Retirements that are unsent or in flight.
     unacked: u32,
+    /// How many of those may be due to our own moves, which the peer is not to blame for.
+    by_moves: u32,
     limit: u32,
 }
 
@@ -47,6 +49,7 @@ impl PeerIds {
             to_retire: RangeSet::default(),
             retire_prior_to: 0,
             unacked: 0,
+            by_moves: 0,
             limit,
         }
     }
@@ -96,6 +99,12 @@ impl PeerIds {
         let spare = self.held.iter_mut().find(|held| !held.used)?;
         spare.used = true;
         Some(spare.sequence)
+    }
+
+    /// Retires the ID of a path that a client has left.
+    pub fn leave(&mut self, sequence: u64) {
+        self.retire(sequence);
+        self.by_moves = self.unacked.min(self.by_moves + 1);
     }
 
     pub fn retire(&mut self, sequence: u64) {
@@ -149,7 +158,7 @@ impl PeerIds {
         }
         // The bounds on retirements answer CVE-2024-22189 and CVE-2024-1410.
         if self.held.len() > self.limit as usize
-            || self.unacked > 4 * self.limit + 32
+            || self.unacked - self.by_moves > 4 * self.limit + 32
             || self.retired.len() > self.limit as usize + MAX_GAPS
         {
             return Err(ErrorCode::CONNECTION_ID_LIMIT_ERROR.because("too many connection IDs"));
@@ -196,8 +205,28 @@ impl PeerIds {
 
     pub fn settle(&mut self, sequence: u64, fate: Fate) {
         match fate {
-            Fate::Acked => self.unacked -= 1,
+            Fate::Acked => {
+                self.unacked -= 1;
+                self.by_moves = self.by_moves.min(self.unacked);
+            }
             Fate::Lost => self.to_retire.insert(sequence..sequence + 1),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_retirements_that_the_peer_forced_count_against_it() {
+        let id = |sequence: u64| ConnectionId::new(&sequence.to_be_bytes()).unwrap();
+        let mut ids = PeerIds::new(id(0), 2);
+        for sequence in 1..=1000 {
+            ids.on_new(sequence, 0, id(sequence), [0; _]).unwrap();
+            ids.leave(sequence - 1);
+        }
+        let forced = (1001..).take_while(|&at| ids.on_new(at, at, id(at), [0; _]).is_ok());
+        assert_eq!(forced.count(), 40);
     }
 }

@@ -363,7 +363,7 @@ impl ClientPaths {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
             // With a small pool, the standby path may hold the ID that the move is waiting for.
             if let Some(id) = self.standby.as_mut().and_then(|standby| standby.id.take()) {
-                context.ids.retire(id);
+                context.ids.leave(id);
             }
         }
     }

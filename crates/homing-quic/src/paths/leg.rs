@@ -74,7 +74,7 @@ impl Leg {
 
     pub fn abandon(self, context: &mut Context<'_>) {
         if let Some(id) = self.id {
-            context.ids.retire(id);
+            context.ids.leave(id);
         }
     }
 
