@@ -134,6 +134,10 @@ impl Forwarder {
         self.recent.answer_next(now, |packet| {
             let decoded = view.keys.ids.decode(&packet.id, &view.range);
             let dead = decoded.filter(|decoded| view.dead.contains(&decoded.id.owner))?;
+            // A reset on the heels of a close would hide that close's reason.
+            if view.goodbyes.contains(&dead.id.owner) {
+                return None;
+            }
             let token = view.keys.reset_token(dead.attempt, &packet.id);
             let (mut noise, mut bytes) = ([0; 32], [0; LATE_RESET_LEN]);
             self.rng.fill_bytes(&mut noise);

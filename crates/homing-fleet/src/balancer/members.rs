@@ -1,6 +1,6 @@
 //! What a balancer knows of the workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
@@ -22,7 +22,9 @@ pub(super) struct Members {
     pub by_address: BTreeMap<SocketAddrV4, Member>,
     /// When each death was learnt.
     pub deaths: BTreeMap<Owner, Time>,
-    /// How many there have been, forgotten ones too.
+    /// Those that closed their own sessions first.
+    pub goodbyes: BTreeSet<Owner>,
+    /// How many others there have been, forgotten ones too.
     pub deaths_ever: u64,
 }
 

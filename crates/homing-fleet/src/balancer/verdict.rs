@@ -165,7 +165,11 @@ impl Balancer {
             return;
         }
         self.changed = true;
-        self.members.deaths_ever += 1;
+        if cause == Cause::Goodbye {
+            self.members.goodbyes.insert(owner);
+        } else {
+            self.members.deaths_ever += 1;
+        }
         self.node.emit(Event::Died {
             worker: self.config.range.expand(owner.worker),
             incarnation: owner.incarnation,
@@ -193,6 +197,7 @@ impl Balancer {
             let last_to_go = *times.select_nth_unstable(excess).1;
             deaths.retain(|_, learnt| *learnt > last_to_go || now - *learnt < MEMORY);
             self.changed |= deaths.len() != times.len();
+            (self.members.goodbyes).retain(|owner| deaths.contains_key(owner));
         }
         // A contact outlasts its worker for as long as a recorded heartbeat could pass as fresh.
         self.members.by_address.retain(|_, member| {

@@ -19,6 +19,8 @@ pub struct View {
     pub(super) range: BackendRange,
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
     pub(super) dead: FxHashSet<Owner>,
+    /// Those of the dead that closed their own sessions.
+    pub(super) goodbyes: FxHashSet<Owner>,
     deaths_ever: u64,
     pub(super) placement: Placement,
 }
@@ -67,6 +69,7 @@ impl View {
             range,
             reach: reach.collect(),
             dead: members.deaths.keys().copied().collect(),
+            goodbyes: members.goodbyes.iter().copied().collect(),
             deaths_ever: members.deaths_ever,
         }
     }

@@ -176,3 +176,20 @@ fn a_phone_that_has_been_asked_to_move_stays_in_reach_for_the_last_answers() {
         Some(CloseReason::Application { .. })
     ));
 }
+
+#[test]
+fn a_goodbye_draws_no_reset_for_packets_that_came_before_it() {
+    let mut rig = Rig::busy(1, 2, 8);
+    let forged = std::net::SocketAddr::from(([198, 18, 0, 1], 9));
+    let packet = rig.phones[rig.phones_of(0)[0]].last_sent.clone();
+    rig.arrive(0, forged, &packet);
+    rig.run(ms(300));
+    rig.strays.clear();
+    rig.workers[0].core.drain(rig.now, ms(0));
+    rig.run(ms(50));
+    // Another death has every remembered packet looked at again.
+    rig.start_worker(1, Disk::Kept);
+    rig.run(ms(200));
+    assert_eq!(rig.deaths().len(), 2);
+    assert!(rig.strays.is_empty());
+}

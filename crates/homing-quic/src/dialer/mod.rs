@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 use self::backoff::Backoff;
 use self::paths::Paths;
 use crate::{
-    ClientConfig, CloseReason, Connection, DropReason, Ecn, ErrorCode, Event, MAX_DATAGRAM, Route,
-    Time, Transmit,
+    ClientConfig, CloseReason, Connection, DropReason, Ecn, ErrorCode, Event, MAX_DATAGRAM,
+    PathEvent, Route, Time, Transmit,
 };
 
 /// Names one of a dialer's sessions or handshakes. Later ones have higher numbers.
@@ -68,7 +68,12 @@ enum Role {
 enum Goal {
     Satisfied,
     DialAt(Time),
-    Handshake { path: u32, give_up_at: Time },
+    Handshake {
+        path: u32,
+        give_up_at: Time,
+    },
+    /// The handshake's path has rebound. A server holds a handshake to its first address.
+    Restart,
 }
 
 impl Dialer {
@@ -221,6 +226,7 @@ impl Dialer {
             Goal::Satisfied => None,
             Goal::DialAt(at) => self.paths.for_dial(0).map(|_| at),
             Goal::Handshake { give_up_at, .. } => Some(give_up_at),
+            Goal::Restart => Some(Time::ZERO),
         };
         let sessions = self.slots.iter();
         let sessions = sessions.filter_map(|slot| slot.connection.next_timeout());
@@ -247,6 +253,11 @@ impl Dialer {
             // The server spreads these requests, so they need no pause here.
             (Event::Draining, Role::Current, Goal::Satisfied) => {
                 self.goal = Goal::DialAt(Time::ZERO);
+            }
+            (Event::Path(PathEvent::Rebound { local }), _, Goal::Handshake { path, .. })
+                if local == path =>
+            {
+                self.goal = Goal::Restart;
             }
             (Event::Closed, Role::Current, _) => {
                 slot.role = Role::Former;
@@ -284,6 +295,9 @@ impl Dialer {
 
     /// Judges the handshake under way, and starts one that is due.
     fn advance(&mut self, now: Time) {
+        if matches!(self.goal, Goal::Restart) {
+            return self.dial_afresh(now);
+        }
         if let (Goal::Handshake { path, give_up_at }, Some(slot)) = (self.goal, self.slots.last()) {
             if let Some(reason) = slot.connection.close_reason() {
                 self.fail(now, reason.clone());

@@ -17,6 +17,8 @@ struct World {
     /// Arrival, path, whether it goes to the server, and the datagram.
     wire: VecDeque<(Time, u32, bool, Vec<u8>)>,
     dead_paths: Vec<u32>,
+    /// The port that a NAT gives every path.
+    port: u16,
     events: VecDeque<DialerEvent>,
     accepted: Vec<SessionId>,
 }
@@ -66,6 +68,7 @@ impl World {
             listener: Listener::new(Time::ZERO, server, issuer, [2; 32]),
             wire: VecDeque::new(),
             dead_paths: Vec::new(),
+            port: 443,
             events: VecDeque::new(),
             accepted: Vec::new(),
         }
@@ -79,7 +82,10 @@ impl World {
         self.now += STEP;
         let now = self.now;
         while let Some((_, path, up, mut bytes)) = self.wire.pop_front_if(|it| it.0 <= now) {
-            let (remote, local) = (address(if up { path } else { 255 }), path);
+            let (mut remote, local) = (address(if up { path } else { 255 }), path);
+            if up {
+                remote.set_port(self.port);
+            }
             let (route, ecn) = (Route { remote, local }, Ecn::NotEct);
             match up {
                 _ if self.dead_paths.contains(&path) => {}
@@ -104,9 +110,9 @@ impl World {
                 .push_back((now + ONE_WAY, sent.route.local, true, bytes));
         }
         while let Some(sent) = self.listener.poll_transmit(now, &mut buffer) {
+            let arrives = sent.route.remote.port() == self.port;
             let bytes = buffer[..sent.len].to_vec();
-            self.wire
-                .push_back((now + ONE_WAY, sent.route.local, false, bytes));
+            (self.wire).extend(arrives.then_some((now + ONE_WAY, sent.route.local, false, bytes)));
         }
     }
 
@@ -227,4 +233,18 @@ fn losing_a_path_that_never_answered_leads_to_the_standby_one() {
     world.dialer.path_lost(world.now, 2);
     world.dialer.migrate(world.now, 1);
     world.assert_carries(number);
+}
+
+#[test]
+fn a_handshake_starts_again_when_the_draining_session_finds_that_its_path_has_rebound() {
+    let mut world = World::new(0);
+    world.connected(Duration::from_secs(1));
+    world.run(Duration::from_secs(1));
+    let old = world.listener.session_mut(world.accepted[0]).unwrap();
+    old.ask_to_move();
+    // After the server has answered the hello, and before the client's answer to that arrives.
+    world.run(ONE_WAY * 3 + STEP * 5);
+    world.port += 1;
+    let new = world.connected(Duration::from_millis(800));
+    world.assert_carries(new);
 }

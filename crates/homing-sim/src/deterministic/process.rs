@@ -129,7 +129,8 @@ impl BalancerProcess {
 }
 
 impl BackendProcess {
-    pub fn new(worker: Worker, config: Config) -> Self {
+    pub fn new(mut worker: Worker, config: Config) -> Self {
+        worker.listener_mut().put_sessions_first();
         Self {
             worker,
             config,
@@ -139,6 +140,7 @@ impl BackendProcess {
     }
 
     fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
+        while self.worker.listener_mut().admit_waiting(now, true) {}
         self.worker.handle_timeout(now);
         while let Some(&(due_us, id)) = self.timers.first()
             && due_us <= now.as_micros()
