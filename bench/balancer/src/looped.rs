@@ -4,6 +4,7 @@
 //! into another client's packet and sent in again, all on that core. So the rig shares nothing
 //! between cores, needs no others, and counts its own cost against the balancer.
 
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ const SETTLE: Duration = Duration::from_millis(100);
 
 /// Balancers that run at once and have nothing in common.
 pub struct Looped<'a> {
-    pub rigs: Vec<Rig>,
+    rigs: Vec<Rig>,
     load: &'a Load,
     window: usize,
 }
@@ -52,12 +53,12 @@ impl<'a> Looped<'a> {
         })
     }
 
-    /// Packets a second, over all the cores.
-    pub fn rate(&mut self, over: Duration) -> Result<f64> {
-        for rig in &mut self.rigs {
+    /// Packets a second in all, with only these balancers at work.
+    pub fn rate(&mut self, balancers: Range<usize>, over: Duration) -> Result<f64> {
+        for rig in &mut self.rigs[balancers.clone()] {
             rig.programs.set_circulate(true)?;
         }
-        self.fill()?;
+        self.fill(balancers)?;
         sleep(SETTLE);
         let before = self.counts()?;
         sleep(over);
@@ -80,11 +81,11 @@ impl<'a> Looped<'a> {
         }
     }
 
-    fn fill(&self) -> Result<()> {
+    fn fill(&self, balancers: Range<usize>) -> Result<()> {
         let (load, window) = (self.load, self.window);
         std::thread::scope(|scope| {
             let mut filling = Vec::new();
-            for rig in &self.rigs {
+            for rig in &self.rigs[balancers] {
                 for (generator, &core) in (0..).zip(&rig.cores) {
                     let outside = &rig.outside;
                     filling.push(scope.spawn(move || {

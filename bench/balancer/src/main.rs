@@ -27,8 +27,8 @@ const THREADS: usize = 8;
 
 /// One thread, eight threads and eight balancers take this many short turns, so that the
 /// machine's drift falls on all alike.
-const TURNS: usize = 7;
-const TURN: Duration = Duration::from_millis(250);
+const TURNS: usize = 2 * THREADS;
+const TURN: Duration = Duration::from_millis(150);
 
 #[derive(Parser)]
 struct Arguments {
@@ -135,7 +135,7 @@ fn take_turn(
     }
     if wants(Measure::Looped) {
         let mut looped = Looped::start(subject, &from_phones, &cores::allowed()?[..1], 1)?;
-        let rates: Result<Vec<_>> = (0..TURNS).map(|_| looped.rate(TURN)).collect();
+        let rates: Result<Vec<_>> = (0..TURNS).map(|_| looped.rate(0..1, TURN)).collect();
         record("looped k/s", median(&mut rates?) / 1e3);
     }
     if subject.is_homing() && wants(Measure::Threads) && size == arguments.sizes[0] {
@@ -164,19 +164,17 @@ fn loss_and_delay(fed: Fed, peak: f64, mirrored: &Load, record: Record) -> Resul
 fn scaling(subject: Subject, load: &Load, record: Record) -> Result<()> {
     let all = cores::allowed()?;
     let cores = all.get(..THREADS).context("scaling needs eight cores")?;
-    let mut setups = [
-        Looped::start(subject, load, &cores[..1], 1)?,
-        Looped::start(subject, load, cores, THREADS)?,
-        Looped::start(subject, load, cores, 1)?,
-    ];
-    let mut rates = [const { Vec::new() }; 3];
-    for _ in 0..TURNS {
-        for (setup, rates) in setups.iter_mut().zip(&mut rates) {
-            rates.push(setup.rate(TURN)?);
-        }
+    let mut threaded = Looped::start(subject, load, cores, THREADS)?;
+    let mut separate = Looped::start(subject, load, cores, 1)?;
+    let (mut one, mut threads, mut copies) = (0.0, 0.0, 0.0);
+    for turn in 0..TURNS {
+        // Cores differ, so each takes its turns at being the one.
+        let alone = turn % THREADS;
+        one += separate.rate(alone..alone + 1, TURN)?;
+        threads += threaded.rate(0..1, TURN)?;
+        copies += separate.rate(0..THREADS, TURN)?;
     }
-    let [one, threads, copies] = rates.map(|mut rates| median(&mut rates));
-    record("1 thread k/s", one / 1e3);
+    record("1 thread k/s", one / TURNS as f64 / 1e3);
     record("8 threads/1", threads / one);
     record("8 copies/1", copies / one);
     Ok(())
