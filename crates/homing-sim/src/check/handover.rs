@@ -47,6 +47,8 @@ pub(super) struct Handover {
     losses: u32,
     blackout: bool,
     pub holes: Holes,
+    /// As it began, P9 allowed the phone to have no ID for the new path.
+    pub may_lack_ids: bool,
 }
 
 /// One packet's trip.
@@ -96,6 +98,7 @@ impl Handover {
             losses: 0,
             blackout: false,
             holes: Holes::default(),
+            may_lack_ids: false,
         }
     }
 
@@ -238,7 +241,7 @@ impl Handover {
         };
         let rank = if finished { excess } else { Duration::MAX };
         results.slowest_handovers.offer(rank, self.began, describe);
-        if self.losses == 0 && !(held && session.may_lack_ids()) {
+        if self.losses == 0 && !(held && self.may_lack_ids) {
             let fault = self.lateness(at);
             if faults.lossy_links && has_holes && finished {
                 class.excused_by_loss_in_fleet += u64::from(fault.is_some());

@@ -214,10 +214,12 @@ impl Judge {
                 path,
             )));
         }
+        let Some((session, Some(handover))) = phone.watch(id.serial) else {
+            return;
+        };
+        handover.may_lack_ids |= session.may_lack_ids();
         // A rebinding's clock starts at its first packet, which is reported before the probe.
-        if let Some((session, Some(handover))) = phone.watch(id.serial)
-            && let Some((_, why)) = session.last_loss.filter(|last| last.0 == at)
-        {
+        if let Some((_, why)) = session.last_loss.filter(|last| last.0 == at) {
             handover.lost(why, false);
         }
     }

@@ -397,6 +397,16 @@ fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
 }
 
 #[test]
+fn p8_excuses_a_wait_for_an_id_only_after_17_silent_paths() {
+    let broken = |silent_paths| {
+        let mut run = Run::new();
+        (1..silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        run.move_away().hand_over(500, 0).broken()
+    };
+    assert_eq!([broken(16), broken(17)], [vec![Promise::P8], vec![]]);
+}
+
+#[test]
 fn handovers_are_timed_and_classed_as_the_scenario_format_says() {
     let class = |run: &mut Run| run.results().handovers.into_values().next().unwrap();
     let timed = class(Run::new().move_away().hand_over(0, 10));
