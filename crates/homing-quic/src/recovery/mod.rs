@@ -129,8 +129,8 @@ impl Recovery {
 
     pub fn probe_deadline(&self, space: Space, from: Time) -> Time {
         let timeout = self.probe_timeout(space);
-        // One acknowledgement that was held up inflates the estimate, but not the least round trip.
-        let slow_path = timeout.min(self.rtt.least().saturating_mul(3));
+        // One acknowledgement that was held up inflates the estimate, but does not make a slow path.
+        let slow_path = timeout.min(self.rtt.sustained().saturating_mul(3));
         from.after((timeout << self.backoff).min(slow_path.max(self.longest_backoff.into())))
     }
 
@@ -328,10 +328,8 @@ impl Recovery {
             Space::Data => encoded_delay.saturating_mul(1 << self.peer_ack_delay_exponent),
             _ => 0,
         };
-        self.rtt.update(
-            now.micros_since(sent),
-            delay.min(self.peer_max_ack_delay.into()),
-        )
+        self.rtt
+            .update(now, sent, delay.min(self.peer_max_ack_delay.into()))
     }
 
     fn rate(&self) -> Rate {

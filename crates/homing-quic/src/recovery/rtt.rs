@@ -1,5 +1,7 @@
 //! The round-trip estimate (RFC 9002 §5), in microseconds.
 
+use crate::Time;
+
 /// RFC 9002 suggests 333 ms, which makes one lost handshake packet cost a second.
 const INITIAL: u64 = 125_000;
 const GRANULARITY: u64 = 1_000;
@@ -11,6 +13,9 @@ pub(crate) struct Rtt {
     latest: u64,
     /// `u64::MAX` until the first sample.
     least: u64,
+    /// The least sample of the round trip before this one, and of this one.
+    recent: [u64; 2],
+    round_began: Time,
     reorderings: u64,
 }
 
@@ -23,12 +28,16 @@ impl Rtt {
             variation: smoothed / 2,
             latest: smoothed,
             least: u64::MAX,
+            recent: [smoothed; 2],
+            round_began: Time::ZERO,
             reorderings: 0,
         }
     }
 
-    pub fn least(&self) -> u64 {
-        self.least
+    /// What the path has taken for two round trips running. A queue that stands raises it, and
+    /// acknowledgements that were held up once do not.
+    pub fn sustained(&self) -> u64 {
+        self.recent[0].min(self.recent[1])
     }
 
     pub fn is_measured(&self) -> bool {
@@ -36,14 +45,20 @@ impl Rtt {
     }
 
     /// Returns the sample without the peer's delay.
-    pub fn update(&mut self, sample: u64, ack_delay: u64) -> u64 {
+    pub fn update(&mut self, now: Time, sent: Time, ack_delay: u64) -> u64 {
+        let sample = now.micros_since(sent);
         if !self.is_measured() {
             *self = Self {
                 least: sample,
+                round_began: now,
                 ..Self::new(Some(sample))
             };
             return sample;
         }
+        if sent >= self.round_began {
+            (self.recent, self.round_began) = ([self.recent[1], sample], now);
+        }
+        self.recent[1] = self.recent[1].min(sample);
         self.latest = sample;
         self.least = self.least.min(sample);
         let adjusted = if sample - self.least >= ack_delay {

@@ -191,6 +191,23 @@ fn a_probe_does_not_stand_in_for_the_small_packet_that_a_late_verdict_can_reset(
 }
 
 #[test]
+fn a_path_that_has_grown_slow_soon_stops_timing_out() {
+    let mut world = Setup::new(60).connect();
+    world.echo(32);
+    world.server.echoes = false;
+    world.link().rtt_ms = 2500;
+    let mut packets_for_a_message = || {
+        let before = world.phone.session.stats().packets_sent;
+        world.phone.send(0, 32);
+        world.run(10_000);
+        world.phone.session.stats().packets_sent - before
+    };
+    let counts = [(); 4].map(|()| packets_for_a_message());
+    // The message, and the padding that follows it up.
+    assert_eq!(counts[3], 2, "{counts:?}");
+}
+
+#[test]
 fn asking_again_draws_nothing_from_a_backend_that_is_only_slow() {
     let mut world = Setup::new(1500).connect();
     world.server.echoes = false;
