@@ -94,9 +94,9 @@ impl<'a> Fed<'a> {
         Ok(median(&mut fresh.collect::<Result<Vec<_>>>()?))
     }
 
-    /// The highest rate that loses under 0.01% over a second, stepping down from the peak.
+    /// The highest rate that loses under 0.01% over a second, stepping down from a little over `peak`.
     pub fn lossless(&self, peak: f64) -> Result<f64> {
-        let mut rate = peak;
+        let mut rate = peak * 1.15;
         while rate > peak / 50.0 {
             let trial = self.trial(rate, 1000)?;
             if trial.loss < MAX_LOSS {
