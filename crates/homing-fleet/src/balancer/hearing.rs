@@ -114,7 +114,11 @@ impl Balancer {
         // A last heartbeat can be read after the report of the closed port, and a machine may send
         // no second report for a second.
         let overtaken = |closed| echoed < closed && now - closed < CLOSED_INQUIRY;
-        if run_before == message.stamp.run && member.port_closed().is_some_and(overtaken) {
+        let goodbye = matches!(&message.body, Body::Beat(it) if it.report.state == State::Stopped);
+        if run_before == message.stamp.run
+            && member.port_closed().is_some_and(overtaken)
+            && !goodbye
+        {
             return;
         }
         member.deaf = (now - echoed >= SUSPECT_AFTER).then_some(now);

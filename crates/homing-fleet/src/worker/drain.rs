@@ -15,6 +15,10 @@ const STEP: Duration = Duration::from_millis(20);
 /// For balancers to stop placing sessions here, before the first is asked to go elsewhere.
 const HEAD_START: Duration = Duration::from_millis(60);
 
+/// A client may answer a close with its own, and a reset in reply would hide the close's reason. So
+/// a worker that is empty early stays this long (RFC 9000 §10.2).
+const LINGER: Duration = Duration::from_millis(300);
+
 /// Between passes over the sessions that remain.
 const PASS: Duration = Duration::from_millis(250);
 
@@ -129,6 +133,9 @@ impl Worker {
                 self.close_drained(now, id);
             }
             (drain.closed, drain.next_notice) = (true, Time::NEVER);
+            if self.listener.stats().sessions > 0 {
+                drain.next_step = drain.next_step.max(drain.deadline.min(now + LINGER));
+            }
         } else {
             self.ask_some(now, drain);
             drain.next_step = drain.next_step.min(drain.deadline);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use homing_fleet::WorkerConfig;
+use homing_fleet::{Cause, Event, WorkerConfig};
 
 use crate::resets::all_reset;
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
@@ -120,4 +120,23 @@ fn a_first_report_that_comes_a_second_late_brings_the_verdict_at_once() {
         rig.balancers[0].core.port_closed(rig.now, worker(0));
         rig.until(ms(100), "the verdict", |rig| !rig.deaths().is_empty());
     }
+}
+
+#[test]
+fn a_goodbye_that_is_read_after_the_report_is_still_a_goodbye() {
+    let mut rig = Rig::new(1, 1);
+    rig.balancers[0].life = Life::Paused;
+    rig.workers[0].core.drain(rig.now, ms(0));
+    rig.run(ms(50));
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    (rig.balancers[0].life, rig.workers[0].life) = (Life::Running, Life::Vanished);
+    rig.run(ms(20));
+    let mut events = rig.events.iter();
+    assert!(events.any(|(_, event)| matches!(
+        event,
+        Event::Died {
+            cause: Cause::Goodbye,
+            ..
+        }
+    )));
 }

@@ -193,3 +193,23 @@ fn a_goodbye_draws_no_reset_for_packets_that_came_before_it() {
     assert_eq!(rig.deaths().len(), 2);
     assert!(rig.strays.is_empty());
 }
+
+#[test]
+fn a_late_answer_to_the_last_close_draws_no_reset() {
+    let mut rig = Rig::busy(1, 1, 1);
+    let (from, packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+    let listener = rig.workers[0].core.listener_mut();
+    let (id, _) = listener.sessions().next().unwrap();
+    listener.session_mut(id).unwrap().close(rig.now, 0, "");
+    rig.workers[0].core.drain(rig.now, secs(5));
+    rig.run(ms(200));
+    let to = worker(0);
+    assert_eq!(
+        rig.arrive(0, from, &packet),
+        homing_fleet::Action::ToFleet { to }
+    );
+    rig.settle();
+    assert_eq!(rig.workers[0].core.stats().resets_sent, 0);
+    rig.run(ms(200));
+    assert_eq!(rig.workers[0].core.state(), State::Stopped);
+}
