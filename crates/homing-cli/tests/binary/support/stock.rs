@@ -91,7 +91,8 @@ pub async fn echo_in_parts(
             assert!(back == part, "part {number} came back changed");
         }
         send.finish().unwrap();
-        assert_eq!(receive.read_to_end(1).await.unwrap(), b"");
+        // quinn's `read_to_end` reads out of order, and can then give a retransmission again.
+        assert_eq!(receive.read(&mut [0]).await.unwrap(), None);
     })
     .await;
 }
