@@ -2,11 +2,19 @@
 
 use homing::TransportConfig;
 
-/// Transport settings for either end of a gateway's session. Idle connections keep the windows that
-/// they have borrowed, so each is given a reserve of 256 KiB that is fast enough by itself.
+/// What one connection or request may send ahead of its reader, and so in one round trip.
+const STREAM_WINDOW: u32 = 256 << 10;
+
+/// Unacknowledged bytes that the streams share when they send.
+const SHARED: u32 = 4 << 20;
+
+/// Transport settings for either end of a gateway's session. Every stream has its whole window from
+/// the start and borrows none, since an idle or stalled connection would keep the loan.
 pub fn transport_config() -> TransportConfig {
+    let config = TransportConfig::default();
     TransportConfig {
-        session_window: 33 << 20,
-        ..TransportConfig::default()
+        stream_window: STREAM_WINDOW,
+        session_window: STREAM_WINDOW * (config.max_bidi_streams + config.max_uni_streams) + SHARED,
+        ..config
     }
 }

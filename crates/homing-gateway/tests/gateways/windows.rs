@@ -32,7 +32,7 @@ async fn the_last_stream_flows_while_every_other_is_full_both_ways() {
     let session = client.session().await.unwrap();
     let limits = transport_config();
 
-    let full = contents(256 << 10);
+    let full = contents(limits.stream_window as usize);
     let mut unread = Vec::new();
     for _ in 1..limits.max_bidi_streams {
         let mut near = session.open_bi().await.unwrap();
