@@ -21,6 +21,8 @@ RUNS = {
     "handover/mid-upload": "--shards 8",
     "handover/standby": "",
     "handover/outage": "--shards 8",
+    "handover/slow-old-path": "--shards 8",
+    "handover/quick-lossy-path": "--shards 8",
     "handover/race-control": "--shards 8",
     "handover/race": "--shards 8",
     "handover/few-addresses": "--shards 8",
