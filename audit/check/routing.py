@@ -91,6 +91,8 @@ def owed_packets(
             failing += [(death.since - 1, NEVER)] * (death.what in ("pause", "cut"))
         closes = (session.first("CONNECTION_CLOSE", up) for up in (True, False))
         over, last = min(*closes, session.up[-1].event.t), max(acknowledged, default=0)
+        hung_up = (p.event for p, _ in each(session.up, "CONNECTION_CLOSE"))
+        closed = min((e.t for e in hung_up if e.kind == "up"), default=NEVER)
         for packet in session.up:
             event = packet.event
             if event.kind != "up" or not packet.has("STREAM"):
@@ -102,7 +104,7 @@ def owed_packets(
                 continue
             if packet.number in acknowledged:
                 yield session, packet, min(ages), True
-            elif packet.number > last and event.t > over - 1:
+            elif event.t > (over - 1 if packet.number > last else closed):
                 verdict.outside["sent in its session's last second"] += 1
             elif overtaken(
                 event,

@@ -47,6 +47,10 @@ pub async fn roam(phone: &Phone) -> Result<()> {
         last_port: 10_000,
     };
     phone.client.migrate(sockets.open(LIVE)?.0)?;
+    if phone.plan.moves == "hop" {
+        // A move in mid-handshake leaves a session behind, which holds its key for 3 minutes.
+        phone.client.session().await?;
+    }
     loop {
         let stays = if phone.plan.moves == "hop" {
             50..900
