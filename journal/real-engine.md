@@ -34,6 +34,27 @@ An echo server on an 8-core machine, and four senders. Each machine's traffic pa
 
 A balancer's machine carries each datagram twice, once for the phones and once for the backends. So the phones' side is bundled.
 
+With 16 balancers, Pelican's storm asks each such link for 100,000 datagrams a second out and 82,000 in, and 750 Mbit/s each way with
+the bundles. The tunnel's thread cannot do that.
+
+| Option | What we found |
+|---|---|
+| Leave the tunnel a core, by pinning our processes | No gain: 78% of its core either way at 100,000 a second |
+| GSO runs | No gain: 160,000 a second in runs of 8 took the whole core, as single ones did |
+| Fatter bundles | Bundles were already 1,000 to 7,000 packets a second. Datagrams of 4 to 30 kB were being lost at 1.2 to 1.7 Gbit/s |
+| Several datagrams in one tunnel packet | Not built. One balancer sends one worker 240 a second, so there is nothing to gather |
+| Fewer replies to moves and attacks | 1,336,000 a second down became 1,223,000, and 4.9 Gbit/s became 3.5. Not enough alone |
+| **Direct return** | The balancer's link thread fell from 100% to 43%, and the excess p99.9 from 539 to 168 ms |
+
+So a backend's machine can have an edge too. The balancers' public address is then the same loopback address on every machine.
+
+## Loss that the scenario did not make
+
+A flag that waived P8 for a whole run would have proved nothing. The checkers read packet numbers instead: a gap in the backend's
+numbers, or a number of the phone's that later acknowledgements pass over, shows a loss inside the fleet. With no such loss, 0.1 to 0.5%
+of handovers show one; a number that a backend skips on purpose looks the same. With 1% each way, 2.5% did. Only under `--lossy-fleet` does
+that excuse a late handover. Otherwise it is only printed, which told a link that dropped packets from one that stalled.
+
 ## A wrong guess
 
 Each shard first sent its own bundles. That worked for 12 shards and 2 edges. For 96 shards and 16 edges it comes to one or two

@@ -47,7 +47,7 @@ raced copy six; they now draw one and four.
 
 **Overload feeds itself.** Once a link drops packets, every session with data in flight probes, and the backends' output rose from
 0.8 to between 2.6 and 4.2 million packets a second. Sessions survive it, and recover within a minute of the cause ending, but
-single handovers took up to 46 s, and four never finished. Nothing sheds load across sessions. That is still open.
+single handovers took up to 46 s, and four never finished. [Overload](overload.md) follows that up.
 
 ## Real faults
 
@@ -65,3 +65,52 @@ single handovers took up to 46 s, and four never finished. Nothing sheds load ac
 The simulator had been sending one attack packet a turn whenever it was late, since it began to take its due tasks in batches. We noticed because the
 one-session replay, which had passed, offered 1% of its load. After the fix the slice's excess p99.9 was 736, 159 and 145 ms on an idle guest whose host withheld 60,
 66 and 3 s, and 1,001 ms on a slower one, beside a small second run. The tail follows the simulator's lateness, so the fix alone does not explain the two good runs.
+
+## Sixteen balancers, with direct return
+
+Two requests for 8 or 9 machines were refused. Then the set grew from 4 to 50 over 50 minutes, one request refused and three met in
+part. Bundles used an MTU of 60,000. Beside each run, a separate program sounded every balancer's link to every other role's machine
+each 50 ms, and logged each machine's steal time and dropped packets. "Link" below is what it saw at the time of the violations.
+No run broke a session, or P1, P2, P3, P5, P6, P7 or P9, and the simulator's lateness was 3.5 ms or less at p99.9.
+
+Rehearsals: the slice without the killed balancer, on 2, 4 and 2 machines, at 4b3071e with the simulator's direct return.
+
+| Photos every | Replies | Excess | P8 | Cause |
+|---|---|---|---|---|
+| 2 h | Through the balancers | 539 | 692 | A balancer's link thread was at 100% in the storm, and the link dropped 20,243 packets |
+| 2 h | Direct | 168 | 0 | |
+| 15 min | Direct | 190 | 4 | Within 0.2 s, each having lost packets on the way to the backend. No link stalled for 100 ms then |
+
+`pelican.toml`, with direct return, and from the second run on with `backend.gather=3ms`:
+
+| Commit | Photos every | Machines: balancers, backends, phones | Excess | P4 / P8 | Cause |
+|---|---|---|---|---|---|
+| 4b3071e, as above | 2 h | 16, 13, 7 | 5,657 | 14,693 / 43,602 | The slowest backend machine's link saturated in the storm, and queued for up to 4 s until 124 s. Balancers relayed for it, which added to their load. 53 more came at the end of the ramp, on two backend machines |
+| The same | 2 h | 16, 14, 6 | 162 | 0 / 116 | All on one backend machine, whose link stalled for 300 ms at 113 s with its thread 85% busy |
+| 40a2209 with direct return | 2 h | 16, 14, 6 | 164 | 0 / 0 | That machine was given a balancer instead |
+| 25cd5e7 with direct return | 15 min | 16, 18, 9 | 163 | 0 / 83 | Links to two backend machines stalled, for 156 ms (10) and 411 ms (73) |
+| 8c0f2f2 | 30 min | 16, 19, 8 | 163 | 0 / 7 | One backend machine's link stalled for 219 ms at 28 s (4). The slowest balancer's link dropped 1,065 packets in the storm (3) |
+| 4956a3d | 1 h | 16, 19, 8 | 161 | 0 / 0 | Six balancer machines, the slowest among them, were changed for new ones |
+| 4956a3d | 30 min | 16, 20, 8 | 163 | 0 / 0 | |
+| e9b7f47 | 15 min | 16, 20, 9 | 171 | 0 / 170 | All through one balancer, whose link dropped 22,845 packets between 107 and 114 s |
+
+We had expected the balancers to need the fastest machines. With direct return it is the backends' machines, whose links take in as
+many packets as a balancer's sends, and whose cores are busier. Letting workers gather for 3 ms took them from 36 cores to 26.
+
+Real faults, on 3, 11 and 2 machines, with replies through the balancers and the backends' `icmp_ratelimit` at 0:
+
+| Commit | Run | Excess | Violations | Cause |
+|---|---|---|---|---|
+| 25cd5e7 with direct return | `real-faults.toml` | 157 | P2 34 | After a power loss the machine was silent for about 0.4 s, so the verdict came at 0.75 s. A probe sent just before it stood in for the phone's follow-up, but was too large for the balancer to keep. Only a small packet now counts as one |
+| 8c0f2f2 | `real-faults.toml` | 183 | 0 | The host withheld up to 1.5 cores from a balancer's machine |
+| 8c0f2f2 | `lost-machine.toml` | 166 | 0 | The replacement was ready at 167 s |
+| 4956a3d | `lossy-fleet.toml` | **221** | 0 | 737 handovers lost a packet inside the fleet; 4 of them were late and excused |
+
+The 266 late closes of the earlier run were the kernel's limit on ICMP reports, which the silence used up. Its 7 late handovers, and
+the 41 of the lost machine, did not come again, so they were never traced.
+
+`lossy-fleet.toml` is not run as before. The first time, the loss was on all that the balancers and 3 backends sent, which included
+the simulator's own bundles to the phones. It is now on every link between a balancer and a backend, both ways, and on no other.
+That drops a case: a lost bundle took both copies of a packet at once. The bound is still missed. With the radio's loss each leg
+loses 1.5%, so both copies of one of a handover's four packets are lost about once in 1,000, and the links and the simulator add
+34 ms to every handover. A third copy would cure it, at 3.5 datagrams a move for every fleet. We did not try it.
