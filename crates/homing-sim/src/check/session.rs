@@ -202,7 +202,8 @@ impl Session {
 
     /// P9 allows a phone to have no ID left after too many silent paths, or with a shallow pool.
     pub fn may_lack_ids(&self) -> bool {
-        self.shallow_pool || self.silent_moves > SILENT_PATHS_SURVIVED
+        // The latest move's path has had no chance to answer.
+        self.shallow_pool || self.silent_moves > SILENT_PATHS_SURVIVED + 1
     }
 
     /// Whether its packets met a failed balancer since `from`.

@@ -400,7 +400,7 @@ fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
 fn p8_excuses_a_wait_for_an_id_only_after_17_silent_paths() {
     let broken = |silent_paths| {
         let mut run = Run::new();
-        (1..silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        (0..silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
         run.move_away().hand_over(500, 0).broken()
     };
     assert_eq!([broken(16), broken(17)], [vec![Promise::P8], vec![]]);
@@ -452,7 +452,7 @@ fn p9_catches_an_id_on_two_paths_and_running_out_early() {
     assert_eq!(rebound.send(PING).broken(), []);
     let run_out = |silent_paths| {
         let mut run = Run::new();
-        (0..silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        (0..=silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
         run.end(Ending::OutOfIds).broken()
     };
     assert_eq!(run_out(17), []);
