@@ -4,7 +4,6 @@
 //! another: all they have in common is the command line, the fleet's files and the start time.
 
 mod alias;
-mod audit;
 mod bundle;
 mod clock;
 mod conductor;
@@ -20,6 +19,7 @@ mod memory;
 mod phones;
 mod process;
 mod progress;
+mod receipts;
 mod rotate;
 pub(crate) mod schedule;
 mod senders;
@@ -273,7 +273,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         anyhow::Ok(())
     })?;
     if plan.store_photos {
-        share.stored = audit::stored(&plan.dir)?;
+        share.stored = receipts::stored(&plan.dir)?;
     }
     Ok(share)
 }

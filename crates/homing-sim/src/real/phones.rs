@@ -7,11 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use super::alias::Aliases;
-use super::audit::{self, Digest};
 use super::clock::{Clock, TICK};
 use super::health::Service;
 use super::link::{Link, Traffic};
 use super::progress::Progress;
+use super::receipts::{self, Digest};
 use super::schedule::Notice;
 use crate::check::Results;
 use crate::router;
@@ -72,7 +72,7 @@ impl Phones {
         }
         let now = clock.now();
         Played {
-            receipts: audit::receipts(&self.shard),
+            receipts: receipts::of_shard(&self.shard),
             results: self.shard.finish(now),
             traffic: self.link.finish(),
         }

@@ -7,9 +7,9 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::audit::{self, Digest};
 use super::cost::{RoleUsage, Usage};
 use super::link::Traffic;
+use super::receipts::{self, Digest};
 use crate::check::Results;
 use crate::report::{Cost, FleetResults, Report, Rotation};
 use crate::scenario::Scenario;
@@ -110,7 +110,7 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
         rotations: Vec::new(),
         notes: notes(&shares),
     };
-    let mut failed = !audit::check(&shares, &mut fleet.notes);
+    let mut failed = !receipts::check(&shares, &mut fleet.notes);
     let mut results = Results::default();
     for share in shares.drain(..) {
         failed |= !share.crashes.is_empty();

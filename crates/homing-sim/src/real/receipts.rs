@@ -14,7 +14,7 @@ use crate::world::Shard;
 pub type Digest = [u8; 32];
 
 /// The photos that a shard's phones hold receipts for.
-pub fn receipts(shard: &Shard) -> Vec<Digest> {
+pub fn of_shard(shard: &Shard) -> Vec<Digest> {
     let photos = shard
         .receipts()
         .map(|(driver, delivery, size)| test_photo(&driver, delivery, size as usize));
