@@ -11,7 +11,6 @@ MIB = 1 << 20
 HOARDED_STREAMS = 8
 # A gateway's window, the phone's unsent bytes, TCP's two buffers, and the service's own.
 UNREAD_PER_STREAM = (256 + 64 + 2 * 64 + 192) << 10
-SHARED_WINDOW = 4 * MIB
 BAD_KEY = "no_such_key"
 
 
@@ -70,7 +69,7 @@ def bounded_memory(record: Record, verdict: Verdict) -> None:
             verdict.require(growth < limit, f"{node} grew by {growth:.1f} MiB")
     for event in record["hoarded"]:
         verdict.require(
-            event.total < HOARDED_STREAMS * UNREAD_PER_STREAM + SHARED_WINDOW,
+            event.total < HOARDED_STREAMS * UNREAD_PER_STREAM,
             f"the fleet took {event.total} unread bytes",
         )
 

@@ -80,9 +80,7 @@ def balancer_keeps_state(record: Record) -> None:
 
 @caught_by(operations.bounded_memory)
 def window_is_doubled(record: Record) -> None:
-    record["hoarded"][0].total += (
-        operations.HOARDED_STREAMS * 256 << 10
-    ) + operations.SHARED_WINDOW
+    record["hoarded"][0].total += operations.HOARDED_STREAMS * 256 << 10
 
 
 @caught_by(operations.closes_are_logged)
