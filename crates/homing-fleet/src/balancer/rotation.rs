@@ -6,7 +6,7 @@ use homing_quic::Time;
 
 use super::Balancer;
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::{Event, Report, Wait};
+use crate::{Event, Report, Role, Wait};
 
 /// What a balancer can tell of the time before it started.
 pub(super) struct History {
@@ -100,6 +100,18 @@ impl Balancer {
                 self.node.epoch.hold(0, now + self.config.phone_memory);
             } else if member.port_closed().is_some() || !member.was_heard_lately(now) {
                 self.hold_key(now, member.own_report());
+            }
+        }
+    }
+
+    /// A balancer that has gone silent may still serve workers that this one has never heard of.
+    pub(super) fn hold_silent_peers_keys(&mut self, now: Time) {
+        let silent = (self.peers.iter()).filter(|(_, it)| !it.is_heard(now) && !it.has_left());
+        for report in silent.filter_map(|(_, it)| it.report).collect::<Vec<_>>() {
+            let known = self.members.by_address.values();
+            let known = known.filter(|member| member.report.is_some()).count();
+            if matches!(report.role, Role::Balancer { workers } if workers as usize > known) {
+                self.hold_key(now, Some(report));
             }
         }
     }

@@ -115,6 +115,7 @@ impl Balancer {
         }
         if footing.is_fit {
             self.hold_suspects_keys(now, &due);
+            self.hold_silent_peers_keys(now);
         }
         self.announce(now, verdicts);
         // Most often only a heartbeat was lost, which need trouble no other balancer.
