@@ -94,9 +94,24 @@ def attempts(record: Record) -> dict[tuple[int, bytes], list[Session]]:
     return found
 
 
+def stranded(record: Record, session: Session, until: float) -> bool:
+    """Whether a NAT rebinding hid the last release's client, which does not ping in a drain."""
+    last = max(p.event.sent for p in session.up if p.event.sent < until)
+    rebound = (path.t for path in record.paths(session.phone) if path.rebound)
+    return record.phones[session.phone].released and any(
+        last < t < until for t in rebound
+    )
+
+
 def no_photo_restarts(record: Record, verdict: Verdict) -> None:
     """Draining: a photo in flight finishes on its old session"""
     for (_, delivery), (first, *repeats) in attempts(record).items():
         fault = record.death(first)
-        if fault and fault.what == "drain":
+        if not fault or fault.what != "drain":
+            continue
+        if repeats and stranded(record, first, record.exit(fault).t):
+            verdict.outside[
+                "the last release's client was silent after a rebinding"
+            ] += 1
+        else:
             verdict.require(not repeats, f"{delivery!r} of {first} was sent again")
