@@ -32,6 +32,26 @@ run each, on a busy machine). What is left is flat: 84% in system calls, half of
 A balancer that is not ready leaves a shared address by connecting its sockets. Disconnecting them again worked in a
 test on one address, but as we understand the kernel a wildcard socket loses its reuseport group that way, so it binds new ones.
 
+With [nginx measured fairly](balancer-rig.md#nginx-was-handicapped), the lead is only a little over two. At 100 bytes in the loop a thread
+spends 25% on the kernel's receive path, 20% in `recvmmsg`, 29% in `sendmmsg`, 10% in our own code, and the rest on the rig.
+Sending is the one part that we can shrink, by longer runs. Thousands a second, four runs each, on a busy machine:
+
+| Limit on a burst | 100 bytes | 1,200 bytes |
+|---|---|---|
+| 2,048 packets, 2 MB | 208, 228, 237, 280 | 203, 217, 228, 251 |
+| 4,096, 4 MB | 226, 245, 245, 262 | 183, 202, 204, 207 |
+| 8,192, 8 MB | 241, 245, 250, 273 | 163, 168, 198, 215 |
+
+More packets help a little and more bytes hurt, so the limits are 8,192 and 2 MB. The gain is within the noise of the final figures.
+We left two things: the `aes` crate spreads all its round keys over AVX-512 registers for each single block (2%), and
+several packets in one tunnel datagram would cut sending most, but change the wire format.
+
+### More cores
+
+Eight threads did about 82% of what eight separate balancers did. No lock or counter of ours was at fault. The kernel picks a socket by a
+hash, so seven packets in eight were received on one core and read on another. With `SO_INCOMING_CPU` and pinned threads the gap closed.
+It is an option, `balancer.pin`, since behind a card or tunnel with one queue it would give one thread all the traffic.
+
 ## XDP
 
 | Step | Finding |
@@ -55,17 +75,48 @@ pointers. Alone, the prototypes took 93 and 192 ns a block.
 The noise is larger than the difference, which is probably a tenth or so. We kept the kernel's: no timing risk, and no
 cipher of our own. The commit before "Open IDs with the kernel's AES" has the tables.
 
-## The rig
+### Getting rid of AES
 
-It took three generators before the rig was faster than what it measures. Its limit, in millions a second:
+The first profile, on one core with warm frames, had 170 ns in the program (half of it SipHash), 130 ns in the kernel's AES, and 40 ns in two other
+helpers. AES itself was a sixth of that 130. The rest was a dozen calls, each of whose returns the kernel's mitigations make mispredict.
 
-| Generator | Limit | Why |
+Thousands of 100-byte packets a second in the loop, with 100,000 IDs: the median of five to seven runs on a busy machine. Compare only within a group.
+
+| Change | Before | After | |
+|---|---|---|---|
+| The tick count for a clock, next hops copied into a table, the frame's second line loaded early | 2,169; 2,159 | 2,391; 2,059 | Kept: 5% by the profile, and lost in the noise otherwise |
+| A cache of 4,096 whole IDs, 32 bytes each | 2,059 | 2,055 | With only 1,000 IDs, 2,276 to 3,118 |
+| ... of 65,536; of 262,144 | 2,059 | 1,831; 1,829 | Lost: a miss in 2 or 8 MB costs as much as AES |
+| *The rig made cheaper* | | | |
+| A cache of 131,072 masked addresses, 8 bytes each, in sets of eight | 3,220 | 3,997 | **Chosen** |
+| ... of 262,144 | 3,220 | 4,070 | Not worth twice the memory |
+| The MAC worked out while the set loads | 3,779 | 3,763 | No gain |
+| ... and the set searched without branches | 3,779 | 3,778 | No gain |
+
+We had ruled a large cache out after the third row, and were wrong: the size of an entry was the trouble. With a million IDs, which mostly
+miss, the chosen cache made 3,222 against 3,226 without. So a balancer with more sessions than it holds is no worse off.
+
+An entry is the worker's address XOR a multilinear hash of the ID under a random key. Another ID unmasks it to noise, and is forwarded only if
+that has 16 zero bits and names a living worker. With 400 workers that is once in 2^52, or once in 2^37 for an ID made from a known one, whose
+sender could as well have used the known one. The worker opens every ID again.
+
+What is left is mostly SipHash-2-4: 24 rounds of 32 instructions, since BPF cannot rotate. SipHash-1-3 would save about 40 ns and change the
+wire format, so we left it. Narrowing what the MAC covers would save two rounds for each eight bytes, at the same price.
+
+### On a quiet machine
+
+Linux 6.18, thousands a second, three runs each. Both commits ran on the later one's rig.
+
+| | 03ee914 | d7edcd8 |
 |---|---|---|
-| Packet sockets | 2.3 | Sixteen senders queued for one ring's lock, and then for their own system calls |
-| Frames cloned by a broadcast redirect | 1.9 | Each clone took and freed a whole page |
-| UDP GSO runs, filled in by an XDP program | 5.0 | |
+| XDP, fed, 100 bytes | 1,241; 1,284; 1,361 | 1,370; 1,909; 2,089 |
+| XDP, fed, 1,200 bytes | 1,163; 1,206; 1,277 | 1,558; 1,632; 1,728 |
+| XDP, looped, 100 bytes | 1,701; 1,743; 1,938 | 2,663; 2,767; 2,800 |
+| XDP, looped, 1,200 bytes | 1,399; 1,981; 2,018 | 1,796; 2,447; 2,486 |
+| Sockets, fed, 100 bytes | 154; 196; 226 | 167; 196; 217 |
+| Sockets, fed, 1,200 bytes | 126; 172; 189 | 166; 186; 203 |
+| Sockets, looped, 100 bytes | 196; 207; 254 | 170; 220; 227 |
+| Sockets, looped, 1,200 bytes | 174; 190; 196 | 150; 166; 217 |
 
-At first the sink slept between packets, and nginx spent a fifth of its core waking it. It now polls.
-
-A second machine, whose virtual CPUs waited for the host's about a third as long as they ran, held the rig to 1.2. There
-XDP made 1.3 to 2.9 times nftables and eight cores 1.3 to 2.4 times one, which measured the host. Sockets made 2.3 to 4.1 times nginx.
+An earlier comparison, of 800f21d with 455fdb6, had only the first row's changes and could not tell them apart. Fed, XDP made 2.0 to 4.7 times
+nftables in it, 3.0 at the median. That sent us back to the cache. Its pinned threads made 6.2 to 6.7 times one, and separate balancers 6.4 to 7.0.

@@ -18,7 +18,8 @@ and the balancer did not yet let a crowd's packets gather.
 | 50 kB, 500 a second | Relay | 321 (308-359) | 375 (362-408) | 696 |
 | | Direct | 227 (204-275) | 393 (357-497) | 620 |
 
-Round trips could not be told apart.
+Round trips could not be told apart. On a quiet machine at commit 194e7c3, with the gathering, the sums were 34 and 35 for small echoes and
+676 and 543 for large ones, and direct return took 0.1 to 0.4 ms off the round trip.
 
 ## The choice
 

@@ -1,6 +1,4 @@
-//! The kernel path against the socket path, in network namespaces. As root, with `ip` and `ethtool`:
-//!
-//! `crates/homing-xdp/build test -p homing-balancer -- --ignored`
+//! The kernel path against the socket path, in network namespaces. `crates/homing-xdp/test` runs them.
 
 mod support;
 
