@@ -5,6 +5,7 @@ mod support;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use fastrand::Rng;
 use homing_balancer::{Balancer, Config};
@@ -17,7 +18,7 @@ use tempfile::TempDir;
 const ANY_PORT: &str = "127.0.0.1:0";
 
 fn range() -> BackendRange {
-    BackendRange::new([127, 0, 0, 1].into(), 32, 1..=65535).unwrap()
+    BackendRange::new([127, 0, 7, 0].into(), 24, 1..=65535).unwrap()
 }
 
 fn start(
@@ -48,13 +49,10 @@ impl Fleet {
         let state = TempDir::new().unwrap();
         let balancer = start(listen, &state, adjust).unwrap();
         assert!(!balancer.is_ready());
-        let worker = |_| {
-            StubWorker::start(
-                ANY_PORT.parse().unwrap(),
-                range(),
-                &[balancer.tunnel_addr()],
-            )
-        };
+        // A balancer goes on sending to a dead worker's port, which no other test's socket may draw.
+        static FLEETS: AtomicU8 = AtomicU8::new(1);
+        let own_ip = [127, 0, 7, FLEETS.fetch_add(1, Relaxed)];
+        let worker = |_| StubWorker::start((own_ip, 0).into(), range(), &[balancer.tunnel_addr()]);
         let workers = (0..3).map(worker).collect();
         soon("readiness", || balancer.is_ready().then_some(()));
         Self {
