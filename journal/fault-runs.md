@@ -22,3 +22,17 @@ and both are back as first written. [Planned stops](planned-stops.md) tells what
 
 At 206c92d, one of two real backends was killed 1,000 times in 250 s and restarted from its old disk, while 10,000 phones arrived. None of 469,392 IDs
 repeated, and all 9,283 of its sessions were closed in time. The machine's clock ran on meanwhile.
+
+## Runs beside the current ones
+
+| Commit | Run | Outcome |
+|---|---|---|
+| 03ee914 | `mute-witness` | 5,041 sessions broke: the fault that probes cure |
+| Before the last fixes to late resets | All but the memory scenarios | All passed. `rolling-restart`: 223 gaps, no photo restarted |
+| The same | `few-sessions`, on one simulator thread | Overloaded, 68% offered. The script now asks for six. |
+| The same | `many-sessions` | The balancers grew by 12.6 MB, against 0.5 MB in the next `few-sessions`. Not traced; later runs gave 3.1 to 5.0 MB against 2.6 to 2.9. |
+| 194e7c3 | Every scenario and trial | All passed. `rolling-restart`: 244 gaps, and one photo restarted on a phone that could not be told in time |
+| a47a5ad | `many-sessions`, beside seeds and the trials | Overloaded, 84% offered, with the machine 97% busy. It was run once more, alone. |
+
+Late resets first followed goodbyes too, and a stock client then reported the reset in place of the close. Looping that test on two crowded cores found two more ways to the same end:
+the client's own close came after the worker's 20 ms of lingering, and a goodbye was dropped when it was read after the closed port's report. After those, 1,500 runs passed.
