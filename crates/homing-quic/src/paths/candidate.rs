@@ -139,9 +139,14 @@ impl Candidate {
         let earliest = self
             .last_challenge
             .map_or(now, |last| last.after(CHALLENGE_INTERVAL).max(now));
-        // An answer stopped the timed repeats, but proves nothing for this packet's ID.
+        // What comes too soon waits its turn if no timed repeat would serve it: they have run out,
+        // or an answer stopped them that proves nothing for this packet's ID.
         let outgrown = self.proof.is_some_and(|proof| proof.id != arrival.id);
-        if (earliest > now && !outgrown)
+        let unserved = arrival.fresh
+            && arrival.non_probing
+            && self.challenge_at == Time::NEVER
+            && self.standing(now).is_none();
+        if (earliest > now && !outgrown && !unserved)
             || (proven && !arrival.non_probing && arrival.challenges.is_empty())
         {
             return false;

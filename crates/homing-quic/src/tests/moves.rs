@@ -306,3 +306,22 @@ fn a_response_carries_lost_small_messages_on_a_slow_path_too() {
     world.rebind();
     assert!(world.echo(32) <= 1210);
 }
+
+#[test]
+fn a_move_just_after_the_last_timed_challenge_is_still_challenged() {
+    let mut world = Setup::new(2).connect();
+    let local = world.network.add_link(2);
+    let address = world.address(local);
+    world.phone.session.set_standby(world.now, local);
+    let sent =
+        |count| move |world: &mut World| world.server.sent_to(address, is_challenge).len() == count;
+    world.run_until(10, sent(1)).unwrap();
+    world.network.links[local as usize].up = false;
+    world.run_until(1000, sent(3)).unwrap();
+    // The last is due 200 ms later, when the budget is spent.
+    world.run(210);
+    world.network.links[local as usize].up = true;
+    world.lose_path(0);
+    world.phone.local = local;
+    assert!(world.run_until(50, World::has_followed).is_some());
+}
