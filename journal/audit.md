@@ -36,3 +36,14 @@ stories fail on the first release, wherever it was known to be wrong, and pass s
 - Nothing provokes the lost receipt on purpose. A pass says little about its fix.
 - The bound on unread bytes was cut to the documented window, and failed within minutes: the window had just been widened,
   in the manual too. The bound follows the manual.
+
+
+## Later full runs
+
+| Commit | Failure | Outcome |
+|---|---|---|
+| 5a20282 | One drain in 225: the NAT rebound in two handshakes running, and the next session took 5.3 s of 4 | The client now restarts such a handshake |
+| 5a20282 | 150 connections through `homing connect` hung | The trial's own service cancelled the wrong echo |
+| e9b7f47 | A phone moved in mid-handshake. The session that it left held a key and the old secret for 180 s | As the manual allows, and still so. That phone now waits for its first session |
+| e9b7f47 | A packet that arrived 4 ms after its session's close counted as lost | The check was wrong |
+| e804100 | The first release's client missed two receipts in drains | Its fix is in the client, so those are counted apart |
