@@ -93,6 +93,7 @@ Rehearsals: the slice without the killed balancer, on 2, 4 and 2 machines, at 4b
 | 4956a3d | 1 h | 16, 19, 8 | 161 | 0 / 0 | Six balancer machines, the slowest among them, were changed for new ones |
 | 4956a3d | 30 min | 16, 20, 8 | 163 | 0 / 0 | |
 | e9b7f47 | 15 min | 16, 20, 9 | 171 | 0 / 170 | All through one balancer, whose link dropped 22,845 packets between 107 and 114 s |
+| 8faddc1 | 30 min | 16, 19, 7 | 164 | 0 / 0 | On a new set of machines, after one more refused request |
 
 We had expected the balancers to need the fastest machines. With direct return it is the backends' machines, whose links take in as
 many packets as a balancer's sends, and whose cores are busier. Letting workers gather for 3 ms took them from 36 cores to 26.
@@ -105,6 +106,10 @@ Real faults, on 3, 11 and 2 machines, with replies through the balancers and the
 | 8c0f2f2 | `real-faults.toml` | 183 | 0 | The host withheld up to 1.5 cores from a balancer's machine |
 | 8c0f2f2 | `lost-machine.toml` | 166 | 0 | The replacement was ready at 167 s |
 | 4956a3d | `lossy-fleet.toml` | **221** | 0 | 737 handovers lost a packet inside the fleet; 4 of them were late and excused |
+| 8faddc1 | `real-faults.toml` | 161 | 0 | |
+
+Headroom, at e9b7f47 on the shared 32-core machine: 5 times the sessions, the moves and the attack gave no violation and an excess
+of 145, 143 and 142. `large-fleet.toml` kept every promise on the virtual clock.
 
 The 266 late closes of the earlier run were the kernel's limit on ICMP reports, which the silence used up. Its 7 late handovers, and
 the 41 of the lost machine, did not come again, so they were never traced.
