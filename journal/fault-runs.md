@@ -36,3 +36,10 @@ repeated, and all 9,283 of its sessions were closed in time. The machine's clock
 
 Late resets first followed goodbyes too, and a stock client then reported the reset in place of the close. Looping that test on two crowded cores found two more ways to the same end:
 the client's own close came after the worker's 20 ms of lingering, and a goodbye was dropped when it was read after the closed port's report. After those, 1,500 runs passed.
+
+## The photo that restarted with 5 s of grace
+
+The last real run of `rolling-restart.toml`, at a47a5ad, restarted one photo on a phone that counted as in reach. That run kept no trace, but 4 of 16 seeds do the
+same on the virtual clock. In all four the phone was quiet behind a rebound NAT, and the photo's first packet, 0.7 to 1.6 s before the end, was what let the backend
+reach it. The script's check takes any phone with time for a handshake to have time for a photo, so it can fail where the photo could not finish. It is unchanged.
+5 of the 16 seeds also had a gap that the checker calls avoidable. With 28 s of grace, one real run at 92ab851 had no gap and no restart.

@@ -83,3 +83,8 @@ The 140 s ramp has never passed. Its end takes 24 cores, and we had no idle mach
 | `handshake-rush.toml` | 03ee914 | P4: 37, P8: 1,597; excess p99.9 2,372 |
 | | about f4fb1aa; 23d3220 | No violation; 96 and 95 |
 | A balancer's peak memory at 1,000 and 250,000 sessions | 09e26d9; 23d3220 | 20.1 and 23.1 MB; 19.7 and 22.9 MB |
+
+## The last runs
+
+At 92ab851, on the idle guest, `pelican-slice.toml` and `no-loss.toml` each ran once with no violation: excess p99.9 143 and 144 ms, and the simulator 1 ms late.
+At 206c92d `no-loss.toml` had given 147, 400, 462 and 508 ms, with the simulator 8 to 132 ms late.
