@@ -9,7 +9,7 @@ use crate::{Time, TransportConfig};
 /// one. A probe does not count: balancers keep only small packets for a verdict that comes later.
 const RESET_WINDOW: (u64, u64) = (650_000, 900_000);
 /// A silence longer than this is an outage, and is left to the probe timeouts.
-const OUTAGE: u64 = 2_000_000;
+pub(super) const OUTAGE: u64 = 2_000_000;
 
 #[derive(Debug)]
 pub(super) struct Idle {

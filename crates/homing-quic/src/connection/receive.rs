@@ -143,7 +143,6 @@ impl Connection {
                 else {
                     return Ok(());
                 };
-
                 let silence = self.data.received.silence(now);
                 self.data
                     .received

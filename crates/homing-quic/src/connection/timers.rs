@@ -1,10 +1,9 @@
 //! Every deadline of a session, and what happens when it passes.
 
 use super::Connection;
+use super::idle::OUTAGE;
 use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
-
-const OUTAGE: u64 = 2_000_000;
 
 impl Connection {
     /// Right only after `poll_transmit` has given `None`.

@@ -285,7 +285,6 @@ impl Connection {
         source: Option<&dyn IdSource>,
     ) -> Option<Transmit> {
         let id = self.peer_ids.get(to.id)?;
-
         let mut datagram = Datagram::new(buffer, MIN_DATAGRAM.min(to.allowance));
         datagram.pad_to = if probe.padded { MIN_DATAGRAM } else { 0 };
         self.draft(&mut datagram, Space::Data, &id, |session, out| {

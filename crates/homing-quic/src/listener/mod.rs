@@ -151,7 +151,6 @@ impl<I: IdIssuer> Listener<I> {
 
     pub fn receive(&mut self, now: Time, route: Route, ecn: Ecn, datagram: &mut [u8]) -> Received {
         self.stats.datagrams_received += 1;
-
         let Err(reason) = self.deliver(now, route, ecn, datagram) else {
             return Received::Handled;
         };

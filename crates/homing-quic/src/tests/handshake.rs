@@ -201,15 +201,19 @@ fn either_end_updates_its_keys_under_loss() {
     }
 }
 
+fn connect_to_server_with(extensions: bool) -> World {
+    let mut setup = Setup::new(20);
+    setup.server.transport = Arc::new(TransportConfig {
+        extensions,
+        ..Default::default()
+    });
+    setup.connect()
+}
+
 #[test]
 fn a_drain_request_reaches_only_a_client_that_knows_it() {
     for extensions in [true, false] {
-        let mut setup = Setup::new(20);
-        setup.server.transport = Arc::new(TransportConfig {
-            extensions,
-            ..Default::default()
-        });
-        let mut world = setup.connect();
+        let mut world = connect_to_server_with(extensions);
         assert_eq!(world.server.session().ask_to_move(), extensions);
         world.echo(1);
         assert_eq!(world.phone.events.contains(&Event::Draining), extensions);
@@ -251,12 +255,7 @@ fn a_reset_ends_the_session_only_with_the_token_of_an_id_in_use() {
 #[test]
 fn a_client_that_has_had_notice_moves_at_its_end_unasked() {
     for extensions in [true, false] {
-        let mut setup = Setup::new(20);
-        setup.server.transport = Arc::new(TransportConfig {
-            extensions,
-            ..Default::default()
-        });
-        let mut world = setup.connect();
+        let mut world = connect_to_server_with(extensions);
         let due = world.now + std::time::Duration::from_secs(2);
         world.server.session().give_notice(due);
         world.run(1990);

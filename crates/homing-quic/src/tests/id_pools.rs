@@ -86,8 +86,7 @@ fn a_new_key_never_leaves_the_pool_nearly_empty() {
         .connect();
         world.link().loss = 0.3;
         for _ in 0..5 {
-            world.server.listener.issuer_mut().rotate();
-            world.server.listener.renew_ids(world.now, Duration::ZERO);
+            world.rotate_and_renew();
             world.soft_move(60);
             world.link().loss = 0.3;
             let short = |world: &mut World| world.phone.session.stats().spare_ids < 17;
@@ -173,8 +172,7 @@ fn a_living_sessions_first_id_never_draws_a_reset() {
 fn a_client_that_keeps_old_ids_past_the_deadline_is_closed() {
     let mut world = with_pool(4);
     world.link().up = false;
-    world.server.listener.issuer_mut().rotate();
-    world.server.listener.renew_ids(world.now, Duration::ZERO);
+    world.rotate_and_renew();
     for _ in 0..19 {
         assert_eq!(world.server.session().close_reason(), None);
         world.forge_up(&[0x01]);
@@ -253,8 +251,7 @@ fn a_move_with_no_id_and_a_silently_dead_old_path_ends_with_a_typed_error() {
 #[test]
 fn a_client_that_takes_new_ids_but_never_retires_one_old_one_keeps_its_session() {
     let mut world = with_pool(4);
-    world.server.listener.issuer_mut().rotate();
-    world.server.listener.renew_ids(world.now, Duration::ZERO);
+    world.rotate_and_renew();
     world.run(29);
     world.link().loss = 1.0;
     world.run(2);

@@ -213,11 +213,7 @@ fn a_standby_path_stays_ready_across_a_change_of_id_key() {
     let cell = world.network.add_link(100);
     world.phone.session.set_standby(world.now, cell);
     world.run(3000);
-    world.server.listener.issuer_mut().rotate();
-    world
-        .server
-        .listener
-        .renew_ids(world.now, std::time::Duration::ZERO);
+    world.rotate_and_renew();
     world.run(500);
     world.lose_path(0);
     assert_eq!(world.echo(32), 100);
@@ -281,11 +277,7 @@ fn an_address_that_changes_its_id_just_after_answering_is_challenged_again() {
     let local = world.network.add_link(10);
     world.phone.session.set_standby(world.now, local);
     world.run(16);
-    world.server.listener.issuer_mut().rotate();
-    world
-        .server
-        .listener
-        .renew_ids(world.now, std::time::Duration::ZERO);
+    world.rotate_and_renew();
     world.run(10);
     world.lose_path(0);
     world.phone.local = local;

@@ -1,8 +1,6 @@
 //! Random mixes of moves, loss, racing and key changes. The fixture checks every byte, every
 //! datagram to an unvalidated address, and every ID.
 
-use std::time::Duration;
-
 use rand::prelude::*;
 
 use super::world::*;
@@ -33,8 +31,7 @@ fn every_byte_comes_back_whatever_happens() {
                     .session
                     .set_standby(world.now, world.network.add_link(rtt)),
                 8 => {
-                    world.server.listener.issuer_mut().rotate();
-                    world.server.listener.renew_ids(world.now, Duration::ZERO);
+                    world.rotate_and_renew();
                 }
                 9 => world.phone.session.update_keys(),
                 _ => world.phone.send(bulk, rng.random_range(0..60_000)),

@@ -207,8 +207,7 @@ fn a_stock_client_transfers_through_loss_key_updates_and_new_id_keys() {
         world.network.links[0].reorder_ms,
     ) = (0.02, 5);
     for generation in 1..=3 {
-        world.server.listener.issuer_mut().rotate();
-        world.server.listener.renew_ids(world.now, Duration::ZERO);
+        world.rotate_and_renew();
         world.phone.session.force_key_update();
         echo(&mut world, 300_000);
         world.server.session().update_keys();

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use homing_udp::{Datagrams, RecvBatch, Socket};
-
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 

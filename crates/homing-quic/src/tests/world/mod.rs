@@ -134,6 +134,13 @@ impl<P: Phone> World<P> {
         }
     }
 
+    /// Changes the ID key, and has every session's IDs replaced at once.
+    pub fn rotate_and_renew(&mut self) {
+        let listener = &mut self.server.listener;
+        listener.issuer_mut().rotate();
+        listener.renew_ids(self.now, std::time::Duration::ZERO);
+    }
+
     pub fn address(&self, local: u32) -> SocketAddr {
         self.network.links[local as usize].address
     }
