@@ -43,3 +43,14 @@ The last real run of `rolling-restart.toml`, at a47a5ad, restarted one photo on 
 same on the virtual clock. In all four the phone was quiet behind a rebound NAT, and the photo's first packet, 0.7 to 1.6 s before the end, was what let the backend
 reach it. The script's check takes any phone with time for a handshake to have time for a photo, so it can fail where the photo could not finish. It is unchanged.
 5 of the 16 seeds also had a gap that the checker calls avoidable. With 28 s of grace, one real run at 92ab851 had no gap and no restart.
+
+## Every row again, at 92ab851
+
+The scenarios ran three at a time, beside the trials and a build. All passed but two.
+
+- `backend-silence` ended no session, but broke P8 twice in 9,402 handovers. Both began within 22 ms of the end of the 8 s pause, lost two packets inside the
+  fleet, and took 2.1 to 2.2 s. Backends' full sockets dropped 18,736 datagrams in that run, so the paused worker's was probably still full. It was not run again.
+- `many-sessions` offered 78% of its load, and 92% in a second run without the build, so neither counts. Its balancers grew by 2.6 MB in the second, against 6.3 MB
+  in `few-sessions`. `quiet-sessions`, also with 250,000 phones, passed with 0.8 MB.
+
+`rolling-restart` passed its check this time, with 223 gaps and one restarted photo, all on phones that were out of reach or in reach too late.
