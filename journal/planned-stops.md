@@ -34,6 +34,18 @@ handshake packet. Those seeds restarted 1, 1, 4 and 2 photos. The five that we t
 The audit found one more way to lose a photo. A phone that waits for a receipt has nothing to send, so a rebinding lost the receipt. A session that has been asked to move now
 pings every 500 ms.
 
+## Sessions placed as a drain begins
+
+A balancer publishes its view at most every 10 ms, and a lost heartbeat makes it 500 ms stale. A draining worker used to accept what was placed on it meanwhile,
+since a refusal ends a stock client's attempt. It then closed that session 60 ms later. An end-to-end test, which had passed hundreds of times, caught this on a faster machine.
+
+| Option | Outcome |
+|---|---|
+| Publish at once | Narrows the window and leaves it open. |
+| Hand the packet back to the balancer | Loops for as long as the view is stale, unless the tunnel gets a hop count. |
+| Answer with a Retry | A client takes only one, and the next worker may need to send its own. |
+| **Ignore the packet** | Built. The client's repeat goes elsewhere, at the cost of one probe timeout for those few. |
+
 ## Rotations 2 s apart
 
 A rotation must wait until no phone holds the key of six before, and some phone is always out of reach for 10 s. So twenty take three such waits, and fit in the

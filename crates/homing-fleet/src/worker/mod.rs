@@ -367,6 +367,8 @@ impl Worker {
             return drain.shorten(now, grace);
         }
         self.drain = Some(Drain::new(now, grace));
+        // Balancers place sessions here until they have heard, and a refusal would be final.
+        self.listener.ignore_newcomers();
         self.node.set_state(State::Draining);
         self.beat_all(now);
     }

@@ -1,7 +1,7 @@
 //! Planned stops.
 
 use homing_fleet::{Cause, Event, State};
-use homing_quic::CloseReason;
+use homing_quic::{CloseReason, DropReason};
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
 
@@ -36,6 +36,26 @@ fn a_draining_backend_keeps_its_sessions_takes_no_new_ones_and_closes_the_rest_i
             rig.phones[phone].session.close_reason(),
             Some(CloseReason::Application { .. })
         ));
+    }
+}
+
+#[test]
+fn a_session_that_a_stale_balancer_places_on_a_draining_backend_starts_elsewhere() {
+    // An empty backend stops within the balancer's staleness, and a busy one does not.
+    for phones in [0, 8] {
+        let mut rig = Rig::busy(1, 2, phones);
+        rig.lose = Box::new(|sent| sent.is_control() && sent.from == worker(0));
+        rig.workers[0].core.drain(rig.now, secs(30));
+        rig.run(ms(50));
+        rig.dial(20);
+        rig.run(ms(100));
+        rig.heal();
+        rig.run(secs(2));
+        let refused = rig.workers[0].core.listener().stats().dropped;
+        assert!(refused[DropReason::NotAccepting as usize] > 0);
+        for phone in &rig.phones[phones..] {
+            assert_eq!((phone.owner, phone.session.close_reason()), (Some(1), None));
+        }
     }
 }
 

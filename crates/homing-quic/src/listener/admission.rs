@@ -51,6 +51,7 @@ impl<I: IdIssuer> Listener<I> {
         // What waits counts too, or forged packets would fill the lobby ahead of proven ones.
         let unproven = self.unproven + self.lobby.as_ref().map_or(0, Lobby::len);
         let refused = match token {
+            Token::Absent if self.ignores_newcomers => return Err(DropReason::NotAccepting),
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
             _ if is_spent(sessions, self.slots.len(), self.config.max_sessions) => {
                 Some((ErrorCode::CONNECTION_REFUSED, DropReason::Overloaded))

@@ -100,6 +100,7 @@ impl Slot {
 pub struct Listener<I> {
     config: ServerConfig,
     accepting: bool,
+    ignores_newcomers: bool,
     slots: Slab<Slot>,
     directory: Directory<I>,
     /// Clients choose these keys, so the hash is a keyed one (CVE-2025-23020).
@@ -129,6 +130,7 @@ impl<I: IdIssuer> Listener<I> {
         Self {
             config,
             accepting: true,
+            ignores_newcomers: false,
             slots: Slab::new(),
             directory: Directory::new(issuer),
             handshakes: HashMap::new(),
@@ -258,6 +260,12 @@ impl<I: IdIssuer> Listener<I> {
     /// While false, new handshakes are refused with CONNECTION_REFUSED. True at first.
     pub fn set_accepting(&mut self, accepting: bool) {
         self.accepting = accepting;
+    }
+
+    /// Leaves first packets unanswered from now on, so that a balancer can place their repeats
+    /// elsewhere. A client that has had a Retry from here can go nowhere else, and is exempt.
+    pub fn ignore_newcomers(&mut self) {
+        self.ignores_newcomers = true;
     }
 
     /// Gives each new session an observer, from its first packet.

@@ -129,13 +129,17 @@ impl Rig {
         rig
     }
 
-    pub fn connect(&mut self, phones: usize) {
-        let first = self.phones.len();
-        for index in first..first + phones {
-            let seed = self.seed();
+    pub fn dial(&mut self, phones: usize) {
+        for _ in 0..phones {
+            let (index, seed) = (self.phones.len(), self.seed());
             self.phones
                 .push(Phone::new(self.now, index, &self.tls, seed));
         }
+    }
+
+    pub fn connect(&mut self, phones: usize) {
+        let first = self.phones.len();
+        self.dial(phones);
         self.until(secs(5), "the phones have connected", |rig| {
             rig.phones[first..].iter().all(|phone| {
                 assert_eq!(phone.session.close_reason(), None);
