@@ -43,4 +43,4 @@ Two fixes brought faults of their own, which later rounds caught. The 10 s wait 
 | P4 | A new balancer rotated past a silent backend's key while the only balancer that knew of it was paused. |
 | P4 | Two balancers started together with empty disks. Each took the other to know the fleet's past, so neither held the old keys. |
 
-Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). Two cases have no fix. In seed 1139783 a backend is cut off for 2 s and, 37 ms later, again. No packet passes between the two, so they count as one silence. And if every node loses its disk at once, after enough rotations, no key for the old IDs can be found, and their phones wait for the idle timeout.
+Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together). One case has no fix. If every node loses its disk at once, after enough rotations, no key for the old IDs can be found, and their phones wait for the idle timeout.

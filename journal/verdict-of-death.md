@@ -59,6 +59,22 @@ came back to a balancer that had forgotten its death, took new sessions, and los
 
 With the echo in place, the majority was no longer needed for a closed port. Nor is it for silence, when every balancer is heard: there is no other side.
 
+## Two silences close together
+
+Seeds 88689, 1139783 and 4182343: a backend is cut off twice, each time for 8 s or less, 37 to 111 ms apart. No heartbeat fell in between, so the count ran on to 10 s. We had
+written it off. But nobody is told when a cut heals, so the only question is how often someone tries.
+
+| Option | Outcome |
+|---|---|
+| Wait 16 s | Breaks P2, and three silences beat it. Rejected on paper. |
+| Balancers ask every 5 ms | A third of a fleet of 2,000 vanishes, and each of 64 balancers sends 133,000 questions a second for 10 s. It needs a round trip, too. Rejected on paper. |
+| The worker sends heartbeats every 5 ms | After 3 s its echo is stale, so one counts only after a challenge: three trips, all on the control thread. Rejected on paper. |
+| The worker sends an empty tunnel packet to every balancer | 12,800 a second from each worker when 64 balancers restart together. Rejected on paper. |
+| **One empty tunnel packet every 5 ms, to each balancer in turn** | Built. A dead machine sends none, and the one balancer that hears it testifies to the rest. |
+
+It begins after 1.2 s without an answer. A gap missed before that is harmless, since 8 s more still end short of the verdict. It stops when the worker has no session to lose.
+The first version gave a turn to seeds that had never answered, and the test caught a gap spent on one.
+
 ## ICMP is rationed
 
 On real machines 266 of 15,513 closes came up to 1.9 s late after power losses. Loopback is exempt from `icmp_ratelimit`, so no local run showed it. Over a veth pair,

@@ -10,6 +10,10 @@ pub const BEAT: Duration = Duration::from_millis(500);
 /// Between the heartbeats of a node that is catching up.
 pub const EAGER_BEAT: Duration = Duration::from_millis(100);
 
+/// Between the signs of life of a worker that no balancer answers: the shortest gap between two
+/// silences that is sure to keep them apart.
+pub const BEACON: Duration = Duration::from_millis(5);
+
 /// A worker replies through another balancer when its heartbeat goes unanswered for this long.
 pub const UNANSWERED: Duration = Duration::from_millis(200);
 

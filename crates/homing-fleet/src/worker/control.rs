@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use homing_quic::Time;
-use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
 
 use super::Worker;
@@ -170,20 +169,13 @@ impl Worker {
             ..self.node.beat(now, self.report())
         };
         let link = self.links.get_mut(link);
-        if link.is_quiet(now) && self.node.state() != State::Starting {
-            // Where heartbeats are lost but sessions' packets pass, an empty one shows life.
-            let header = Header {
-                kind: Kind::ToPhone,
-                ..Header::control(self.node.epoch.number())
-            };
-            self.node.queue(
-                link.address,
-                header.seal(&self.node.keys.tunnel.current, &[]).into(),
-            );
-        }
+        let (address, echo, quiet) = (link.address, link.contact.stamp, link.is_quiet(now));
         link.asked.get_or_insert(now);
-        self.node
-            .send(now, link.address, link.contact.stamp, Body::Beat(beat));
+        if quiet && self.state() != State::Starting {
+            // Heartbeats may be lost where sessions' packets pass.
+            self.show_life(address);
+        }
+        self.node.send(now, address, echo, Body::Beat(beat));
         self.next_check = self.next_check.min(now + UNANSWERED);
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Links {
     by_public: FxHashMap<SocketAddr, u16>,
     /// The links that replies may take.
     usable: Vec<u16>,
+    /// The link that `next_in_turn` last gave.
+    turn: u16,
 }
 
 pub(super) struct Link {
@@ -109,6 +111,15 @@ impl Links {
         let (before, after) = (self.links).split_at(random as usize % self.links.len().max(1));
         let known = after.iter().chain(before).filter(|link| !link.forgotten);
         known.take(2).map(|link| link.address).collect()
+    }
+
+    /// Each balancer that has ever answered, in turn.
+    pub fn next_in_turn(&mut self) -> Option<SocketAddr> {
+        let later = self.known().filter(|(index, _)| *index > self.turn);
+        let (index, link) = (later.chain(self.known())).find(|(_, link)| link.report.is_some())?;
+        let address = link.address;
+        self.turn = index;
+        Some(address)
     }
 
     fn known(&self) -> impl Iterator<Item = (u16, &Link)> {

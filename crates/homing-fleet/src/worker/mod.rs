@@ -1,5 +1,6 @@
 //! One backend worker: a [`Listener`] behind the tunnel, and its place in the fleet.
 
+mod beacon;
 mod control;
 mod drain;
 mod intake;
@@ -98,6 +99,7 @@ pub struct Worker {
     next_check: Time,
     /// When a balancer last answered a heartbeat.
     answered: Time,
+    next_beacon: Time,
     /// The incarnation that it left after a long silence, which a late answer may yet condemn.
     former: Option<u32>,
     intake: Intake,
@@ -148,6 +150,7 @@ impl Worker {
             next_beat: now,
             next_check: Time::NEVER,
             answered: now,
+            next_beacon: now,
             former: None,
             intake: Intake::default(),
             drain: None,
@@ -276,7 +279,8 @@ impl Worker {
     pub fn next_timeout(&self) -> Time {
         let drain = self.drain.as_ref().map_or(Time::NEVER, Drain::next_step);
         let sessions = self.listener.next_timeout().unwrap_or(Time::NEVER);
-        sessions.min(self.next_beat).min(self.next_check).min(drain)
+        let fleet = self.next_beat.min(self.next_check).min(self.beacon_due());
+        sessions.min(fleet).min(drain)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -286,6 +290,9 @@ impl Worker {
         }
         if now >= self.next_beat {
             self.beat_all(now);
+        }
+        if now >= self.beacon_due() {
+            self.send_beacon(now);
         }
         if self
             .drain

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use homing_fleet::{Event, State};
 use homing_quic::{CloseReason, IdIssuer, Serial};
+use homing_route::tunnel::HEADER_LEN;
 
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, secs, worker};
 
@@ -145,6 +146,48 @@ fn a_backend_paused_or_cut_off_for_8_s_loses_no_session() {
             .for_each(|phone| phone.every = Some(ms(250)));
         rig.assert_flowing();
         assert!(rig.deaths().is_empty());
+    }
+}
+
+#[test]
+fn five_milliseconds_between_two_silences_keep_them_apart() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for round in 0..48 {
+        let mut rig = Rig::busy(1 + round % 3, 3, 12);
+        rig.phones.iter_mut().for_each(|phone| phone.every = None);
+        rig.run(ms(rng.u64(500..1000)));
+        // The first gap may come before the worker knows that it is cut off.
+        for silence in [ms(rng.u64(..8000 >> (round % 4))), secs(8), secs(8)] {
+            if rng.u8(..3) == 0 {
+                rig.workers[0].life = Life::Paused;
+            } else {
+                rig.cut_off([worker(0)]);
+            }
+            rig.run(silence);
+            rig.workers[0].life = Life::Running;
+            rig.heal();
+            rig.run(ms(5));
+        }
+        rig.run(secs(1));
+        assert_eq!(rig.deaths(), BTreeSet::new(), "round {round}");
+    }
+}
+
+#[test]
+fn an_unanswered_worker_sends_200_signs_a_second_and_only_if_it_has_sessions() {
+    for (balancers, phones, expected) in [(2, 1, 200), (8, 1, 200), (2, 0, 0)] {
+        let mut rig = Rig::busy(balancers, 1, phones);
+        rig.phones.iter_mut().for_each(|phone| phone.every = None);
+        rig.lose = Box::new(|sent| sent.to == worker(0));
+        rig.run(secs(2));
+        rig.tape = Some(Vec::new());
+        rig.run(secs(1));
+        let tape = rig.tape.take().unwrap();
+        let sent = tape.iter().filter(|sent| sent.from == worker(0));
+        let beats = sent.clone().filter(|sent| sent.is_control()).count();
+        let signs = sent.filter(|sent| sent.bytes.len() == HEADER_LEN).count();
+        // One goes with each unanswered heartbeat.
+        assert_eq!(signs - beats, expected);
     }
 }
 
