@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::deterministic;
 use crate::real::{self, Faults, Firewall, Layout, Part, Plan, Share, Verdict};
-use crate::scenario::{EventKind, FaultKind, Group, Scenario};
+use crate::scenario::{EventKind, FaultKind, FleetLinks, Group, Scenario};
 
 /// About as many phones with the standard traffic as keep one thread a third busy.
 const PHONES_A_SHARD: u32 = 8_000;
@@ -246,6 +246,10 @@ impl Rig {
         layout: Layout,
         balancer_threads: u32,
     ) -> anyhow::Result<(Plan, Option<TempDir>)> {
+        anyhow::ensure!(
+            scenario.fleet.links == FleetLinks::default(),
+            "only the virtual clock can make [fleet.links]: use `homing sim seeds FILE`"
+        );
         let (dir, scratch) = match self.dir {
             Some(dir) => (path::absolute(dir)?, None),
             None => {

@@ -1,7 +1,7 @@
 //! The machines of the simulated fleet, the network between them, and the router in front.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use homing_route::tunnel::HEADER_LEN;
 use rand::rngs::SmallRng;
 
 use super::machine::{Arrival, Installation, Machine, PUBLIC, address, is_message, node_at};
+use super::network::Network;
 use super::process::{Output, Process, carry_out};
 use crate::check::Node;
 use crate::router;
@@ -40,6 +41,7 @@ pub(super) struct Fleet {
     pub clock: Duration,
     pub effects: Vec<Effect>,
     pub traffic: Traffic,
+    pub network: Network,
     installed: Installation,
     random: SmallRng,
     balancers: Vec<Machine>,
@@ -47,7 +49,6 @@ pub(super) struct Fleet {
     in_service: Vec<u32>,
     /// For each balancer in service that has stopped answering, when the router will notice.
     failing: Vec<(Duration, u32)>,
-    in_flight: VecDeque<(Node, Arrival)>,
     wakes: BinaryHeap<Reverse<(Duration, Node)>>,
 }
 
@@ -61,13 +62,13 @@ impl Fleet {
             clock: Duration::ZERO,
             effects: Vec::new(),
             traffic: Traffic::default(),
+            network: Network::new(installed.fleet.links),
             installed,
             random,
             balancers: Vec::new(),
             backends: Vec::new(),
             in_service: Vec::new(),
             failing: Vec::new(),
-            in_flight: VecDeque::new(),
             wakes: BinaryHeap::new(),
         };
         nodes.into_iter().for_each(|node| fleet.add(node));
@@ -111,9 +112,9 @@ impl Fleet {
         };
         machine.wake = clock;
         if machine.pauses == 0 {
-            let backlog = std::mem::take(&mut machine.backlog);
-            self.in_flight
-                .extend(backlog.into_iter().map(|arrival| (node, arrival)));
+            for arrival in std::mem::take(&mut machine.backlog) {
+                self.network.hand_over(clock, node, arrival);
+            }
         }
         self.wakes.push(Reverse((clock, node)));
         self.check_health(node);
@@ -124,26 +125,26 @@ impl Fleet {
         let balancer = router::pick(source, &self.in_service)?;
         if !self.balancers[balancer as usize].is_cut_off() {
             let buffer = [&[0; HEADER_LEN], datagram].concat();
-            self.in_flight.push_back((
+            let arrival = Arrival::FromPhone(source.into(), buffer);
+            self.network.enter(
+                self.clock,
+                Duration::ZERO,
                 Node::Balancer(balancer),
-                Arrival::FromPhone(source.into(), buffer),
-            ));
+                arrival,
+            );
         }
         Some(balancer)
     }
 
     pub fn next_deadline(&self) -> Duration {
-        if !self.in_flight.is_empty() {
-            return self.clock;
-        }
         let wake = self.wakes.peek().map_or(Duration::MAX, |wake| wake.0.0);
         self.failing
             .iter()
             .map(|failing| failing.0)
-            .fold(wake, Duration::min)
+            .fold(wake.min(self.network.next_arrival()), Duration::min)
     }
 
-    /// Runs the machines that are due, and delivers what they send, which takes no time.
+    /// Runs the machines that are due, and delivers what has arrived.
     pub fn advance(&mut self) {
         let clock = self.clock;
         for (_, balancer) in self.failing.extract_if(.., |failing| failing.0 <= clock) {
@@ -160,7 +161,7 @@ impl Fleet {
             }
         }
         due.into_iter().for_each(|node| self.run(node, None));
-        while let Some((node, arrival)) = self.in_flight.pop_front() {
+        while let Some((node, arrival)) = self.network.pop_arrival(clock) {
             self.run(node, Some(arrival));
         }
     }
@@ -247,11 +248,14 @@ impl Fleet {
         else {
             return;
         };
-        let delivery = match machine.process {
-            Some(_) => (receiver, Arrival::FromNode(address(sender), datagram)),
-            None => (sender, Arrival::PortClosed(to)),
-        };
-        self.in_flight.push_back(delivery);
+        if machine.process.is_none() {
+            return self
+                .network
+                .hand_over(self.clock, sender, Arrival::PortClosed(to));
+        }
+        let arrival = Arrival::FromNode(address(sender), datagram);
+        self.network
+            .send(self.clock, (sender, receiver), arrival, &mut self.random);
     }
 
     /// P4, exactly: the owner of an ID is the running worker that minted it, under a key still in use.

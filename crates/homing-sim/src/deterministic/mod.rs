@@ -2,6 +2,7 @@
 
 mod fleet;
 mod machine;
+mod network;
 mod operator;
 mod process;
 mod random;

@@ -76,6 +76,7 @@ impl Simulation {
             server: PUBLIC,
         };
         let operator = Operator::new(&scenario);
+        let is_lossy = scenario.fleet.links.loss > 0.0;
         let mut world = Shard::new(ShardConfig {
             scenario,
             index: 0,
@@ -84,6 +85,9 @@ impl Simulation {
             token_key: TOKEN_KEY.to_vec(),
         })?;
         world.judge().expect_id_pool(settings.transport.id_pool);
+        if is_lossy {
+            world.judge().expect_loss_in_fleet();
+        }
         Ok(Self {
             world,
             operator,
@@ -127,6 +131,12 @@ impl Simulation {
         self.fleet.traffic
     }
 
+    /// When the queue in front of a balancer was last over half full.
+    pub fn last_congested(&self) -> Option<Duration> {
+        let at = self.fleet.network.last_congested?;
+        Some(at.saturating_sub(self.zero))
+    }
+
     /// The sessions that each running backend holds.
     pub fn placement(&mut self) -> Vec<u64> {
         let sessions = self
@@ -164,12 +174,17 @@ impl Simulation {
         let Traffic { datagrams, bytes } = self.fleet_traffic();
         let [datagrams, bytes] =
             [datagrams, bytes].map(|all| all as f64 / self.fleet.clock.as_secs_f64());
-        vec![
+        let mut notes = vec![
             format!(
                 "Sessions on a backend at the end: least {least}, median {median}, most {most}"
             ),
             format!("Messages between nodes: {datagrams:.0} a second, {bytes:.0} bytes a second"),
-        ]
+        ];
+        notes.extend(
+            self.last_congested()
+                .map(|at| format!("A balancer's queue was last over half full at {at:.1?}")),
+        );
+        notes
     }
 
     fn take_turn(&mut self, now: Duration, world_is_due: bool) {

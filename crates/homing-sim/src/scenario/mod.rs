@@ -73,6 +73,26 @@ pub struct Fleet {
     pub hot_backends: u32,
     /// How many times as often a hot backend's phones get updates and send photos.
     pub hot_factor: f64,
+    /// Only the deterministic engine can make any but the default.
+    pub links: FleetLinks,
+}
+
+/// The network inside the fleet. By default it is instant, and loses nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct FleetLinks {
+    /// Between a balancer and a backend.
+    pub rtt: Duration,
+    /// The chance of losing a datagram between a balancer and a backend, each way.
+    pub loss: f64,
+    pub bottleneck: Option<Bottleneck>,
+}
+
+/// One queue in front of each balancer, for all that reaches it from either side.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Bottleneck {
+    pub packets_a_second: u32,
+    /// The longest wait. A packet that faces more is dropped.
+    pub queue: Duration,
 }
 
 /// Something that phones attach to.

@@ -14,7 +14,9 @@ use self::value::{
     Mistake, Parsed, Table, Value, duration, expected, integer, list, mistake, number, percent,
     position, positive_duration, range, size, speed, wide_integer,
 };
-use super::{Conditions, Fleet, Flow, Group, MoveRates, Network, Range, Scenario};
+use super::{
+    Bottleneck, Conditions, Fleet, FleetLinks, Flow, Group, MoveRates, Network, Range, Scenario,
+};
 
 const MOST_PHONES: u32 = 100_000_000;
 const MOST_NODES: u32 = 10_000;
@@ -115,6 +117,7 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
         "failover",
         "hot_backends",
         "hot_factor",
+        "links",
     ]])?;
     Ok(Fleet {
         balancers: table.required("balancers", integer(1, MOST_NODES))?,
@@ -122,6 +125,26 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
         failover: table.or("failover", Duration::from_secs(1), duration)?,
         hot_backends: table.or("hot_backends", 0, integer(0, MOST_NODES))?,
         hot_factor: table.or("hot_factor", 1.0, number)?,
+        links: table.or("links", FleetLinks::default(), fleet_links)?,
+    })
+}
+
+fn fleet_links<'a>(value: &'a Value<'a>) -> Parsed<FleetLinks> {
+    let table = Table::new("[fleet.links]", value)?;
+    table.allow(&[&["rtt", "loss", "bottleneck"]])?;
+    Ok(FleetLinks {
+        rtt: table.or("rtt", Duration::ZERO, duration)?,
+        loss: table.or("loss", 0.0, percent)?,
+        bottleneck: table.optional("bottleneck", bottleneck)?,
+    })
+}
+
+fn bottleneck<'a>(value: &'a Value<'a>) -> Parsed<Bottleneck> {
+    let table = Table::new("a bottleneck", value)?;
+    table.allow(&[&["packets", "queue"]])?;
+    Ok(Bottleneck {
+        packets_a_second: table.required("packets", integer(1, u32::MAX))?,
+        queue: table.required("queue", duration)?,
     })
 }
 

@@ -1,0 +1,142 @@
+//! The datagrams on their way to the fleet's machines.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use super::machine::Arrival;
+use crate::check::Node;
+use crate::scenario::FleetLinks;
+
+pub(super) struct Network {
+    links: FleetLinks,
+    /// By time of arrival, and then in the order of sending.
+    in_flight: BTreeMap<(Duration, u64), (Node, Arrival)>,
+    sent: u64,
+    /// When the queue in front of each balancer is next empty.
+    busy_until: FxHashMap<Node, Duration>,
+    /// When a datagram last found a queue over half full.
+    pub last_congested: Option<Duration>,
+}
+
+impl Network {
+    pub fn new(links: FleetLinks) -> Self {
+        Self {
+            links,
+            in_flight: BTreeMap::new(),
+            sent: 0,
+            busy_until: FxHashMap::default(),
+            last_congested: None,
+        }
+    }
+
+    /// Carries a datagram from one node to another.
+    pub fn send(
+        &mut self,
+        now: Duration,
+        (from, to): (Node, Node),
+        arrival: Arrival,
+        random: &mut SmallRng,
+    ) {
+        let FleetLinks { rtt, loss, .. } = self.links;
+        if is_balancer(from) == is_balancer(to) {
+            self.enter(now, Duration::ZERO, to, arrival);
+        } else if loss == 0.0 || !random.random_bool(loss) {
+            self.enter(now, rtt / 2, to, arrival);
+        }
+    }
+
+    /// Takes a datagram through the node's queue, if it has one, and `delay` more.
+    pub fn enter(&mut self, now: Duration, delay: Duration, to: Node, arrival: Arrival) {
+        let mut through = now;
+        if let Some(bottleneck) = self.links.bottleneck.filter(|_| is_balancer(to)) {
+            let busy_until = self.busy_until.entry(to).or_default();
+            let wait = busy_until.saturating_sub(now);
+            if wait > bottleneck.queue / 2 {
+                self.last_congested = Some(now);
+            }
+            if wait > bottleneck.queue {
+                return;
+            }
+            through += wait + Duration::from_secs(1) / bottleneck.packets_a_second;
+            *busy_until = through;
+        }
+        self.hand_over(through + delay, to, arrival);
+    }
+
+    /// For what crosses no link.
+    pub fn hand_over(&mut self, at: Duration, to: Node, arrival: Arrival) {
+        self.sent += 1;
+        self.in_flight.insert((at, self.sent), (to, arrival));
+    }
+
+    pub fn next_arrival(&self) -> Duration {
+        self.in_flight
+            .first_key_value()
+            .map_or(Duration::MAX, |(&(at, _), _)| at)
+    }
+
+    pub fn pop_arrival(&mut self, now: Duration) -> Option<(Node, Arrival)> {
+        let first = self.in_flight.first_entry()?;
+        (first.key().0 <= now).then(|| first.remove())
+    }
+}
+
+fn is_balancer(node: Node) -> bool {
+    matches!(node, Node::Balancer(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::super::machine::PUBLIC;
+    use super::*;
+    use crate::scenario::Bottleneck;
+
+    const MS: Duration = Duration::from_millis(1);
+    const UP: (Node, Node) = (Node::Balancer(0), Node::Backend(0));
+    const DOWN: (Node, Node) = (Node::Backend(0), Node::Balancer(0));
+
+    /// When each of `count` datagrams, all sent at time 0, arrives.
+    fn arrivals(links: FleetLinks, ends: (Node, Node), count: usize) -> Vec<Duration> {
+        let (mut network, mut random) = (Network::new(links), SmallRng::seed_from_u64(1));
+        for _ in 0..count {
+            let arrival = Arrival::FromNode(PUBLIC, Vec::new());
+            network.send(Duration::ZERO, ends, arrival, &mut random);
+        }
+        network.in_flight.keys().map(|&(at, _)| at).collect()
+    }
+
+    #[test]
+    fn loss_and_delay_lie_between_balancers_and_backends() {
+        let links = FleetLinks {
+            rtt: 10 * MS,
+            loss: 0.1,
+            bottleneck: None,
+        };
+        for ends in [UP, DOWN] {
+            let times = arrivals(links, ends, 10_000);
+            assert!((8_900..9_100).contains(&times.len()));
+            assert!(times.iter().all(|&at| at == 5 * MS));
+        }
+        let peers = (Node::Balancer(0), Node::Balancer(1));
+        assert_eq!(arrivals(links, peers, 100), [Duration::ZERO; 100]);
+    }
+
+    #[test]
+    fn a_bottleneck_spaces_what_reaches_a_balancer_and_drops_past_its_queue() {
+        let links = FleetLinks {
+            bottleneck: Some(Bottleneck {
+                packets_a_second: 100,
+                queue: 25 * MS,
+            }),
+            ..FleetLinks::default()
+        };
+        assert_eq!(arrivals(links, DOWN, 10), [10 * MS, 20 * MS, 30 * MS]);
+        assert_eq!(arrivals(links, UP, 10), [Duration::ZERO; 10]);
+    }
+}
