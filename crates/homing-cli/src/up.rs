@@ -1,15 +1,17 @@
 //! `homing up`: a whole fleet on this machine, one process a node.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use homing_udp::{Options, Socket};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Serialize;
+use socket2::SockRef;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -63,6 +65,8 @@ struct Manifest {
     server_name: &'static str,
     ca: PathBuf,
     nodes: Vec<Node>,
+    #[serde(skip)]
+    _reservation: Socket,
 }
 
 #[derive(Serialize)]
@@ -128,6 +132,15 @@ fn lock(dir: &Path) -> Result<std::fs::File> {
         .try_lock()
         .with_context(|| format!("another `homing up` is using {}", dir.display()))?;
     Ok(folder)
+}
+
+/// Keeps the kernel from giving the port to another program while no balancer is bound to it.
+fn reserve(listen: SocketAddr) -> std::io::Result<Socket> {
+    // Sharing is allowed only after the bind, so that the bind notices another fleet there.
+    let socket = Socket::bind(listen, Options::default())?;
+    socket.step_aside()?;
+    SockRef::from(&socket).set_reuse_port(true)?;
+    Ok(socket)
 }
 
 /// A client cannot send to a wildcard address.
@@ -196,10 +209,9 @@ impl Manifest {
             config.origin.at("fleet.backend_ports"),
             args.backends
         );
-        // Balancers share a port without complaint, so this is also what notices another fleet there.
-        let public = UdpSocket::bind(args.listen)
-            .and_then(|socket| socket.local_addr())
-            .with_context(|| format!("cannot listen on {}", args.listen))?;
+        let reservation =
+            reserve(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+        let public = reservation.local_addr();
 
         let program = std::env::current_exe()?;
         let balancers =
@@ -227,6 +239,7 @@ impl Manifest {
             server_name: SERVER_NAME,
             ca: dir.join("ca.pem"),
             nodes,
+            _reservation: reservation,
         })
     }
 

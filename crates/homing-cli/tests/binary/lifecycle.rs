@@ -1,5 +1,6 @@
 //! `homing up`, and how nodes start, drain and stop.
 
+use std::io::ErrorKind;
 use std::net::UdpSocket;
 
 use nix::sys::signal::{Signal, kill};
@@ -24,6 +25,8 @@ async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
         fleet.kill(balancer).await;
     }
     assert_eq!(fleet.up_process().try_wait().unwrap(), None);
+    let squatter = UdpSocket::bind(fleet.manifest.public);
+    assert_eq!(squatter.unwrap_err().kind(), ErrorKind::AddrInUse);
     fleet.start_again(&balancers[2]).await;
     echo(&session, 100_000).await;
 }
