@@ -6,7 +6,7 @@ use homing::rustls::pki_types::PrivateKeyDer;
 use homing::{ClientConfig, Server, Session};
 use homing_gateway::{Service, transport_config};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// More than every buffer on the way can hold, the kernel's included.
 const FLOOD_BYTES: usize = 64 << 20;
@@ -15,6 +15,8 @@ pub struct Rig {
     pub server: Server,
     pub config: ClientConfig,
     pub service: Option<TcpListener>,
+    /// Bound and not listening, so that no other test's service draws a dead one's port.
+    _port: TcpSocket,
 }
 
 impl Rig {
@@ -22,7 +24,10 @@ impl Rig {
         alpn: &[u8],
         serve: impl Fn(Service, Session) -> F + Send + Sync + 'static,
     ) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = TcpSocket::new_v4().unwrap();
+        port.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        port.set_reuseaddr(true).unwrap();
+        let listener = TcpListener::bind(port.local_addr().unwrap()).await.unwrap();
         let service: Service = listener.local_addr().unwrap().to_string().parse().unwrap();
         let rcgen::CertifiedKey { cert, signing_key } =
             rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
@@ -41,6 +46,7 @@ impl Rig {
             server,
             config,
             service: Some(listener),
+            _port: port,
         }
     }
 
