@@ -40,6 +40,8 @@ async fn stopping_up_closes_sessions_and_leaves_no_process() {
         Signal::SIGINT,
     )
     .unwrap();
+    // Read at once: quinn answers a close, and lets a reset that comes later replace its reason.
+    let reason = within("the close", session.closed()).await;
     until("the exit", async || {
         fleet.up_process().try_wait().unwrap().is_some()
     })
@@ -47,7 +49,6 @@ async fn stopping_up_closes_sessions_and_leaves_no_process() {
     assert!(fleet.up_process().wait().unwrap().success());
     assert!(fleet.manifest.nodes.iter().all(|node| !node.is_running()));
     assert!(!fleet.dir().join("fleet.json").exists());
-    let reason = within("the close", session.closed()).await;
     assert!(
         matches!(reason, ConnectionError::ApplicationClosed(_)),
         "{reason}"
