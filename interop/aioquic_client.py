@@ -1,6 +1,6 @@
 """A stock aioquic client for one interop case, against an echo service behind `homing/tcp`.
 
-Usage: aioquic_client.py CASE PORT CA_FILE SIZE
+Usage: aioquic_client.py CASE IP:PORT CA_FILE SIZE
 """
 
 import asyncio
@@ -56,8 +56,9 @@ class Session(QuicConnectionProtocol):
 
 
 class Client:
-    def __init__(self, port: int, ca_file: str, size: int) -> None:
-        self.port = port
+    def __init__(self, server: str, ca_file: str, size: int) -> None:
+        self.host, port = server.split(":")
+        self.port = int(port)
         self.size = size
         self.config = QuicConfiguration(
             alpn_protocols=["homing/tcp"], server_name="localhost", cafile=ca_file
@@ -69,7 +70,7 @@ class Client:
     @asynccontextmanager
     async def session(self) -> AsyncIterator[Session]:
         async with connect(
-            "127.0.0.1",
+            self.host,
             self.port,
             configuration=self.config,
             create_protocol=Session,
@@ -129,5 +130,5 @@ CASES = {
 }
 
 if __name__ == "__main__":
-    case, port, ca_file, size = sys.argv[1:]
-    asyncio.run(CASES[case](Client(int(port), ca_file, int(size))))
+    case, server, ca_file, size = sys.argv[1:]
+    asyncio.run(CASES[case](Client(server, ca_file, int(size))))

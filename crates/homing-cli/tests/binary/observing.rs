@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use serde_json::Value;
 
 use crate::support::stock::{self, echo};
-use crate::support::{Conditions, Fleet, Nat, Role, until};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, until};
 
 const ONE_OF_EACH: &[&str] = &["--balancers", "1", "--backends", "1"];
 
@@ -56,11 +56,11 @@ async fn metrics_count_sessions_handovers_and_drops() {
     let session = stock::session_at(&endpoint, fleet.manifest.public).await;
     for _ in 0..3 {
         endpoint
-            .rebind(UdpSocket::bind("127.0.0.1:0").unwrap())
+            .rebind(UdpSocket::bind(any_port()).unwrap())
             .unwrap();
         echo(&session, 1000).await;
     }
-    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let stranger = UdpSocket::bind(any_port()).unwrap();
     for _ in 0..7 {
         stranger
             .send_to(&[0x40; 100], fleet.manifest.public)

@@ -22,7 +22,7 @@ async fn start(
     let fleet = Fleet::echoing(args).await;
     let nat = Nat::start(fleet.manifest.public, conditions).await;
     let client = Command::new("python3")
-        .args([CLIENT, case, &nat.address.port().to_string()])
+        .args([CLIENT, case, &nat.address.to_string()])
         .arg(&fleet.manifest.ca)
         .arg(size.to_string())
         .stdout(Stdio::piped())

@@ -43,7 +43,7 @@ impl Rig {
             ])
             .args(options)
             .args([
-                "127.0.0.1",
+                &self.nat.address.ip().to_string(),
                 &self.nat.address.port().to_string(),
                 "https://localhost/echo",
             ])

@@ -12,7 +12,7 @@ use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 
 use super::{ALWAYS_RETRY, CLEAN, Death, LARGE, LOSSY, REBINDING};
 use crate::support::stock::{self, echo, echo_in_parts};
-use crate::support::{Conditions, Fleet, Nat, Role, until};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, until};
 
 async fn connect(args: &[&str], conditions: Conditions) -> (Fleet, Nat, Endpoint, Connection) {
     let fleet = Fleet::echoing(args).await;
@@ -24,7 +24,7 @@ async fn connect(args: &[&str], conditions: Conditions) -> (Fleet, Nat, Endpoint
 
 fn move_socket(endpoint: &Endpoint) {
     endpoint
-        .rebind(UdpSocket::bind("127.0.0.1:0").unwrap())
+        .rebind(UdpSocket::bind(any_port()).unwrap())
         .unwrap();
 }
 

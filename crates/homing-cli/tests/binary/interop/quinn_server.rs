@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 
 use super::{CLEAN, LARGE, LOSSY, REBINDING};
 use crate::support::stock::ALPN;
-use crate::support::{Conditions, Nat, payload, until, within};
+use crate::support::{Conditions, Nat, any_port, payload, until, within};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Habit {
@@ -87,7 +87,7 @@ async fn connect(habit: Habit, conditions: Conditions) -> (Server, Nat, Client, 
     let mut endpoint = EndpointConfig::default();
     // By default a new endpoint ignores its forerunner's IDs, and so would reset nothing.
     endpoint.cid_generator(|| Box::new(quinn_proto::RandomConnectionIdGenerator::new(8)));
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let socket = UdpSocket::bind(any_port()).unwrap();
     let nat = Nat::start(socket.local_addr().unwrap(), conditions).await;
     let mut server = Server {
         socket,

@@ -5,6 +5,8 @@ pub mod nat;
 pub mod services;
 pub mod stock;
 
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 pub use fleet::{Fleet, Role};
@@ -26,6 +28,14 @@ pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         }
     })
     .await;
+}
+
+/// Port 0 at an IP address of the calling test's own. Packets still come to a port that a client has
+/// left, and must not reach another test that has drawn it since.
+pub fn any_port() -> SocketAddr {
+    static NEXT: AtomicU32 = AtomicU32::new(Ipv4Addr::new(127, 64, 0, 1).to_bits());
+    thread_local!(static OWN: Ipv4Addr = NEXT.fetch_add(1, Ordering::Relaxed).into());
+    OWN.with(|&ip| (ip, 0).into())
 }
 
 /// Bytes in which any loss, repeat or reordering shows.

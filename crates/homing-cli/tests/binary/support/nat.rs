@@ -1,7 +1,7 @@
 //! A NAT between a client and the fleet, which loses packets, rebinds, and notes what it saw.
 
 use std::collections::{HashMap, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ pub struct Nat {
 
 impl Nat {
     pub async fn start(public: SocketAddr, conditions: Conditions) -> Self {
-        let inside = Arc::new(bind(Ipv4Addr::LOCALHOST).await);
+        let inside = Arc::new(bind(super::any_port()).await);
         let address = inside.local_addr().unwrap();
         let seen = Arc::default();
         let mut tasks = JoinSet::new();
@@ -59,7 +59,7 @@ impl Nat {
     pub async fn replay(&mut self) {
         let mut sockets = Vec::new();
         for host in 1..=200 {
-            sockets.push(bind(Ipv4Addr::new(127, 0, 66, host)).await);
+            sockets.push(bind(([127, 0, 66, host], 0).into()).await);
         }
         let (seen, public) = (Arc::clone(&self.seen), self.public);
         self.tasks.spawn(async move {
@@ -77,8 +77,8 @@ impl Nat {
     }
 }
 
-async fn bind(ip: Ipv4Addr) -> UdpSocket {
-    let socket = UdpSocket::bind((ip, 0)).await.unwrap();
+async fn bind(address: SocketAddr) -> UdpSocket {
+    let socket = UdpSocket::bind(address).await.unwrap();
     socket2::SockRef::from(&socket)
         .set_recv_buffer_size(4 << 20)
         .unwrap();
@@ -112,7 +112,7 @@ async fn upstream(
             .get(&client)
             .is_none_or(|mapping| mapping.sent >= limit)
         {
-            let outside = Arc::new(bind(Ipv4Addr::new(127, 0, 65, hosts.next().unwrap())).await);
+            let outside = Arc::new(bind(([127, 0, 65, hosts.next().unwrap()], 0).into()).await);
             let mut task = JoinSet::new();
             let sockets = (Arc::clone(&outside), Arc::clone(&inside));
             task.spawn(downstream(

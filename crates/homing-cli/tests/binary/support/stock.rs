@@ -9,7 +9,7 @@ use quinn::{Connection, ConnectionError, Endpoint};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::{Fleet, payload, within};
+use super::{Fleet, any_port, payload, within};
 
 pub const ALPN: &[u8] = b"homing/tcp";
 
@@ -35,7 +35,7 @@ pub fn endpoint(fleet: &Fleet) -> Endpoint {
 pub fn endpoint_with(mut tls: rustls::ClientConfig) -> Endpoint {
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let crypto = QuicClientConfig::try_from(tls).unwrap();
-    let mut endpoint = Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut endpoint = Endpoint::client(any_port()).unwrap();
     endpoint.set_default_client_config(quinn::ClientConfig::new(Arc::new(crypto)));
     endpoint
 }

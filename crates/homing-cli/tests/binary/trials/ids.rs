@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 
 use super::phone::Phone;
 use super::{INVALID_ID, ONE_OF_EACH, flips, keys, mint, packet, receive, secrets, tunnel};
-use crate::support::{Conditions, Fleet, Nat, Role, stock, until};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, stock, until};
 
 const FORWARDED: &str = "homing_forwarded_packets_total{to=\"backend\"}";
 
@@ -165,7 +165,7 @@ async fn send_random_ids(count: u64) {
     ]);
     fleet.start_again(&balancer).await;
 
-    let socket = Socket::bind("127.0.0.1:0".parse().unwrap(), Options::default()).unwrap();
+    let socket = Socket::bind(any_port(), Options::default()).unwrap();
     let (mut batch, mut rng) = (SendBatch::new(), fastrand::Rng::with_seed(count));
     let (to, began) = (Envelope::to(fleet.manifest.public), Instant::now());
     let mut sent = 0;

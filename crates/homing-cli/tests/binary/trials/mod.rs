@@ -13,8 +13,8 @@ use homing_fleet::{BackendRange, Balancer, BalancerConfig, Secrets, Time, View};
 use homing_route::{ATTEMPTS, ID_LEN, Id};
 use tokio::net::UdpSocket;
 
-use crate::support::Fleet;
 use crate::support::fleet::Node;
+use crate::support::{Fleet, any_port};
 
 const ONE_OF_EACH: &[&str] = &["--balancers", "1", "--backends", "1", "--threads", "1"];
 const INVALID_ID: &str = "homing_dropped_packets_total{reason=\"invalid_id\"}";
@@ -56,7 +56,7 @@ fn flips(bytes: &[u8], len: usize) -> impl Iterator<Item = Vec<u8>> {
 }
 
 async fn socket() -> UdpSocket {
-    UdpSocket::bind("127.0.0.1:0").await.unwrap()
+    UdpSocket::bind(any_port()).await.unwrap()
 }
 
 async fn receive(socket: &UdpSocket) -> Vec<u8> {
