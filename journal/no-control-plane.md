@@ -31,3 +31,7 @@ All were weighed on paper; only the last was built.
 - **Soft state forgets who needs a key.** Random seeds found two ways to drop one too soon. A drain closed the sessions of phones without coverage, and
   its goodbye then reported no key in use. And balancers that restarted while a worker was paused rotated past its key. Both now leave a *hold*, which
   heartbeats carry, and a balancer with nobody to catch up from assumes the worst for 200 s.
+- **Balancers that restart together cannot vouch for each other.** With old disks and every backend paused, they made each other ready at a
+  stale epoch and dropped valid IDs (seeds 3061953, 6197433, 7092680). Now one needs the epoch from a worker, or from a balancer that has caught up.
+  We first let them give up after 10 s, so as to reset the phones of backends that had all died. Seed 7092680, with a pause of 25 s, still broke P4:
+  no wait tells a dead backend from a paused one. A worker that is itself starting does count, or no new fleet could start.

@@ -53,6 +53,11 @@ pub enum State {
 }
 
 impl State {
+    /// A node can be told to drain before it has caught up, so draining shows nothing.
+    pub(crate) fn has_caught_up(self) -> bool {
+        !matches!(self, Self::Starting | Self::Draining | Self::Stopped)
+    }
+
     pub const fn name(self) -> &'static str {
         match self {
             Self::Starting => "starting",

@@ -74,7 +74,7 @@ impl Balancer {
             return;
         }
         let seen = before(now, SIGHTING_LAG);
-        self.heard_anyone = self.heard_anyone.max(Some(seen));
+        (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
         let member = self.members.by_address.entry(worker).or_default();
         self.history.fleet_ran |= member.contact.heard.is_none();
         if !member.is_deaf(now) && member.port_closed().is_none_or(|closed| closed < seen) {
@@ -95,7 +95,7 @@ impl Balancer {
             }
             return;
         }
-        self.heard_anyone = Some(now);
+        (self.heard_anyone, self.knows_epoch) = (Some(now), true);
         if let Some(incarnation) = member
             .incarnation()
             .filter(|_| run_before != message.stamp.run)
@@ -188,6 +188,7 @@ impl Balancer {
                     self.tell_recent_deaths(now, sender);
                 }
                 self.node.epoch.merge(now, beat.report.epoch, &beat.news);
+                self.knows_epoch |= beat.report.state.has_caught_up();
                 for &address in &beat.balancers {
                     if self.peers.add(now, address) {
                         self.beat_peer(now, address, true);

@@ -74,6 +74,8 @@ pub struct Balancer {
     history: History,
     /// When any other node last gave a sign of life.
     heard_anyone: Option<Time>,
+    /// It has had the epoch from a worker, or from a balancer that had caught up.
+    knows_epoch: bool,
     last_tick: Time,
     /// When it last ran again after a pause.
     woke: Time,
@@ -114,6 +116,7 @@ impl Balancer {
             peers,
             started: now,
             heard_anyone: None,
+            knows_epoch: false,
             last_tick: now,
             woke: Time::ZERO,
             next_tick: now,
@@ -259,7 +262,8 @@ impl Balancer {
 
     /// It hears as many workers as a running balancer does, or has listened for a whole heartbeat.
     fn has_caught_up(&self, now: Time) -> bool {
-        let listened = now - self.started.max(self.woke) >= CATCH_UP && self.heard_anyone.is_some();
+        // Balancers that restart together may all have old disks, and only a paused worker the epoch.
+        let listened = now - self.started.max(self.woke) >= CATCH_UP && self.knows_epoch;
         listened
             || self
                 .peers

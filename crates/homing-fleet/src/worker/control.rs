@@ -99,7 +99,7 @@ impl Worker {
             self.node.emit(Event::Condemned);
             self.reincarnate(now);
             self.beat_all(now);
-        } else if self.state() == State::Starting && beat.report.state != State::Starting {
+        } else if self.state() == State::Starting && beat.report.state.has_caught_up() {
             self.node.set_state(State::Ready);
             self.node.choose_secret(self.links.secrets(now));
             self.mint_under_keys(now);

@@ -378,3 +378,66 @@ fn rotations_that_reach_a_worker_as_one_step_still_hurry_its_renewal() {
     rig.run(secs(2));
     assert_eq!(rig.balancers[0].core.rotate(rig.now), Ok(7));
 }
+
+#[test]
+fn balancers_that_all_lost_the_epoch_wait_for_a_paused_worker() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let mut rig = Rig::busy(3, 2, 6);
+        (0..9).for_each(|_| rig.rotate(0));
+        (0..2).for_each(|index| rig.workers[index].life = Life::Paused);
+        (0..3).for_each(|index| rig.start_balancer(index, disk));
+        // One that drains before it has caught up is no witness either.
+        rig.balancers[2].core.drain(rig.now, secs(5));
+        rig.run(secs(25));
+        for node in &rig.balancers[..2] {
+            assert_eq!(node.core.state(), State::Starting, "{disk:?}");
+        }
+        (0..2).for_each(|index| rig.workers[index].life = Life::Running);
+        rig.until(secs(1), "they serve", |rig| {
+            rig.balancers[..2].iter().all(|node| node.core.is_ready())
+        });
+        rig.assert_flowing();
+        assert_eq!((rig.dropped, rig.deaths().len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_worker_does_not_catch_up_from_a_balancer_that_never_did() {
+    let mut rig = Rig::new(2, 1);
+    (0..9).for_each(|_| rig.rotate(0));
+    rig.balancers[1].life = Life::Paused;
+    rig.start_balancer(0, Disk::Old);
+    rig.balancers[0].core.drain(rig.now, secs(5));
+    rig.start_worker(0, Disk::Old);
+    rig.run(secs(2));
+    assert_eq!(rig.workers[0].core.state(), State::Starting);
+}
+
+#[test]
+fn balancers_that_restart_after_every_backend_died_still_reset_its_phones() {
+    for restarted in [0..1, 0..2] {
+        let mut rig = Rig::busy(2, 2, 4);
+        (0..9).for_each(|_| rig.rotate(0));
+        rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+        (0..2).for_each(|index| rig.workers[index].life = Life::Killed);
+        (restarted.clone()).for_each(|index| rig.start_balancer(index, Disk::Kept));
+        rig.run(secs(2));
+        assert_eq!(rig.balancers[0].core.is_ready(), restarted.len() == 1);
+        // As from a router that has no ready balancer, and so uses them all.
+        let (from, packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+        rig.arrive(0, from, &packet);
+        for _ in 0..2 {
+            rig.run(ms(500));
+            rig.arrive(0, from, &packet);
+        }
+        let answer = rig.arrive(0, from, &packet);
+        assert!(matches!(answer, Action::ToPhone { .. }), "{answer:?}");
+
+        rig.start_worker(2, Disk::Empty);
+        rig.phones.iter_mut().for_each(|phone| phone.dark = false);
+        rig.until(secs(5), "every phone is reset", |rig| {
+            let mut reasons = rig.phones.iter().map(|phone| phone.session.close_reason());
+            reasons.all(|reason| reason == Some(&CloseReason::Reset))
+        });
+    }
+}
