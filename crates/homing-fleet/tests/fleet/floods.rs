@@ -19,7 +19,7 @@ struct Front {
 
 impl Front {
     fn new() -> Self {
-        let mut rig = Rig::new(2, 0);
+        let mut rig = Rig::new(2, 1);
         let view = rig.balancers.first().unwrap().core.view().clone();
         let forwarders = (0..THREADS)
             .map(|_| Forwarder::new(view.clone(), rig.seed()))
