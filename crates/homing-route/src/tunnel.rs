@@ -34,6 +34,16 @@ pub enum Kind {
     Probe = 4,
 }
 
+impl Kind {
+    pub const ALL: [Self; 5] = [
+        Self::ToBackend,
+        Self::ToPhone,
+        Self::Relayed,
+        Self::Control,
+        Self::Probe,
+    ];
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header<Address = SocketAddr> {
     pub kind: Kind,

@@ -28,13 +28,7 @@ fn every_kind_and_family_comes_back() {
         header("192.0.2.1:1000", "203.0.113.7:443"),
         header("[2001:db8::1]:1000", "[2001:db8::7]:443"),
     ] {
-        for kind in [
-            Kind::ToBackend,
-            Kind::ToPhone,
-            Kind::Relayed,
-            Kind::Control,
-            Kind::Probe,
-        ] {
+        for kind in Kind::ALL {
             for len in [0, 1, COVERED_LEN, 1400] {
                 let (header, payload) = (Header { kind, ..addresses }, vec![9; len]);
                 assert_eq!(
@@ -44,6 +38,16 @@ fn every_kind_and_family_comes_back() {
             }
         }
     }
+}
+
+#[test]
+fn the_list_of_kinds_holds_each_that_can_be_read() {
+    let mut bytes = Header::control(0).seal(&KEY, &[]);
+    let readable = (0..64).filter_map(|number| {
+        bytes[1] = number << 2;
+        Some(Header::read_unchecked(&bytes)?.kind)
+    });
+    assert_eq!(Vec::from_iter(readable), Kind::ALL);
 }
 
 #[test]

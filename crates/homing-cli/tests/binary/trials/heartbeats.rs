@@ -138,13 +138,7 @@ async fn a_tunnel_packet_with_a_wrong_mac_has_no_effect() {
         [&header.seal(&key, &payload), &payload[..]].concat()
     };
     let mut count = 0;
-    for kind in [
-        Kind::ToBackend,
-        Kind::ToPhone,
-        Kind::Relayed,
-        Kind::Control,
-        Kind::Probe,
-    ] {
+    for kind in Kind::ALL {
         for node in [balancer, backend] {
             // An epoch would be taken from any packet that passed.
             let (true_one, foreign) = (
