@@ -49,3 +49,13 @@ A MAC over the whole packet would make the kernel program read every byte. Cover
 bytes of payload ties the addresses to one ID and some of its ciphertext, and QUIC authenticates the rest. SipHash-2-4
 takes 17 ns for 32 bytes in user space and 61 ns in BPF, and needs no tables. SipHash-1-3 would have saved 11 of 24
 rounds, but it is not meant as a MAC.
+
+## IDs at the edges of a move
+
+- **A retirement can overtake a move** (seed 6094866). A rotation retired the ID of a path that was being validated, a raced copy of the retirement
+  arrived first, and the move's packets were dropped: half a second lost. A spent block of IDs now stays listed for 1 s. Its key is given up at
+  once, since keeping that too would add a second to every rotation that waits. A listed ID draws no reset, so no token is disclosed sooner.
+- **An answer need not bring IDs** (seed 6040647). Through a 9 s outage a phone spent its pool on new paths. The first answer came on its active path,
+  which had rebound, and held only a challenge. The next move ended the session. Only a padded challenge brings IDs to an address that is not
+  validated, so a client that is short of them now sends one at each probe timeout. Padding every packet while short would close the remaining
+  window, in which new data gets through before a probe. But a client is short for good if its server keeps a small pool.

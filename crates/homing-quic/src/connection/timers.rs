@@ -141,6 +141,9 @@ impl Connection {
         }
         self.recovery.on_probe_timeout();
         if space == Space::Data {
+            self.with_paths(now, |paths, context| {
+                paths.client().map(|paths| paths.on_probe_timeout(context))
+            });
             return self.owe_probes(now, space, 2);
         }
         // A handshake's flight is short, so all of it goes again.

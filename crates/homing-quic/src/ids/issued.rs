@@ -15,14 +15,19 @@ const ISSUE_INTERVAL: u64 = 20_000;
 const ISSUE_BURST: u64 = 128;
 /// Old IDs are forgotten this long after a client is seen to have moved on to new ones.
 const STRAGGLERS: u64 = 3_000_000;
+/// A retirement may overtake a move's packets on a slower path, so a spent block still leads to its
+/// session for this long.
+const LATE_PACKETS: u64 = 1_000_000;
 
 /// The listener's side of issuing, for one session.
 pub(crate) trait IdSource {
     fn generation(&self) -> u32;
     /// A new block, whose IDs lead to this session from now on.
     fn reserve(&mut self) -> Option<Serial>;
-    /// The client holds no ID of this block any more, and never will.
+    /// The client holds no ID of this block any more, so its key need not be kept.
     fn release(&mut self, block: Serial);
+    /// A released block's IDs lead to this session no more.
+    fn forget(&mut self, block: Serial);
     fn mint(&self, serial: Serial) -> Option<([u8; SERVER_ID_LEN], ResetToken)>;
 }
 
@@ -35,9 +40,26 @@ struct Block {
     /// A bit for each held ID whose frame is to be sent.
     unsent: u32,
     issued: u32,
+    /// `Time::NEVER` until it is released.
+    forget_at: Time,
 }
 
 impl Block {
+    fn new(base: Serial, first_sequence: u64) -> Self {
+        Self {
+            base,
+            first_sequence,
+            held: 0,
+            unsent: 0,
+            issued: 0,
+            forget_at: Time::NEVER,
+        }
+    }
+
+    fn is_released(&self) -> bool {
+        self.forget_at != Time::NEVER
+    }
+
     /// Writes one ID's frame, unless its key is gone, and returns its sequence number.
     fn write(
         &self,
@@ -82,7 +104,7 @@ pub(crate) struct IssuedIds {
     retire_prior_to: u64,
     /// The rate limit's virtual clock: each ID moves it on by `ISSUE_INTERVAL`.
     issue_clock: Time,
-    /// When the pool, which is short, may be filled.
+    /// When the pool, which is short, may be filled, or a spent block forgotten.
     refill_at: Option<Time>,
     retire_by: Option<Time>,
     /// The client has acted on the Retire Prior To, whether or not it has retired every old ID.
@@ -98,11 +120,9 @@ impl IssuedIds {
     /// `first` is the ID of the handshake.
     pub fn new(first: Serial) -> Self {
         let block = Block {
-            base: first,
-            first_sequence: 0,
             held: 1,
-            unsent: 0,
             issued: 1,
+            ..Block::new(first, 0)
         };
         Self {
             blocks: smallvec![block],
@@ -177,21 +197,16 @@ impl IssuedIds {
             self.next_sequence += 1;
             self.issue_clock = self.issue_clock.max(now).after(ISSUE_INTERVAL);
         }
-        let newest = self.blocks.last().map(|block| block.base);
-        self.blocks.retain(|block| {
-            let keep = block.held != 0 || Some(block.base) == newest;
-            if !keep {
-                source.release(block.base);
-            }
-            keep
-        });
-        self.blocks.shrink_to_fit();
+        self.give_back_spent(now, source);
     }
 
     pub fn release_all(&mut self, source: &mut dyn IdSource) {
-        self.blocks
-            .drain(..)
-            .for_each(|block| source.release(block.base));
+        for block in self.blocks.drain(..) {
+            if !block.is_released() {
+                source.release(block.base);
+            }
+            source.forget(block.base);
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -299,27 +314,38 @@ impl IssuedIds {
         }
     }
 
+    fn give_back_spent(&mut self, now: Time, source: &mut dyn IdSource) {
+        let newest = self.blocks.last().map(|block| block.base);
+        self.blocks.retain(|block| {
+            if block.held == 0 && Some(block.base) != newest && !block.is_released() {
+                source.release(block.base);
+                block.forget_at = now.after(LATE_PACKETS);
+            }
+            let keep = now < block.forget_at;
+            if !keep {
+                source.forget(block.base);
+            }
+            keep
+        });
+        self.blocks.shrink_to_fit();
+        let released = self.blocks.iter().filter(|block| block.is_released());
+        self.refill_at = (released.map(|block| block.forget_at).chain(self.refill_at)).min();
+    }
+
     /// Whether IDs of an older generation are held that the client has not been told to retire.
     fn is_outdated(&self, generation: u32) -> bool {
         let mut current = self
             .blocks
             .iter()
             .filter(|block| block.first_sequence >= self.retire_prior_to);
-        current.any(|block| block.base.generation < generation)
+        current.any(|block| block.base.generation < generation && !block.is_released())
     }
 
     fn add_block(&mut self, source: &mut dyn IdSource) -> bool {
         let Some(base) = source.reserve() else {
             return false;
         };
-        let first_sequence = self.next_sequence;
-        self.blocks.push(Block {
-            base,
-            first_sequence,
-            held: 0,
-            unsent: 0,
-            issued: 0,
-        });
+        self.blocks.push(Block::new(base, self.next_sequence));
         true
     }
 

@@ -98,10 +98,13 @@ impl<I: IdIssuer> IdSource for SessionDirectory<'_, I> {
         Some(block)
     }
 
-    fn release(&mut self, block: Serial) {
+    fn forget(&mut self, block: Serial) {
         if Some(block) != self.first {
             self.directory.forget(block);
         }
+    }
+
+    fn release(&mut self, block: Serial) {
         if let Some(count) = self.directory.held.get_mut(&block.generation) {
             *count -= 1;
             if *count == 0 {

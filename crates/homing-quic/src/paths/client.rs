@@ -111,6 +111,14 @@ impl ClientPaths {
         self.last_heard = now;
     }
 
+    /// The active path is silent. Only a challenge brings IDs back with the first answer, which
+    /// may be the last before the next move.
+    pub fn on_probe_timeout(&mut self, context: &mut Context<'_>) {
+        if let Some(active) = self.active.as_mut().filter(|_| context.wants_ids()) {
+            active.challenge_at = active.challenge_at.min(context.now);
+        }
+    }
+
     /// Whether new small messages would be copied to the next path.
     pub fn is_copying(&self) -> bool {
         self.next.is_some() && self.copies_left > 0

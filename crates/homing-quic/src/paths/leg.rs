@@ -122,7 +122,7 @@ impl Leg {
         }
         // Between Homing's ends the first data tests the path's size, and probes stay small. There,
         // padding asks for IDs to come back with the response, and pays for them.
-        probe.with_ids = context.homing && probe.challenge.is_some() && context.ids.is_low();
+        probe.with_ids = probe.challenge.is_some() && context.wants_ids();
         probe.padded = probe.with_ids || (!context.homing && !probe.is_empty());
         probe
     }

@@ -158,6 +158,13 @@ pub(crate) struct Context<'a> {
     pub homing: bool,
 }
 
+impl Context<'_> {
+    /// Whether a client's challenges should ask for IDs.
+    fn wants_ids(&self) -> bool {
+        self.homing && self.ids.is_low()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) enum Paths {
     Client(Box<ClientPaths>),

@@ -283,3 +283,47 @@ fn a_move_after_a_rotation_gets_one_id_and_the_renewal_replaces_the_rest() {
     world.run(1000);
     assert_eq!(world.server.listener.oldest_generation(), Some(1));
 }
+
+#[test]
+fn a_packet_that_its_ids_retirement_overtook_counts_for_one_second() {
+    for (delay_ms, expected) in [(900, Received::Handled), (1100, Received::NoSession)] {
+        let mut world = Setup::new(20).connect();
+        // The first block of IDs is never forgotten, so leave it behind.
+        world.rotate_and_renew();
+        world.run(2000);
+        let mut late = world.phone.session.forge(world.now, &[0x01]);
+        world.rotate_and_renew();
+        let retired = |world: &mut World| world.server.listener.oldest_generation() == Some(2);
+        assert!(world.run_until(100, retired).is_some());
+        world.run(delay_ms);
+        let address = world.address(0);
+        assert_eq!(
+            world.server.receive(world.now, address, &mut late),
+            expected
+        );
+    }
+}
+
+#[test]
+fn the_first_answer_after_an_outage_refills_the_pool_even_after_a_rebinding() {
+    let mut world = with_pool(TransportConfig::default().id_pool);
+    world.link().up = false;
+    for _ in 0..20 {
+        let tried = world.soft_move(60);
+        world.lose_path(tried);
+        world.run(200);
+    }
+    world.phone.local = 0;
+    world.run(5000);
+    assert_eq!(world.phone.session.stats().spare_ids, 3);
+    world.rebind();
+    world.link().up = true;
+    let received = |world: &World| world.phone.session.stats().bytes_received;
+    let before = received(&world);
+    assert!(
+        world
+            .run_until(3000, |world| received(world) > before)
+            .is_some()
+    );
+    assert_eq!(world.phone.session.stats().spare_ids, 23);
+}
