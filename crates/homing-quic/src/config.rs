@@ -28,7 +28,8 @@ pub struct TransportConfig {
     pub id_pool: u32,
     /// The largest UDP payload to probe for, from 1,200 to `MAX_DATAGRAM`.
     pub max_datagram: u16,
-    /// How many times challenges, responses and the first small flight of a move are sent.
+    /// How many times challenges, responses and the first small flight of a move are sent,
+    /// not counting a last chance when no answer comes.
     pub move_copies: u8,
     /// Offer Homing's extensions. Without them, this end behaves towards any peer as to a stock one.
     pub extensions: bool,

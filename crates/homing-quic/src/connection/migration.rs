@@ -59,6 +59,7 @@ impl Connection {
                 .on_new_path(change.rtt, self.paths.is_server());
         } else if let Some(rtt) = change.rtt {
             self.recovery.on_path_timed(rtt);
+            self.gate.cancel_last_chances();
         }
         if change.switched || change.challenged {
             // A server moves only on a non-probing packet.

@@ -104,6 +104,10 @@ impl Connection {
     /// RFC 9002 §6.2.1 and §6.2.2.1.
     fn recovery_deadline(&self) -> (Time, Space) {
         let Some(handshake) = self.handshake.as_ref().filter(|_| !self.confirmed) else {
+            // Until a new path answers, its challenges are the probes, and carry the small messages.
+            if !self.paths.is_answered() {
+                return (Time::NEVER, Space::Data);
+            }
             return (
                 self.recovery.deadline(Space::Data, &self.data.sent),
                 Space::Data,

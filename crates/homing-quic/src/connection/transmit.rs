@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{COPY_GAP, Cargo, Destination, Paths, Probe, Repeat};
+use crate::paths::{Cargo, Destination, Paths, Probe, Repeat, Schedule};
 use crate::recovery::{Delivery, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -16,9 +16,6 @@ const UNANSWERED_WINDOW: u64 = 2400;
 /// Keeps an acknowledgement from crowding out data, or a probe's copy out of its budget.
 const MAX_ACK: usize = 160;
 const MAX_PROBE_ACK: usize = 16;
-
-/// A server's copy of data waits this long at most for the acknowledgement that makes it needless.
-const AFFORDABLE_WAIT: u64 = 60_000;
 
 /// What the next 1-RTT packet on the active path may hold.
 #[derive(Clone, Copy, Default)]
@@ -129,7 +126,9 @@ impl Connection {
                 if follows_up && out.len() == start {
                     out.try_varints(&[kind::PADDING]);
                 }
-                repeated |= contents.tracked && plan.small && session.gate.take_first_flight(now);
+                repeated |= plan.small
+                    && has_stream_data(&contents.frames)
+                    && session.gate.take_first_flight(now);
                 contents
             });
         }
@@ -152,14 +151,20 @@ impl Connection {
 
     /// For the 1-RTT packet that was just sealed.
     fn repeat_last(&self, repeated: bool, probe: &Probe) -> Repeat {
-        if !repeated {
-            return Repeat::NEVER;
+        let copies = self.config.move_copies.saturating_sub(1);
+        if !repeated || copies == 0 {
+            return Repeat::default();
         }
-        let ack_wait = self.recovery.ack_wait();
-        let can_wait = self.paths.is_server() && !probe.repeated && ack_wait <= AFFORDABLE_WAIT;
+        let schedule = if self.paths.is_server() && !probe.repeated {
+            let (rtt, ack_wait) = (self.recovery.rtt(), self.recovery.ack_wait());
+            Schedule::first_messages(copies, rtt, ack_wait, self.homing)
+        } else if probe.challenge.is_some() && !self.paths.is_answered() {
+            Schedule::opening(copies)
+        } else {
+            Schedule::prompt(copies)
+        };
         Repeat {
-            times: self.config.move_copies,
-            gap: if can_wait { ack_wait } else { COPY_GAP },
+            schedule,
             number: self.data.sent.next_number.saturating_sub(1),
             challenge: probe.challenge,
         }
@@ -243,9 +248,7 @@ impl Connection {
             self.streams.write_frames(out, &mut frames, plan.bulk);
         }
         if plan.small
-            && frames
-                .iter()
-                .any(|frame| matches!(frame, SentFrame::Stream { .. }))
+            && has_stream_data(&frames)
             && let Some(paths) = self.paths.client().filter(|_| self.homing)
         {
             paths.on_small_sent(now);
@@ -358,7 +361,13 @@ impl Connection {
             &mut self.paths,
             (active.route, Cargo::Data),
             &buffer[..len],
-            Repeat::NEVER,
+            Repeat::default(),
         )
     }
+}
+
+fn has_stream_data(frames: &SentFrames) -> bool {
+    frames
+        .iter()
+        .any(|frame| matches!(frame, SentFrame::Stream { .. }))
 }

@@ -57,6 +57,8 @@ pub(super) struct Candidate {
     /// The challenge that is due was drawn by a packet, not by the timer.
     drawn: bool,
     repeats_left: u8,
+    /// It has had the probe that a move waits on. Later ones are single, and back off.
+    hurried: bool,
 }
 
 impl Candidate {
@@ -78,6 +80,7 @@ impl Candidate {
             challenge_at: Time::NEVER,
             drawn: false,
             repeats_left: 0,
+            hurried: false,
         }
     }
 
@@ -89,7 +92,7 @@ impl Candidate {
         self.original |= arrival.fresh;
         if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {
             if self.claim.is_none() {
-                self.first_heard = now;
+                (self.first_heard, self.hurried) = (now, false);
             }
             self.claim = Some(Claim {
                 number: arrival.number,
@@ -133,20 +136,14 @@ impl Candidate {
 
     /// Decides whether a packet that did not move the session draws a challenge.
     pub fn consider_challenge(&mut self, now: Time, arrival: &Arrival) -> bool {
-        let proven = self.proof.is_some_and(|proof| {
-            proof.id == arrival.id && now < proof.answered.after(PROOF_REFRESH)
-        });
+        let proof = self.proof.filter(|proof| proof.id == arrival.id);
+        let proven = proof.is_some_and(|proof| now < proof.answered.after(PROOF_REFRESH));
         let earliest = self
             .last_challenge
             .map_or(now, |last| last.after(CHALLENGE_INTERVAL).max(now));
-        // What comes too soon waits its turn if no timed repeat would serve it: they have run out,
-        // or an answer stopped them that proves nothing for this packet's ID.
-        let outgrown = self.proof.is_some_and(|proof| proof.id != arrival.id);
-        let unserved = arrival.fresh
-            && arrival.non_probing
-            && self.challenge_at == Time::NEVER
-            && self.standing(now).is_none();
-        if (earliest > now && !outgrown && !unserved)
+        // What comes too soon waits its turn, unless a proof or a coming challenge will serve it.
+        let served = proof.is_some() || self.challenge_at != Time::NEVER;
+        if (earliest > now && served)
             || (proven && !arrival.non_probing && arrival.challenges.is_empty())
         {
             return false;
@@ -170,6 +167,21 @@ impl Candidate {
             self.repeats_left -= 1;
         }
         Some(std::mem::take(&mut self.drawn))
+    }
+
+    /// Whether the probe that is leaving is the one that a move waits on. If so, the challenge is
+    /// repeated after `last_chance`, which makes up for a lost response too.
+    pub fn take_hurry(&mut self, now: Time, last_chance: Option<u64>) -> bool {
+        if self.mere_replay || std::mem::replace(&mut self.hurried, true) {
+            return false;
+        }
+        if let Some(wait) = last_chance.filter(|_| self.original && self.claim.is_some())
+            && now.after(wait) < self.challenge_at
+        {
+            self.challenge_at = now.after(wait);
+            self.repeats_left = TIMED_REPEATS;
+        }
+        true
     }
 
     pub fn is_due(&self, now: Time) -> bool {

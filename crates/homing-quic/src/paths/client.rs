@@ -78,7 +78,7 @@ impl ClientPaths {
                 .standby
                 .take_if(|leg| leg.local == local)
                 .unwrap_or(Leg::new(now, local));
-            leg.since = now;
+            (leg.since, leg.former_rtt) = (now, context.rtt);
             leg.rest(now);
             self.next = Some(leg);
             (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
@@ -195,7 +195,10 @@ impl ClientPaths {
                     .challenges
                     .iter()
                     .for_each(|data| leg.owed.push(data));
-                leg.challenged = to_validate.then_some(now).or(leg.challenged);
+                if to_validate {
+                    leg.crossed = last_challenged.is_some_and(|at| now < at.after(context.rtt));
+                    leg.challenged = Some(now);
+                }
             }
             let local = leg.local;
             if is_active {
@@ -210,7 +213,7 @@ impl ClientPaths {
                         took: now - leg.since,
                     }));
                 }
-                change.challenged = is_here && to_validate;
+                change.challenged = is_here && to_validate && !leg.crossed;
                 let settled = |at: Time| at.max(leg.since).after(2 * context.rtt + SAME_MOVE) < now;
                 if change.challenged && last_challenged.is_some_and(settled) {
                     context

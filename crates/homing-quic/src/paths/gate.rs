@@ -1,11 +1,9 @@
 //! The send gate. Every datagram of a session leaves through `Gate::pass`, which spends the budget
 //! of an unvalidated address (RFC 9000 §8), and repeats the few packets that a move waits on.
 
-use super::Paths;
+use super::{Paths, Schedule};
 use crate::{Route, Time, Transmit};
 
-/// Far enough apart to escape a short burst of loss.
-pub(crate) const COPY_GAP: u64 = 2_000;
 const MAX_WAITING: usize = 16;
 /// How many packets make the first flight of a move, and how soon they must follow it.
 const FIRST_FLIGHT: u8 = 3;
@@ -54,22 +52,12 @@ pub(crate) enum Cargo {
     Data,
 }
 
-/// How often to send a datagram, and what would show that the first has arrived.
-#[derive(Clone, Copy, Debug)]
+/// When to send a datagram again, by default never, and what would show that it has arrived.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Repeat {
-    pub times: u8,
-    pub gap: u64,
+    pub schedule: Schedule,
     pub number: u64,
     pub challenge: Option<u64>,
-}
-
-impl Repeat {
-    pub const NEVER: Self = Self {
-        times: 1,
-        gap: 0,
-        number: 0,
-        challenge: None,
-    };
 }
 
 #[derive(Debug)]
@@ -102,11 +90,12 @@ impl Gate {
         if !paths.permit(route, cargo, datagram.len()) {
             return None;
         }
-        for copy in (1..u64::from(repeat.times)).take(MAX_WAITING - self.waiting.len()) {
-            let due = now.after(copy * repeat.gap);
+        if let Some(wait) = repeat.schedule.wait()
+            && self.waiting.len() < MAX_WAITING
+        {
             self.waiting.push(Copy {
                 of: repeat,
-                due,
+                due: now.after(wait),
                 route,
                 cargo,
                 bytes: datagram.into(),
@@ -132,13 +121,13 @@ impl Gate {
             if self.waiting.is_empty() {
                 self.waiting = Vec::new();
             }
-            if let Some(transmit) = self.pass(
-                now,
-                paths,
-                (copy.route, copy.cargo),
-                &copy.bytes,
-                Repeat::NEVER,
-            ) {
+            let rest = Repeat {
+                schedule: copy.of.schedule.rest(),
+                ..copy.of
+            };
+            if let Some(transmit) =
+                self.pass(now, paths, (copy.route, copy.cargo), &copy.bytes, rest)
+            {
                 buffer[..transmit.len].copy_from_slice(&copy.bytes);
                 return Some(transmit);
             }
@@ -161,6 +150,13 @@ impl Gate {
         }
     }
 
+    pub fn cancel_last_chances(&mut self) {
+        self.waiting
+            .iter_mut()
+            .for_each(|copy| copy.of.schedule.last_chance = None);
+        self.cancel_needless_copies(|repeat| repeat.schedule.copies == 0);
+    }
+
     pub fn cancel_copies(&mut self) {
         self.waiting = Vec::new();
     }
@@ -170,9 +166,11 @@ impl Gate {
         self.first_flight_left = FIRST_FLIGHT;
     }
 
-    /// Whether a copy is still to go by `route`.
+    /// Whether a copy is still to go by `route`, other than a last chance.
     pub fn has_copy_for(&self, route: Route) -> bool {
-        self.waiting.iter().any(|copy| copy.route == route)
+        self.waiting
+            .iter()
+            .any(|copy| copy.route == route && copy.of.schedule.copies > 0)
     }
 
     pub fn in_first_flight(&self, now: Time) -> bool {

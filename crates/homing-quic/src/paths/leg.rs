@@ -8,8 +8,8 @@ use crate::{Event, PathEvent, Time};
 /// A move cannot afford the second that RFC 9000 §8.2.1 allows between challenges.
 const FIRST_RETRY: u64 = 100_000;
 const LONGEST_RETRY: u64 = 1_000_000;
-/// A move that has needed more is waiting in a queue, which copies would only lengthen.
-const TRIES_WITH_COPIES: u8 = 3;
+/// The same, if the path before was slower than that. The cause may be a queue before the fleet.
+const LONGEST_SLOW_RETRY: u64 = 2_000_000;
 const UNRESPONSIVE_AFTER: u64 = 3_000_000;
 
 #[derive(Debug)]
@@ -26,6 +26,10 @@ pub(super) struct Leg {
     /// When the server last asked to validate it.
     pub challenged: Option<Time>,
     pub challenge_at: Time,
+    /// That challenge left the server before our response to an earlier one could reach it.
+    pub crossed: bool,
+    /// The round trip of the path that the client is leaving for this one.
+    pub former_rtt: u64,
     tries: u8,
     reported_unresponsive: bool,
 }
@@ -40,6 +44,8 @@ impl Leg {
             owed: ProbeData::default(),
             challenged: None,
             challenge_at: now,
+            crossed: false,
+            former_rtt: 0,
             tries: 0,
             reported_unresponsive: false,
         }
@@ -49,6 +55,7 @@ impl Leg {
     pub fn restart(&mut self, now: Time, first_challenge: Time) {
         *self = Self {
             id: self.id,
+            former_rtt: self.former_rtt,
             challenge_at: first_challenge,
             ..Self::new(now, self.local)
         };
@@ -99,17 +106,14 @@ impl Leg {
 
         let mut probe = Probe {
             responses,
-            repeated: decisive && self.tries <= TRIES_WITH_COPIES,
+            repeated: decisive && !self.crossed,
             with_copies: decisive,
             ..Probe::default()
         };
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::NewPath, self.local));
             probe.repeated |= self.tries == 0;
-
-            let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(FIRST_RETRY);
-            self.challenge_at =
-                now.after((first << self.tries.min(4)).min(LONGEST_RETRY.max(first)));
+            self.challenge_at = now.after(self.retry_wait());
             self.tries = self.tries.saturating_add(1);
             if self.rtt.is_none()
                 && now >= self.since.after(UNRESPONSIVE_AFTER)
@@ -125,5 +129,15 @@ impl Leg {
         probe.with_ids = probe.challenge.is_some() && context.wants_ids();
         probe.padded = probe.with_ids || (!context.homing && !probe.is_empty());
         probe
+    }
+
+    fn retry_wait(&self) -> u64 {
+        let first = self.rtt.map_or(0, |rtt| 3 * rtt / 2).max(FIRST_RETRY);
+        let backed_off = (first << self.tries.min(4)).min(LONGEST_RETRY.max(first));
+        // Only the first retry can meet the handover bound, so only it assumes a quick path.
+        match self.tries {
+            0 => first,
+            _ => backed_off.max(self.former_rtt.min(LONGEST_SLOW_RETRY)),
+        }
     }
 }

@@ -9,6 +9,7 @@ mod challenge;
 mod client;
 mod gate;
 mod leg;
+mod repeats;
 #[cfg(feature = "server")]
 mod reply_ids;
 #[cfg(feature = "server")]
@@ -18,8 +19,9 @@ use smallvec::SmallVec;
 
 pub(crate) use self::challenge::SessionKey;
 pub(crate) use self::client::ClientPaths;
-pub(crate) use self::gate::{COPY_GAP, Cargo, Gate, Repeat, less_late_reset};
+pub(crate) use self::gate::{Cargo, Gate, Repeat, less_late_reset};
 pub use self::gate::{LATE_RESET_LEN, SMALL_DATAGRAM};
+pub(crate) use self::repeats::Schedule;
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
 use crate::event_queue::EventQueue;

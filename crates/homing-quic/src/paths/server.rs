@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use super::candidate::{CHALLENGE_INTERVAL, Candidate};
 use super::challenge::Purpose;
 use super::gate::Budget;
+use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
 use super::{Arrival, Cargo, Change, Context, Destination, Probe, ProbeData};
 use crate::{Event, PathEvent, Route, Time};
@@ -13,8 +14,6 @@ use crate::{Event, PathEvent, Route, Time};
 const KEPT_CANDIDATES: usize = 8;
 /// Between one round of sending and the next there may be more, so that none misses its challenge.
 const MAX_CANDIDATES: usize = 128;
-/// A move that drags on for longer is late anyway, and may be waiting in a queue.
-const COPIES_WITHIN: u64 = 250_000;
 /// Tries at the full-size validation that follows a small one (RFC 9000 §8.2.1).
 const SIZE_CHECKS: u8 = 3;
 
@@ -210,6 +209,14 @@ impl ServerPaths {
         };
         let candidate = &mut self.candidates[index];
         let drawn = candidate.take_challenge(now, context.rtt);
+        // After a rebinding the ID is the same, and so is the network.
+        let is_rebinding = candidate.id == self.reply_ids.active().0;
+        let rtt = if is_rebinding {
+            context.rtt
+        } else {
+            UNTIMED_RTT
+        };
+        let last_chance = last_chance(rtt).filter(|_| context.homing && drawn.is_some());
         let responses = std::mem::take(&mut candidate.owed);
         let probe = Probe {
             challenge: drawn.map(|_| {
@@ -219,10 +226,7 @@ impl ServerPaths {
             }),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),
-
-            repeated: drawn != Some(false)
-                && !candidate.mere_replay
-                && now <= candidate.first_heard.after(COPIES_WITHIN),
+            repeated: drawn != Some(false) && candidate.take_hurry(now, last_chance),
             // A client whose window is full may be unable to respond until it is acknowledged.
             with_ack: candidate.claim.is_some(),
             with_copies: false,

@@ -167,6 +167,54 @@ fn any_one_lost_packet_of_a_move_costs_no_timeout() {
 }
 
 #[test]
+fn losing_a_packet_of_a_move_and_its_copy_stays_within_the_bound() {
+    for rtt in [20, 60, 96] {
+        // A phone cannot repeat the first packet of a rebinding, since it knows of none.
+        let legs = (0..4)
+            .map(|leg| (true, leg))
+            .chain((1..4).map(|leg| (false, leg)));
+        for (is_hard, leg) in legs {
+            let mut world = Setup::new(rtt).connect();
+            if is_hard {
+                world.hard_move(rtt);
+            } else {
+                world.rebind();
+            }
+            world.phone.send(0, 32);
+            let start = world.now;
+            if leg > 0 {
+                world.run(leg * rtt / 2 - 1);
+            }
+            world.link().loss = 1.0;
+            world.run(4);
+            world.link().loss = 0.0;
+            world.await_echo(1000);
+            let excess = world.now.micros_since(start) / 1000 - rtt;
+            assert!(
+                (rtt + 10..=165).contains(&excess),
+                "{excess} ms on a path of {rtt}, hard: {is_hard}, leg {leg}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_move_behind_a_long_queue_takes_under_twice_the_packets_of_a_quick_one() {
+    let datagrams = |rtt| {
+        let mut world = Setup::new(60).connect();
+        world.hard_move(rtt);
+        world.echo(32);
+        world.run(10_000);
+        let before = world.network.carried;
+        world.hard_move(rtt);
+        world.echo(32);
+        world.run(10_000);
+        world.network.carried - before
+    };
+    assert_eq!([40, 2000].map(datagrams), [9, 17]);
+}
+
+#[test]
 fn a_standby_path_takes_over_in_one_round_trip_for_as_long_as_it_is_refreshed() {
     let mut world = Setup::new(20).connect();
     let cell = world.network.add_link(700);

@@ -37,6 +37,8 @@ pub struct Network {
     pub fresh_racers: usize,
     /// Bytes that the server received from an address, and sent to it.
     pub totals: HashMap<SocketAddr, (usize, usize)>,
+    /// Datagrams that either end has put on a link.
+    pub carried: u64,
     flying: BTreeMap<(Time, u64), Flying>,
     serial: u64,
     addresses: u32,
@@ -51,6 +53,7 @@ impl Network {
             fresh_racers: 0,
             totals: HashMap::new(),
             flying: BTreeMap::new(),
+            carried: 0,
             serial: 0,
             addresses: 0,
         }
@@ -140,6 +143,7 @@ impl Network {
 
     fn carry(&mut self, now: Time, link: usize, to_server: bool, bytes: &[u8]) {
         const QUEUE: u64 = 2_000_000;
+        self.carried += 1;
         let link = &mut self.links[link];
         let busy = &mut link.busy_until[usize::from(to_server)];
         if !link.up || bytes.len() > link.mtu || *busy > now.after(QUEUE) {
