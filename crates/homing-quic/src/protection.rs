@@ -149,7 +149,7 @@ impl DataKeys {
         packet: &mut [u8],
         number_offset: usize,
         (expected, next_sent): (u64, u64),
-        grace: u64,
+        grace: impl FnOnce() -> u64,
     ) -> Option<Opened> {
         let opened = Opened::unmask(
             &*self.current.remote.header,
@@ -180,7 +180,7 @@ impl DataKeys {
         }
         if opened.phase() == self.phase {
             if let (None, Some(previous)) = (self.first_received, &mut self.previous) {
-                previous.until = now.after(grace);
+                previous.until = now.after(grace());
             }
             self.first_received = Some(self.first_received.unwrap_or(u64::MAX).min(opened.number));
         }

@@ -10,6 +10,6 @@ mod send;
 mod socket;
 mod sys;
 
-pub use recv::{Datagram, Datagrams, RecvBatch};
+pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use send::{Envelope, SendBatch, Sent};
 pub use socket::{Options, Socket};

@@ -22,6 +22,14 @@ pub struct Datagram<'a> {
     pub bytes: &'a mut [u8],
 }
 
+/// What datagrams that arrived joined have in common. See [`Datagram`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Passage {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub ecn: u8,
+}
+
 /// Buffers for one call of [`Socket::recv`].
 pub struct RecvBatch {
     bytes: Box<[u8]>,
@@ -30,10 +38,9 @@ pub struct RecvBatch {
     messages: Box<[libc::mmsghdr]>,
     filled: usize,
     runs: Vec<Run>,
-    /// Where `take` goes on, and what it last gave.
+    /// Where `take` goes on.
     next_run: usize,
     next_offset: usize,
-    taken: Vec<Run>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +74,6 @@ impl RecvBatch {
             runs: Vec::new(),
             next_run: 0,
             next_offset: 0,
-            taken: Vec::new(),
         }
     }
 
@@ -79,13 +85,27 @@ impl RecvBatch {
     /// What the last call received, in order. Empty datagrams are skipped.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Datagram<'_>> {
         let (runs, bytes) = (&self.runs, &mut self.bytes);
-        Datagrams { runs, bytes }.into_iter_mut()
+        let (skip, end) = (0, usize::MAX);
+        let all = Datagrams {
+            runs,
+            bytes,
+            skip,
+            end,
+        }
+        .into_iter_mut();
+        all.map(|(&Passage { from, to, ecn }, bytes)| Datagram {
+            from,
+            to,
+            ecn,
+            bytes,
+        })
     }
 
     /// The next datagrams that no earlier call has taken: at most `count`, and none after the one
     /// that reaches `len` bytes.
     pub fn take(&mut self, mut count: usize, mut len: usize) -> Datagrams<'_> {
-        self.taken.clear();
+        let (first, skip) = (self.next_run, self.next_offset);
+        let (mut after, mut end) = (first, 0);
         while count > 0
             && len > 0
             && let Some(run) = self.runs.get(self.next_run)
@@ -96,19 +116,20 @@ impl RecvBatch {
                 false => count.min(len.min(left).div_ceil(run.segment_len)),
             };
             let part = left.min(segments * run.segment_len);
-            self.taken.push(Run {
-                start,
-                len: part,
-                ..*run
-            });
+            (after, end) = (self.next_run + 1, start + part);
             (count, len) = (count - segments, len.saturating_sub(part));
             self.next_offset += part;
             if part == left {
                 (self.next_run, self.next_offset) = (self.next_run + 1, 0);
             }
         }
-        let (runs, bytes) = (&self.taken, &mut self.bytes);
-        Datagrams { runs, bytes }
+        let (runs, bytes) = (&self.runs[first..after], &mut self.bytes);
+        Datagrams {
+            runs,
+            bytes,
+            skip,
+            end,
+        }
     }
 
     /// Whether `take` would give any.
@@ -126,26 +147,22 @@ impl RecvBatch {
 pub struct Datagrams<'a> {
     runs: &'a [Run],
     bytes: &'a mut [u8],
+    /// How much of the first run is left out, and where in `bytes` the last one is cut off.
+    skip: usize,
+    end: usize,
 }
 
 impl<'a> Datagrams<'a> {
-    pub fn payloads(&self) -> impl Iterator<Item = &[u8]> {
-        let payloads = |run: &Run| self.bytes[run.start..][..run.len].chunks(run.segment_len);
-        self.runs.iter().flat_map(payloads)
-    }
-
-    pub fn into_iter_mut(self) -> impl Iterator<Item = Datagram<'a>> {
-        let (mut rest, mut rest_start) = (self.bytes, 0);
+    pub fn into_iter_mut(self) -> impl Iterator<Item = (&'a Passage, &'a mut [u8])> {
+        let (mut rest, mut rest_start, mut skip) = (self.bytes, 0, self.skip);
         self.runs.iter().flat_map(move |run| {
-            let from_run = &mut std::mem::take(&mut rest)[run.start - rest_start..];
-            let (bytes, after) = from_run.split_at_mut(run.len);
-            (rest, rest_start) = (after, run.start + run.len);
-            bytes.chunks_mut(run.segment_len).map(|bytes| Datagram {
-                from: run.from,
-                to: run.to,
-                ecn: run.ecn,
-                bytes,
-            })
+            let start = run.start + std::mem::take(&mut skip);
+            let end = self.end.min(run.start + run.len);
+            let from_run = &mut std::mem::take(&mut rest)[start - rest_start..];
+            let (bytes, after) = from_run.split_at_mut(end - start);
+            (rest, rest_start) = (after, end);
+            let datagrams = bytes.chunks_mut(run.segment_len);
+            datagrams.map(|bytes| (&run.passage, bytes))
         })
     }
 }
@@ -153,9 +170,7 @@ impl<'a> Datagrams<'a> {
 /// Datagrams that arrived joined: all of one length, but for a shorter last one.
 #[derive(Clone, Copy)]
 struct Run {
-    from: SocketAddr,
-    to: SocketAddr,
-    ecn: u8,
+    passage: Passage,
     segment_len: usize,
     /// In the batch's bytes.
     start: usize,
@@ -163,6 +178,7 @@ struct Run {
 }
 
 impl Run {
+    #[inline]
     fn read(message: &libc::mmsghdr, slot: &Slot, start: usize, local: SocketAddr) -> Self {
         let len = message.msg_len as usize;
         let (mut to, mut ecn, mut segment_len) = (local, 0, len);
@@ -187,9 +203,11 @@ impl Run {
             }
         }
         Self {
-            from: slot.name.address(),
-            to,
-            ecn,
+            passage: Passage {
+                from: slot.name.address(),
+                to,
+                ecn,
+            },
             segment_len: segment_len.max(1),
             start,
             len,

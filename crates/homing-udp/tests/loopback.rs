@@ -215,15 +215,10 @@ fn a_batch_taken_in_parts_gives_each_datagram_once() {
                 soon(|| receiver.recv(&mut batch).ok());
             }
             let (count, len) = (rng.usize(1..12), rng.usize(1..9000));
-            let part = batch.take(count, len);
-            let shown: Vec<_> = part.payloads().map(<[u8]>::to_vec).collect();
+            let part = batch.take(count, len).into_iter_mut();
+            let shown: Vec<_> = part.map(|(_, bytes)| bytes.to_vec()).collect();
             let (_, before_last) = shown.split_last().unwrap();
             assert!(shown.len() <= count && before_last.concat().len() < len);
-            assert!(
-                part.into_iter_mut()
-                    .map(|it| it.bytes.to_vec())
-                    .eq(shown.clone())
-            );
             taken.extend(shown);
         }
         assert_eq!(taken, sent, "seed {seed}");

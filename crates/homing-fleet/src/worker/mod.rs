@@ -168,7 +168,7 @@ impl Worker {
         };
         match header.kind {
             Kind::ToBackend => {
-                self.receive_tunnelled(now, from, &header, &mut datagram[HEADER_LEN..])
+                self.receive_tunnelled(now, from, &header, &mut [&mut datagram[HEADER_LEN..]])
             }
             Kind::Control => self.receive_control(now, from, datagram),
             Kind::Probe => {
@@ -181,27 +181,51 @@ impl Worker {
         }
     }
 
+    /// Like `receive` for each, but cheaper if they are one session's. It may shorten the slices.
+    pub fn receive_run(&mut self, now: Time, from: SocketAddr, run: &mut [&mut [u8]]) {
+        let Some(header) = self.shared_header(run) else {
+            return run.iter_mut().for_each(|it| self.receive(now, from, it));
+        };
+        for datagram in &mut *run {
+            *datagram = &mut std::mem::take(datagram)[HEADER_LEN..];
+        }
+        self.receive_tunnelled(now, from, &header, run);
+    }
+
+    /// `None` unless these are authentic, and all from one phone by one way.
+    fn shared_header(&self, run: &[&mut [u8]]) -> Option<Header> {
+        let open = |datagram: &[u8]| Some(Header::open(&self.node.keys.tunnel, datagram).ok()?.0);
+        let (first, rest) = run.split_first()?;
+        let header = open(first).filter(|header| header.kind == Kind::ToBackend)?;
+        (rest.iter().all(|other| open(other) == Some(header))).then_some(header)
+    }
+
     fn receive_tunnelled(
         &mut self,
         now: Time,
         from: SocketAddr,
         header: &Header,
-        packet: &mut [u8],
+        packets: &mut [&mut [u8]],
     ) {
         if header.epoch > self.node.epoch.number() {
             self.node.raise_epoch(now, header.epoch);
             self.follow_keys(now);
         }
         let Some(local) = self.links.name(now, from, header.public) else {
-            return self.stats.malformed += 1;
+            return self.stats.malformed += packets.len() as u64;
         };
         let route = Route {
             remote: header.client,
             local,
         };
         let ecn = Ecn::from_bits(header.ecn);
-        if self.listener.receive(now, route, ecn, packet) == Received::NoSession {
-            self.reset(route, packet);
+        if self.listener.receive_run(now, route, ecn, packets) {
+            return;
+        }
+        for packet in packets {
+            if self.listener.receive(now, route, ecn, packet) == Received::NoSession {
+                self.reset(route, packet);
+            }
         }
     }
 

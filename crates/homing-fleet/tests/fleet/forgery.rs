@@ -281,3 +281,29 @@ fn a_tunnel_packet_replayed_from_many_ports_keeps_no_new_balancer_from_a_worker(
     assert!(called.len() <= 18, "{} addresses", called.len());
     rig.assert_flowing();
 }
+
+#[test]
+fn each_datagram_of_a_run_must_be_authentic() {
+    let mut rig = Rig::busy(1, 1, 1);
+    let key = rig.balancers[0].core.view().tunnel_keys().current;
+    let unknown = [0x40; 100];
+    let tunnelled = |client: &str| {
+        let header = Header {
+            kind: Kind::ToBackend,
+            client: client.parse().unwrap(),
+            public: PUBLIC,
+            ..Header::control(0)
+        };
+        [&header.seal(&key, &unknown), &unknown[..]].concat()
+    };
+    let (sound, mut forged) = (tunnelled(FORGED), tunnelled(FORGED));
+    forged[HEADER_LEN - 1] ^= 1;
+    let worker = &mut rig.workers[0].core;
+    for (second, passed) in [(&sound, 2), (&forged, 1), (&tunnelled("198.18.0.2:9"), 2)] {
+        let before = worker.stats();
+        let run = &mut [&mut sound.clone()[..], &mut second.clone()[..]];
+        worker.receive_run(rig.now, balancer(0), run);
+        assert_eq!(worker.stats().foreign - before.foreign, passed);
+        assert_eq!(worker.stats().wrong_mac - before.wrong_mac, 2 - passed);
+    }
+}

@@ -149,9 +149,13 @@ impl Connection {
         if let Some(eliciting) = self.read_packet(envelope, space, &opened, packet, |_| {})
             && let Some(packets) = self.packet_space(space)
         {
-            packets
-                .received
-                .insert(now, opened.number, envelope.ecn, eliciting, None);
+            packets.received.insert(
+                now,
+                opened.number..opened.number + 1,
+                envelope.ecn,
+                eliciting,
+                None,
+            );
         }
         Ok(())
     }

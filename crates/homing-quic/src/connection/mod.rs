@@ -10,6 +10,8 @@ mod long_packets;
 mod migration;
 mod packet_writer;
 mod receive;
+#[cfg(feature = "server")]
+mod streak;
 mod stream_calls;
 mod timers;
 mod transmit;

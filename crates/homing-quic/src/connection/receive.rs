@@ -1,5 +1,7 @@
 //! From a datagram to its packets, and from each frame to the part that it is for.
 
+use std::ops::Range;
+
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
 use crate::paths::{Arrival, ProbeData, Repeat, less_late_reset};
@@ -23,6 +25,23 @@ pub(super) struct Envelope {
     pub len: usize,
     /// The sequence number of our ID that it is addressed to.
     pub id: u64,
+}
+
+impl Envelope {
+    /// Before any frame is noted.
+    pub fn arrival(&self, number: u64, fresh: bool) -> Arrival {
+        Arrival {
+            route: self.route,
+            len: self.len,
+            number,
+            id: self.id,
+            fresh,
+            non_probing: false,
+            padded: false,
+            challenges: ProbeData::default(),
+            responses: ProbeData::default(),
+        }
+    }
 }
 
 impl Connection {
@@ -73,9 +92,8 @@ impl Connection {
         let mut outcome = Err(DropReason::Malformed);
         let mut rest = datagram;
         while let Some(header) = Header::parse(rest) {
-            if let Some(closing) = &mut self.closing {
-                closing.on_packet();
-                return outcome.or(Err(DropReason::Closed));
+            if let Err(closed) = self.unless_closed() {
+                return outcome.or(Err(closed));
             }
             if matches!(header, Header::Short) {
                 outcome = outcome.or(self.receive_short(envelope, rest));
@@ -91,72 +109,70 @@ impl Connection {
             outcome = outcome.or(self.receive_long(envelope, header, packet));
         }
         if outcome.is_ok() {
-            self.bytes_received += envelope.len as u64;
-            self.drop_spent_handshake();
+            self.on_datagram_used(envelope.len);
         }
         outcome
     }
 
+    /// A packet for a closed session only draws the close again.
+    pub(super) fn unless_closed(&mut self) -> Result<(), DropReason> {
+        self.closing.as_mut().map_or(Ok(()), |closing| {
+            closing.on_packet();
+            Err(DropReason::Closed)
+        })
+    }
+
+    pub(super) fn on_datagram_used(&mut self, len: usize) {
+        self.bytes_received += len as u64;
+        self.drop_spent_handshake();
+    }
+
     fn receive_short(&mut self, envelope: Envelope, packet: &mut [u8]) -> Result<(), DropReason> {
-        let Envelope {
-            now,
-            route,
-            ecn,
-            len,
-            id,
-        } = envelope;
+        let opened = self.open_short(envelope.now, packet, self.data.received.expected());
+        self.read_short(envelope, &opened.ok_or(DropReason::Unauthentic)?, packet)
+    }
+
+    #[inline]
+    pub(super) fn open_short(
+        &mut self,
+        now: Time,
+        packet: &mut [u8],
+        expected: u64,
+    ) -> Option<Opened> {
         let (offset, complete) = (1 + self.local_id_len(), self.is_tls_complete());
-        let keys = self
-            .keys
-            .as_mut()
-            .filter(|_| complete)
-            .ok_or(DropReason::Unauthentic)?;
-        let numbers = (self.data.received.expected(), self.data.sent.next_number);
-        let grace = 3 * self.recovery.probe_timeout(Space::Data);
-        let Some(opened) = keys.open(now, packet, offset, numbers, grace) else {
-            if let Err(error) = keys.check_limits(numbers.1) {
-                self.fail(now, error);
-            }
-            return Err(DropReason::Unauthentic);
-        };
-        let novelty = self.data.received.novelty(now, opened.number);
-        let fresh = novelty == Novelty::Fresh;
-        let (challenges, responses) = (ProbeData::default(), ProbeData::default());
-        let number = opened.number;
-        let mut arrival = Arrival {
-            route,
-            len,
-            number,
-            id,
-            fresh,
-            non_probing: false,
-            padded: false,
-            challenges,
-            responses,
-        };
+        let keys = self.keys.as_mut().filter(|_| complete)?;
+        let next_sent = self.data.sent.next_number;
+        let grace = || 3 * self.recovery.probe_timeout(Space::Data);
+        let opened = keys.open(now, packet, offset, (expected, next_sent), grace);
+        if opened.is_none()
+            && let Err(error) = keys.check_limits(next_sent)
+        {
+            self.fail(now, error);
+        }
+        opened
+    }
+
+    #[inline]
+    pub(super) fn read_short(
+        &mut self,
+        envelope: Envelope,
+        opened: &Opened,
+        packet: &[u8],
+    ) -> Result<(), DropReason> {
+        let (now, number) = (envelope.now, opened.number);
+        let novelty = self.data.received.novelty(now, number);
+        let mut arrival = envelope.arrival(number, novelty == Novelty::Fresh);
         match novelty {
             Novelty::Fresh => {
-                let Some(eliciting) =
-                    self.read_packet(envelope, Space::Data, &opened, packet, |frame| {
-                        arrival.note(frame)
-                    })
+                let note = |frame: &Frame<'_>| arrival.note(frame);
+                let Some(eliciting) = self.read_packet(envelope, Space::Data, opened, packet, note)
                 else {
                     return Ok(());
                 };
-                let silence = self.data.received.silence(now);
-                self.data
-                    .received
-                    .insert(now, number, ecn, eliciting, Some(self.recovery.rtt()));
-                if self
-                    .paths
-                    .active()
-                    .is_some_and(|active| active.route.remote == route.remote)
-                {
-                    self.on_peer_heard(now, silence);
-                }
+                self.log_fresh(envelope, number..number + 1, eliciting);
                 if eliciting && arrival.non_probing && !self.paths.is_server() {
                     let patience = 2 * self.recovery.probe_timeout(Space::Data);
-                    self.idle.expect_more_by(if len >= MIN_DATAGRAM {
+                    self.idle.expect_more_by(if envelope.len >= MIN_DATAGRAM {
                         now.after(patience)
                     } else {
                         Time::NEVER
@@ -165,19 +181,31 @@ impl Connection {
             }
             // When copies race ahead, a phone's true address sends nothing but duplicates.
             Novelty::RecentDuplicate if self.paths.is_server() => {
-                Frames::new(&packet[opened.payload])
+                Frames::new(&packet[opened.payload.clone()])
                     .flatten()
                     .for_each(|frame| arrival.note(&frame));
             }
             _ => return Err(DropReason::Duplicate),
         }
-        let change = self.with_paths(now, |paths, context| paths.on_arrival(&arrival, context));
-        self.apply(now, change);
-        if fresh {
-            Ok(())
-        } else {
-            Err(DropReason::Duplicate)
+        self.on_arrival(now, &arrival);
+        arrival.fresh.then_some(()).ok_or(DropReason::Duplicate)
+    }
+
+    #[inline]
+    pub(super) fn log_fresh(&mut self, envelope: Envelope, numbers: Range<u64>, eliciting: bool) {
+        let (now, received) = (envelope.now, &mut self.data.received);
+        let (silence, rtt) = (received.silence(now), Some(self.recovery.rtt()));
+        received.insert(now, numbers, envelope.ecn, eliciting, rtt);
+        let active = self.paths.active();
+        if active.is_some_and(|active| active.route.remote == envelope.route.remote) {
+            self.on_peer_heard(now, silence);
         }
+    }
+
+    #[inline]
+    pub(super) fn on_arrival(&mut self, now: Time, arrival: &Arrival) {
+        let change = self.with_paths(now, |paths, context| paths.on_arrival(arrival, context));
+        self.apply(now, change);
     }
 
     /// Acts on a fresh packet's frames. Returns whether it elicits an acknowledgement, or `None`
@@ -209,7 +237,15 @@ impl Connection {
                     matches!(frame, Frame::PathChallenge(_) | Frame::PathResponse(_));
                 eliciting |= frame.is_ack_eliciting() && !(self.homing && is_path_frame);
                 note(&frame);
-                self.on_frame(envelope, space, frame)?;
+                match frame {
+                    Frame::Stream {
+                        id,
+                        offset,
+                        data,
+                        fin,
+                    } if space == Space::Data => self.streams.on_data(id, offset, &[data], fin)?,
+                    _ => self.on_frame(envelope, space, frame)?,
+                }
                 if self.closing.is_some() {
                     break;
                 }

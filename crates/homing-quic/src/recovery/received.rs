@@ -1,5 +1,7 @@
 //! Which packets of one space have arrived, and when to say so (RFC 9000 §13.2).
 
+use std::ops::Range;
+
 use crate::range_set::RangeSet;
 use crate::wire::frame::kind;
 use crate::wire::varint::{Writer, varint_len};
@@ -78,23 +80,36 @@ impl ReceivedLog {
         }
     }
 
-    /// Records a fresh packet. Without a round trip, it is acknowledged at once.
-    pub fn insert(&mut self, now: Time, number: u64, ecn: Ecn, eliciting: bool, rtt: Option<u64>) {
-        let in_order = number == self.expected();
-        if number >= self.expected() {
+    /// Records fresh packets. Without a round trip, they are acknowledged at once.
+    #[inline]
+    pub fn insert(
+        &mut self,
+        now: Time,
+        numbers: Range<u64>,
+        ecn: Ecn,
+        eliciting: bool,
+        rtt: Option<u64>,
+    ) {
+        let (in_order, count) = (
+            numbers.start == self.expected(),
+            numbers.end - numbers.start,
+        );
+        if numbers.start >= self.expected() {
             self.largest_time = now;
         }
-        self.ranges.insert(number..number + 1);
+        self.ranges.insert(numbers);
         if self.ranges.len() > MAX_RANGES {
             self.forget_lowest();
         }
         if ecn != Ecn::NotEct {
-            self.ecn.get_or_insert_default()[ecn as usize - 1] += 1;
+            self.ecn.get_or_insert_default()[ecn as usize - 1] += count;
         }
         if !eliciting {
             return;
         }
-        self.unacked = self.unacked.saturating_add(1);
+        self.unacked = self
+            .unacked
+            .saturating_add(count.try_into().unwrap_or(u8::MAX));
         let delay = match rtt {
             _ if !in_order || ecn == Ecn::Ce || self.unacked >= ACK_EVERY => 0,
             // One packet waits in the hope of riding on a reply.
@@ -161,7 +176,8 @@ impl ReceivedLog {
         true
     }
 
-    fn age(&mut self, now: Time) {
+    /// Comes before `insert`. `novelty` includes it.
+    pub fn age(&mut self, now: Time) {
         let elapsed = now.micros_since(self.period_start);
         if elapsed < RECENT {
             return;

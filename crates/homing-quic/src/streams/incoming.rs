@@ -14,12 +14,32 @@ enum Half {
 }
 
 impl Streams {
-    /// Frames that are not about streams or flow control are ignored.
+    /// The data of STREAM frames, each piece following the one before.
+    pub fn on_data(
+        &mut self,
+        id: StreamId,
+        offset: u64,
+        pieces: &[&[u8]],
+        fin: bool,
+    ) -> Result<(), TransportError> {
+        let Some(index) = self.find_or_create(id, Half::Receiving)? else {
+            return Ok(());
+        };
+        let receive = &mut self.table[index].receive;
+        receive.on_data(offset, pieces, fin, &mut self.receive_credit)?;
+        if receive.state == ReceiveState::Open && !receive.size_known {
+            self.windows.lend(&mut receive.credit);
+        }
+        self.review(index);
+        Ok(())
+    }
+
+    /// Takes the other frames about streams and flow control, and ignores the rest.
     pub fn on_frame(&mut self, frame: Frame<'_>) -> Result<(), TransportError> {
         let (id, half) = match frame {
-            Frame::Stream { id, .. }
-            | Frame::ResetStream { id, .. }
-            | Frame::StreamDataBlocked { id, .. } => (id, Half::Receiving),
+            Frame::ResetStream { id, .. } | Frame::StreamDataBlocked { id, .. } => {
+                (id, Half::Receiving)
+            }
             Frame::StopSending { id, .. } | Frame::MaxStreamData { id, .. } => (id, Half::Sending),
             Frame::MaxData(limit) => {
                 self.send_credit += limit.saturating_sub(self.send_limit);
@@ -41,16 +61,6 @@ impl Streams {
         };
         let stream = &mut self.table[index];
         match frame {
-            Frame::Stream {
-                offset, data, fin, ..
-            } => {
-                stream
-                    .receive
-                    .on_data(offset, data, fin, &mut self.receive_credit)?;
-                if stream.receive.state == ReceiveState::Open && !stream.receive.size_known {
-                    self.windows.lend(&mut stream.receive.credit);
-                }
-            }
             Frame::ResetStream {
                 code, final_size, ..
             } => {

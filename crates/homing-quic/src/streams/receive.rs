@@ -47,16 +47,20 @@ impl ReceiveHalf {
 
     pub fn on_data(
         &mut self,
-        offset: u64,
-        data: &[u8],
+        mut offset: u64,
+        pieces: &[&[u8]],
         fin: bool,
         session: &mut Credit,
     ) -> Result<(), TransportError> {
-        self.extend_to(offset + data.len() as u64, fin, session)?;
-        match self.state {
-            ReceiveState::Open => self.buffer.insert(offset, data),
-            _ => Ok(()),
+        let len: usize = pieces.iter().map(|piece| piece.len()).sum();
+        self.extend_to(offset + len as u64, fin, session)?;
+        if self.state == ReceiveState::Open {
+            for piece in pieces {
+                self.buffer.insert(offset, piece)?;
+                offset += piece.len() as u64;
+            }
         }
+        Ok(())
     }
 
     pub fn on_reset(

@@ -40,7 +40,18 @@ struct Aside {
 }
 
 impl ReceiveBuffer {
+    #[inline]
     pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), TransportError> {
+        let is_next = offset == self.ordered && self.later.is_empty() && self.aside.is_none();
+        if is_next && data.len() <= self.bytes.capacity() - self.bytes.len() {
+            self.bytes.extend_from_slice(data);
+            self.ordered += data.len() as u64;
+            return Ok(());
+        }
+        self.insert_anywhere(offset, data)
+    }
+
+    fn insert_anywhere(&mut self, offset: u64, data: &[u8]) -> Result<(), TransportError> {
         let worth = (data.len() as u64 + FRAME_BYTES) * ZEROS_PER_BYTE;
         if data.is_empty() || self.gap_before(offset) <= worth {
             self.place(offset, data)?;

@@ -12,6 +12,7 @@ mod lobby;
 mod moves;
 mod random;
 mod recovery;
+mod runs;
 mod stock_client;
 mod streams;
 mod vectors;

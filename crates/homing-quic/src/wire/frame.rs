@@ -185,6 +185,10 @@ impl<'a> Frames<'a> {
     pub fn new(payload: &'a [u8]) -> Self {
         Self(Reader(payload))
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl<'a> Iterator for Frames<'a> {

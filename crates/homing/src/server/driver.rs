@@ -13,14 +13,17 @@ use super::backend::Backend;
 use super::engine::{Engine, with_listener};
 use super::intake::Intake;
 use super::nap::Nap;
+use super::runs::Runs;
 use super::sockets::Sockets;
 use super::{WorkerFailed, Workers};
 use crate::Session;
 use crate::clock::Alarm;
 use crate::hub::{self, Hub};
 
-/// Turns of one batch that share a flush, and so their acknowledgements.
+/// Turns that share a flush, and so their acknowledgements.
 const TURNS_PER_SEND: usize = 8;
+/// After this many runs, what was read is answered before more is, while its sessions are in the cache.
+const RUNS_PER_SEND: usize = 48;
 /// Datagrams sent before the socket is read again.
 const SEND_BATCH: usize = 256;
 
@@ -86,13 +89,15 @@ impl Driver {
 
     async fn run(mut self) {
         loop {
+            let mut runs = 0;
             for _ in 0..TURNS_PER_SEND {
-                self.receive();
+                runs += self.receive();
                 // Handlers answer first, so that their data and the acknowledgements share packets.
                 if self.wake_handlers() {
                     go_to_the_back().await;
                 }
-                if !self.intake.is_mid_batch() {
+                let reads_on = runs < RUNS_PER_SEND && self.intake.is_readable();
+                if !(self.intake.is_mid_batch() || reads_on) {
                     break;
                 }
             }
@@ -113,25 +118,30 @@ impl Driver {
         }
     }
 
-    /// Serves one turn's datagrams, and the timers that are due.
-    fn receive(&mut self) {
+    /// Serves one turn's datagrams, and the timers that are due. Returns how many runs they made.
+    fn receive(&mut self) -> usize {
         let (hub, turn) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
-        let mut sessions = state.core.engine.look_ahead(&turn);
+        let mut runs = Runs::default();
+        runs.sort(turn.into_iter_mut(), state.core.engine.header_len());
+        let mut sessions = state.core.engine.look_ahead(&runs);
         let readers = state.readers(sessions.cold.iter().map(|session| session.0));
         let all = sessions.cold.iter().chain(&sessions.warm);
         self.nap.note(now, all.map(|session| session.0));
         let mut readers = readers.into_iter();
-        turn.into_iter_mut().for_each(|datagram| {
+        runs.for_each(|passage, run| {
             with_listener!(&state.core.engine, it => it.load_next(&mut sessions));
             readers.next().inspect(|task| task.prefetch());
-            state.core.engine.receive(now, datagram);
+            state.core.engine.receive(now, passage, run);
         });
+        let served = runs.len();
+        drop(runs);
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }
         self.dispatch(&mut state, now);
+        served
     }
 
     /// True if there may be more.

@@ -9,8 +9,9 @@ use homing_quic::{
     Addressees, Ecn, IdIssuer, Listener, LocalIssuer, Received, Route, ServerConfig, SessionId,
     Time,
 };
-use homing_udp::{Datagram, Datagrams, Envelope};
+use homing_udp::{Envelope, Passage};
 
+use super::runs::Runs;
 use super::sockets::Sockets;
 use crate::clock::random_seed;
 
@@ -68,22 +69,25 @@ impl Engine {
         }))
     }
 
-    /// See `Listener::look_ahead`.
-    pub fn look_ahead(&self, datagrams: &Datagrams<'_>) -> Addressees {
-        let datagrams = datagrams.payloads();
+    /// What comes before the QUIC packet in a datagram.
+    pub fn header_len(&self) -> usize {
         match self {
-            Self::Alone(alone) => alone.listener.look_ahead(datagrams),
-            Self::Member(worker) => {
-                let packets = datagrams.filter_map(|datagram| datagram.get(TUNNEL_HEADER..));
-                worker.listener().look_ahead(packets)
-            }
+            Self::Alone(_) => 0,
+            Self::Member(_) => TUNNEL_HEADER,
         }
     }
 
-    pub fn receive(&mut self, now: Time, datagram: Datagram<'_>) {
+    /// See `Listener::look_ahead`.
+    pub fn look_ahead(&self, runs: &Runs<'_>) -> Addressees {
+        let header_len = self.header_len();
+        let packets = runs.firsts().filter_map(|first| first.get(header_len..));
+        with_listener!(&*self, it => it.look_ahead(packets))
+    }
+
+    pub fn receive(&mut self, now: Time, passage: &Passage, run: &mut [&mut [u8]]) {
         match self {
-            Self::Alone(alone) => alone.receive(now, datagram),
-            Self::Member(worker) => worker.receive(now, datagram.from, datagram.bytes),
+            Self::Alone(alone) => alone.receive(now, passage, run),
+            Self::Member(worker) => worker.receive_run(now, passage.from, run),
         }
     }
 
@@ -177,16 +181,20 @@ impl Alone {
         &mut self.listener
     }
 
-    fn receive(&mut self, now: Time, datagram: Datagram<'_>) {
-        let Some(local) = self.source_index(datagram.to.ip()) else {
+    fn receive(&mut self, now: Time, passage: &Passage, run: &mut [&mut [u8]]) {
+        let Some(local) = self.source_index(passage.to.ip()) else {
             return;
         };
         let route = Route {
-            remote: datagram.from,
+            remote: passage.from,
             local,
         };
-        let ecn = Ecn::from_bits(datagram.ecn);
-        let _: Received = self.listener.receive(now, route, ecn, datagram.bytes);
+        let ecn = Ecn::from_bits(passage.ecn);
+        if !self.listener.receive_run(now, route, ecn, run) {
+            for datagram in run {
+                let _: Received = self.listener.receive(now, route, ecn, datagram);
+            }
+        }
     }
 
     fn source_index(&mut self, ip: IpAddr) -> Option<u32> {

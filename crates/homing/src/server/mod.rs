@@ -8,6 +8,7 @@ mod intake;
 mod keeper;
 mod nap;
 mod qlog;
+mod runs;
 mod sockets;
 mod stats;
 

@@ -116,15 +116,19 @@ impl<P: Phone> World<P> {
 
     fn settle(&mut self) {
         loop {
-            let mut busy = false;
+            let (mut busy, mut up) = (false, Vec::new());
             while let Some(mut packet) = self.network.pop_arrival(self.now) {
                 busy = true;
                 if packet.to_server {
-                    self.server
-                        .receive(self.now, packet.address, &mut packet.bytes);
+                    up.push(packet);
                 } else if let Some(link) = self.network.link_at(packet.address) {
                     self.phone.receive(self.now, link as u32, &mut packet.bytes);
                 }
+            }
+            for packets in up.chunk_by_mut(|one, next| one.address == next.address) {
+                let remote = packets[0].address;
+                let mut run: Vec<_> = packets.iter_mut().map(|it| &mut it.bytes[..]).collect();
+                self.server.receive_together(self.now, remote, &mut run);
             }
             busy |= self.server.run(self.now, &mut self.network);
             busy |= self.phone.run(self.now, &mut self.network);

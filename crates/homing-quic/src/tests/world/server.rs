@@ -47,6 +47,22 @@ impl Server {
         received
     }
 
+    /// Returns whether the listener took them as a run.
+    pub fn receive_together(
+        &mut self,
+        now: Time,
+        remote: SocketAddr,
+        run: &mut [&mut [u8]],
+    ) -> bool {
+        let route = Route { remote, local: 0 };
+        let is_run = self.listener.receive_run(now, route, Ecn::NotEct, run);
+        if !is_run {
+            run.iter_mut()
+                .for_each(|it| _ = self.receive(now, remote, it));
+        }
+        is_run
+    }
+
     /// Returns whether it sent anything.
     pub fn run(&mut self, now: Time, network: &mut Network) -> bool {
         self.listener.handle_timeout(now);
