@@ -75,6 +75,42 @@ written it off. But nobody is told when a cut heals, so the only question is how
 It begins after 1.2 s without an answer. A gap missed before that is harmless, since 8 s more still end short of the verdict. It stops when the worker has no session to lose.
 The first version gave a turn to seeds that had never answered, and the test caught a gap spent on one.
 
+## Finding a relay sooner
+
+The longest loss of packets, over 30 phases of the heartbeats and ticks, on the virtual clock (`tests/fleet/relays.rs`):
+
+| Fault | Before | After, at most | What changed |
+|---|---|---|---|
+| A cut both ways | 805 ms | 750 ms | The first probe that returns counts. It had to be later than the doubt, and it leaves at the same instant. |
+| A cut towards the worker alone | 1,805 ms | 1,000 ms | An echo that is late and has not moved shows deafness. Age alone had to reach 1.2 s, to spare a slow worker. |
+| The relay is paused | 1,190 ms | 300 ms | The relay is probed at each tick |
+| The relay is paused as the cut heals | 375 ms | 300 ms | The same |
+
+| Not built | Why |
+|---|---|
+| Send each packet both directly and through the relay | No loss at all. But the worker would count both copies towards the 3x budget, which breaks P6. |
+| Doubt a busy worker after 200 ms without a tunnel packet | It gains 300 ms on a rare fault. Every stall of a worker would then cost an inquiry from every balancer to every other. |
+| Faster heartbeats | They already grow with workers times balancers |
+
+Seed 6229571 was the last row of the first table. A cut healed, and 76 ms later a handover's packets still went to the relay, which was paused. The seed now passes, but a
+handover that begins within those 300 ms can still be late. Its packets do meet a failed node, so P8 does not cover it. The checker cannot see inside the fleet, and would report it.
+
+## Half the fleet, and a balancer
+
+When half of the fleet or more vanishes in silence, a balancer among them, nobody resets those phones. We looked for a rule that would, and none can keep P3.
+
+Take two runs. In one those machines lose power. In the other a partition parts them from the rest, and they go on serving. The surviving balancer gets the same packets at the same
+times in both: a phone that the router sends to it goes unanswered either way. So it must act the same. P2 wants a reset in the first. P3 forbids one in the second, where it is
+just a balancer that is cut off, and the phone's next move may take it to the other side. A majority settles only which side may be wrong.
+
+| Option | Outcome |
+|---|---|
+| Break a tie by the lowest address | Helps only at exactly half, and makes an even partition end sessions that now survive it |
+| Wait longer, then judge alone | P3 covers a balancer that is cut off "for any time" |
+| The client gives up after 15 s | It cannot tell this from the 2 minutes without coverage that P3 covers |
+| Probe the public address, to see whether another balancer serves | Needs a router that turns packets round, and a paused balancer answers no more than a dead one |
+| Ask a third party, such as the cloud's API | Sound, but it is the control plane that the design does without |
+
 ## ICMP is rationed
 
 On real machines 266 of 15,513 closes came up to 1.9 s late after power losses. Loopback is exempt from `icmp_ratelimit`, so no local run showed it. Over a veth pair,

@@ -14,7 +14,8 @@ pub const EAGER_BEAT: Duration = Duration::from_millis(100);
 /// silences that is sure to keep them apart.
 pub const BEACON: Duration = Duration::from_millis(5);
 
-/// A worker replies through another balancer when its heartbeat goes unanswered for this long.
+/// A worker replies through another balancer, and a balancer looks for another way to a worker,
+/// when it has had no answer for this long.
 pub const UNANSWERED: Duration = Duration::from_millis(200);
 
 /// A starting balancer has heard every living worker after this long.

@@ -1,6 +1,6 @@
 //! Looking for a worker behind other balancers, which may forward for it and be unable to say so.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_quic::Time;
 use rand_chacha::rand_core::RngCore;
@@ -24,8 +24,11 @@ impl Balancer {
             };
             // Straight there too: a worker that gets no heartbeats may still get phones' packets.
             let mut ways = vec![Vec::new()];
+            ways.extend(doubt.relay.map(|(relay, _)| vec![relay]));
             ways.extend(doubt.detour.clone());
-            let searching = doubt.relay.is_none() || doubt.port_closed.is_some();
+            ways.dedup();
+            let searching =
+                doubt.relay.is_none() || doubt.relay_is_quiet(now) || doubt.port_closed.is_some();
             for _ in 0..TRIED_AT_ONCE.min(balancers.len() * usize::from(searching)) {
                 let balancer = balancers[doubt.tried % balancers.len()];
                 doubt.tried += 1;
@@ -34,13 +37,16 @@ impl Balancer {
                 ways.push(vec![balancer]);
                 ways.extend(helper.map(|helper| vec![helper, balancer]));
             }
-            let ends = [self.node.address, self.config.range.expand(worker)];
             for way in ways {
-                let path = [&ends[..1], &way, &ends[1..]].concat();
-                let probe = Probe::new(self.node.stamp(now), path);
-                self.node.queue(probe.path[1], probe.seal(&self.node.keys));
+                self.send_probe(now, &way, worker);
             }
         }
+    }
+
+    pub(super) fn send_probe(&mut self, now: Time, way: &[SocketAddr], worker: SocketAddrV4) {
+        let ends = [self.node.address, self.config.range.expand(worker)];
+        let probe = Probe::new(self.node.stamp(now), [&ends[..1], way, &ends[1..]].concat());
+        self.node.queue(probe.path[1], probe.seal(&self.node.keys));
     }
 
     pub(super) fn hear_probe(&mut self, now: Time, probe: &Probe) {

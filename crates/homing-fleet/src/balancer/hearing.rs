@@ -8,13 +8,13 @@ use homing_route::Owner;
 use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
 
-use super::{Balancer, LONGEST_TICK, Sightings};
+use super::{Balancer, LONGEST_TICK, Sightings, TICK};
 use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, PAGE};
 use crate::node::Contact;
 use crate::probe::Probe;
-use crate::timing::{CLOSED_INQUIRY, SUSPECT_AFTER, before};
+use crate::timing::{CLOSED_INQUIRY, OVERDUE, SUSPECT_AFTER, UNANSWERED, before};
 use crate::{Cause, Event, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of a whole page.
@@ -87,7 +87,7 @@ impl Balancer {
             return;
         };
         let member = self.members.by_address.entry(worker).or_default();
-        let run_before = member.contact.stamp.run;
+        let (run_before, echoed_before) = (member.contact.stamp.run, member.contact.reached);
         if !self.node.admit(now, sender, message, &mut member.contact) {
             // This may be a replay, so it casts no new doubt on a worker that has been heard.
             if member.contact.heard.is_none() || member.is_deaf(now) {
@@ -121,8 +121,12 @@ impl Balancer {
         {
             return;
         }
-        member.deaf = (now - echoed >= SUSPECT_AFTER).then_some(now);
+        // A slow worker's echoes are old too, but they move on.
+        let stuck = echoed_before == Some(echoed) && now - echoed >= OVERDUE - TICK && !goodbye;
+        member.deaf = (stuck || now - echoed >= SUSPECT_AFTER).then_some(now);
         if member.deaf.is_some() {
+            // It falls into doubt if this goes unanswered.
+            member.heard = member.heard.min(Some(before(now, OVERDUE - UNANSWERED)));
             return self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
         match &message.body {

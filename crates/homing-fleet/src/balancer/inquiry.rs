@@ -11,7 +11,7 @@ use super::Balancer;
 use crate::Cause;
 use crate::epoch::whole_millis;
 use crate::message::{Body, Finding, PAGE, Suspect};
-use crate::timing::{BEAT, CLOSED_INQUIRY, SUSPECT_AFTER, before};
+use crate::timing::{CLOSED_INQUIRY, SUSPECT_AFTER, UNANSWERED, before};
 
 /// Workers asked to answer at each inquiry about a closed port.
 const PRODDED: usize = 4;
@@ -137,7 +137,7 @@ impl Balancer {
             .values_mut()
             .for_each(|silence| *silence = ago.min(*silence));
         doubt.port_closed.take_if(|closed| ago < now - *closed);
-        if doubt.overdue.take_if(|since| ago < now - *since).is_some() {
+        if doubt.overdue.take_if(|since| ago <= now - *since).is_some() {
             doubt.asked = [None; 2];
         }
         if let Some(witness) = witness
@@ -145,13 +145,14 @@ impl Balancer {
             && ago < SUSPECT_AFTER
         {
             let heard = before(now, ago);
-            // It keeps its witness until that one falls a heartbeat behind.
+            // It keeps its witness until that one falls behind.
             if doubt
                 .relay
-                .is_none_or(|(relay, last)| relay == witness || heard > last + BEAT)
+                .is_none_or(|(relay, last)| relay == witness || heard >= last + UNANSWERED)
             {
                 self.changed |= doubt.relay.is_none_or(|(relay, _)| relay != witness);
-                doubt.relay = Some((witness, heard));
+                // Testimony can be older than the last probe through the same witness.
+                doubt.relay = Some((witness, doubt.relay.map_or(heard, |it| heard.max(it.1))));
             }
         }
     }

@@ -8,7 +8,7 @@ use homing_quic::Time;
 use homing_route::Owner;
 
 use crate::node::Contact;
-use crate::timing::SUSPECT_AFTER;
+use crate::timing::{SUSPECT_AFTER, UNANSWERED};
 use crate::{Report, Role, SecretUse, Secrets, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
@@ -70,6 +70,14 @@ pub(super) struct Census {
     pub heard: u32,
     pub oldest_epoch: Option<u32>,
     pub secret_missing: bool,
+}
+
+impl Doubt {
+    /// Nothing has come back through its relay for long enough to look for another.
+    pub fn relay_is_quiet(&self, now: Time) -> bool {
+        self.relay
+            .is_some_and(|(_, heard)| now - heard >= UNANSWERED)
+    }
 }
 
 impl Member {

@@ -80,6 +80,7 @@ impl Balancer {
         self.peers
             .tick(now, footing.ran * footing.is_fit.into(), &self.config.seeds);
         let (mut late, mut due, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut relayed = Vec::new();
         for (&worker, member) in &mut self.members.by_address {
             if let Some(doubt) = &mut member.doubt {
                 doubt.age(footing);
@@ -111,6 +112,8 @@ impl Balancer {
             }
             if doubt.take_turn(now) {
                 due.push(worker);
+            } else if let Some((relay, _)) = doubt.relay {
+                relayed.push((worker, relay));
             }
         }
         if footing.is_fit {
@@ -123,6 +126,10 @@ impl Balancer {
             self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
         self.inquire(now, &due);
+        // Phones' packets are lost for as long as a relay's failure goes unnoticed.
+        for (worker, relay) in relayed {
+            self.send_probe(now, &[relay], worker);
+        }
         self.forget(now);
     }
 
@@ -247,7 +254,7 @@ impl Doubt {
 
     /// Whether it is time to ask again.
     fn take_turn(&mut self, now: Time) -> bool {
-        if now < self.next_inquiry {
+        if now < self.next_inquiry && !self.relay_is_quiet(now) {
             return false;
         }
         if let Some(turn) = self.asked.iter_mut().find(|asked| asked.is_none()) {

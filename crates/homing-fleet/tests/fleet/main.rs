@@ -10,5 +10,6 @@ mod forgery;
 mod formats;
 mod partitions;
 mod placement;
+mod relays;
 mod resets;
 mod rig;

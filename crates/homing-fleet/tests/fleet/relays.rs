@@ -1,0 +1,118 @@
+//! How soon a balancer finds a way to a worker that it cannot reach.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use homing_fleet::{Action, Forwarder};
+use homing_route::tunnel::HEADER_LEN;
+
+use crate::rig::{Life, PUBLIC, Rig, balancer, ms, secs, worker};
+
+/// Where balancer 0 would send a packet for the only worker.
+fn next_hop(rig: &Rig) -> SocketAddr {
+    let mut forwarder = Forwarder::new(rig.balancers[0].core.view().clone(), [0; 32]);
+    let phone = &rig.phones[0];
+    let mut buffer = [&[0; HEADER_LEN], &phone.last_sent[..]].concat();
+    match forwarder.phone_packet(rig.now, phone.address(0), PUBLIC, 0, &mut buffer) {
+        Action::ToFleet { to } => to,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The longest that `fault` takes, at any moment of the heartbeats and ticks, busy or quiet.
+fn longest(fault: impl Fn(&mut Rig) -> Duration) -> Duration {
+    let run = |phase: u64| {
+        let mut rig = Rig::busy(3, 1, 3);
+        let every = phase.is_multiple_of(2).then_some(ms(20));
+        rig.phones.iter_mut().for_each(|phone| phone.every = every);
+        rig.run(ms(1000 + 35 * phase));
+        fault(&mut rig)
+    };
+    (0..30).map(run).max().unwrap()
+}
+
+fn until_relayed(rig: &mut Rig) -> Duration {
+    rig.until(secs(3), "it relays", |rig| next_hop(rig) != worker(0))
+}
+
+/// Cuts balancer 0 from the worker, and gives the number of the balancer that then relays.
+fn settle_on_a_relay(rig: &mut Rig) -> usize {
+    rig.cut_between(balancer(0), worker(0));
+    let took = until_relayed(rig);
+    rig.run(secs(1) + took);
+    (1..3).find(|it| balancer(*it) == next_hop(rig)).unwrap()
+}
+
+#[test]
+fn a_cut_is_relayed_around_within_750_ms() {
+    let took = longest(|rig| {
+        rig.cut_between(balancer(0), worker(0));
+        until_relayed(rig)
+    });
+    assert!(took <= ms(750), "{took:?}");
+}
+
+#[test]
+fn a_cut_towards_the_worker_alone_is_relayed_around_within_a_second() {
+    let took = longest(|rig| {
+        rig.lose = Box::new(|sent| (sent.from, sent.to) == (balancer(0), worker(0)));
+        until_relayed(rig)
+    });
+    assert!(took <= secs(1), "{took:?}");
+}
+
+#[test]
+fn a_relay_that_fails_is_replaced_within_300_ms() {
+    for paused in [true, false] {
+        let took = longest(|rig| {
+            let relay = settle_on_a_relay(rig);
+            let other = balancer(3 - relay);
+            if paused {
+                rig.balancers[relay].life = Life::Paused;
+            } else {
+                rig.lose = Box::new(move |sent| {
+                    let ends = [sent.from, sent.to];
+                    ends.contains(&worker(0)) && !ends.contains(&other)
+                });
+            }
+            rig.until(secs(3), "it takes the other", |rig| next_hop(rig) == other)
+        });
+        assert!(took <= ms(300), "{took:?}");
+    }
+}
+
+#[test]
+fn a_relay_that_fails_as_the_cut_heals_is_left_within_300_ms() {
+    let took = longest(|rig| {
+        settle_on_a_relay(rig);
+        (1..3).for_each(|index| rig.balancers[index].life = Life::Paused);
+        rig.heal();
+        rig.until(secs(3), "it goes direct", |rig| next_hop(rig) == worker(0))
+    });
+    assert!(took <= ms(300), "{took:?}");
+}
+
+#[test]
+fn a_relay_that_works_is_kept() {
+    let mut rig = Rig::busy(3, 1, 3);
+    let relay = settle_on_a_relay(&mut rig);
+    for _ in 0..200 {
+        rig.run(ms(50));
+        assert_eq!(next_hop(&rig), balancer(relay));
+    }
+}
+
+#[test]
+fn one_lost_answer_casts_no_doubt() {
+    for phase in 0..10 {
+        let mut rig = Rig::new(2, 1);
+        rig.run(ms(1000 + 30 * phase));
+        let view = rig.balancers[0].core.view().clone();
+        let lost = std::cell::Cell::new(false);
+        rig.lose = Box::new(move |sent| {
+            (sent.from, sent.to) == (balancer(0), worker(0)) && !lost.replace(true)
+        });
+        rig.run(secs(2));
+        assert!(std::sync::Arc::ptr_eq(&view, rig.balancers[0].core.view()));
+    }
+}
