@@ -49,14 +49,8 @@ impl Socket {
             None,
         )?;
         inner.set_reuse_port(options.reuse_port)?;
-        let bytes = c_int::try_from(options.buffer_bytes).unwrap_or(c_int::MAX);
-        for (uncapped, capped) in [
-            (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF),
-            (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF),
-        ] {
-            set_option(&inner, SOL_SOCKET, uncapped, bytes)
-                .or_else(|_| set_option(&inner, SOL_SOCKET, capped, bytes))?;
-        }
+        set_buffer(&inner, RECEIVE_BUFFER, options.buffer_bytes)?;
+        set_buffer(&inner, SEND_BUFFER, options.buffer_bytes)?;
         let wildcard = address.ip().is_unspecified();
         set_option(&inner, SOL_UDP, libc::UDP_GRO, 1)?;
         // Never fragment, and never let an ICMP message lower the packet size (RFC 9000 §14.2.1).
@@ -173,6 +167,25 @@ impl Socket {
         // Linux doubles what it grants, to allow for its own bookkeeping.
         Ok(self.inner.recv_buffer_size()? / 2)
     }
+
+    /// Capped as [`Options::buffer_bytes`] is. What is already queued stays.
+    pub fn set_receive_buffer_bytes(&self, bytes: usize) -> io::Result<()> {
+        set_buffer(&self.inner, RECEIVE_BUFFER, bytes)
+    }
+}
+
+/// The option that needs `CAP_NET_ADMIN`, and the one that is capped.
+const RECEIVE_BUFFER: [c_int; 2] = [libc::SO_RCVBUFFORCE, libc::SO_RCVBUF];
+const SEND_BUFFER: [c_int; 2] = [libc::SO_SNDBUFFORCE, libc::SO_SNDBUF];
+
+fn set_buffer(
+    socket: &socket2::Socket,
+    [uncapped, capped]: [c_int; 2],
+    bytes: usize,
+) -> io::Result<()> {
+    let bytes = c_int::try_from(bytes).unwrap_or(c_int::MAX);
+    set_option(socket, SOL_SOCKET, uncapped, bytes)
+        .or_else(|_| set_option(socket, SOL_SOCKET, capped, bytes))
 }
 
 /// The sender of an ICMP report, from the data of its control message (`SO_EE_OFFENDER` in ip(7)).

@@ -8,6 +8,8 @@ use homing_udp::{Datagrams, RecvBatch, Socket};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::headroom::Headroom;
+
 /// Handlers run after this many datagrams or bytes, so that little piles up in the streams.
 pub(super) const TURN: usize = 64;
 const TURN_BYTES: usize = 40 << 10;
@@ -18,6 +20,7 @@ const LONG_RUN: usize = 6 << 10;
 
 pub(super) struct Intake {
     socket: AsyncFd<Arc<Socket>>,
+    headroom: Headroom,
     readable: bool,
     /// Indexed by `long_runs`.
     batches: [RecvBatch; 2],
@@ -28,6 +31,7 @@ impl Intake {
     /// Call it inside the worker's runtime.
     pub fn new(socket: Arc<Socket>) -> io::Result<Self> {
         Ok(Self {
+            headroom: Headroom::new(&socket)?,
             // SAFETY: a `Socket` keeps its one descriptor open until it is dropped.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             readable: true,
@@ -38,6 +42,7 @@ impl Intake {
 
     /// The next few datagrams, if any have come.
     pub fn turn(&mut self) -> Datagrams<'_> {
+        self.headroom.on_turn(self.socket.get_ref());
         if !self.is_mid_batch() {
             if let run_len @ 1.. = self.batches[usize::from(self.long_runs)].mean_run_len() {
                 self.long_runs = run_len >= LONG_RUN;
@@ -64,11 +69,49 @@ impl Intake {
     fn read(&mut self) {
         let batch = &mut self.batches[usize::from(self.long_runs)];
         let outcome = self.socket.try_io(Interest::READABLE, |socket| {
-            socket.recv(batch)?;
+            let read = socket.recv(batch);
+            if read.is_ok() && batch.is_full() {
+                return Ok(());
+            }
+            self.headroom.on_caught_up(socket);
             // A short batch has emptied the socket, which saves the call that would say so.
-            let full = batch.is_full().then_some(());
-            full.ok_or_else(|| io::ErrorKind::WouldBlock.into())
+            read.and(Err(io::ErrorKind::WouldBlock.into()))
         });
         self.readable = !outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use homing_udp::Options;
+
+    use super::*;
+    use crate::server::headroom::PAUSE;
+
+    #[tokio::test]
+    async fn a_socket_that_filled_during_a_pause_has_room_from_the_first_turn() {
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default());
+        let socket = Arc::new(socket.unwrap());
+        let mut intake = Intake::new(socket.clone()).unwrap();
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let is_taken = || {
+            let drops = socket.kernel_drops().unwrap();
+            sender.send_to(&[0; 100], socket.local_addr()).unwrap();
+            socket.kernel_drops().unwrap() == drops
+        };
+        for _ in 0..2 {
+            assert!(!(0..100_000).all(|_| is_taken()));
+            std::thread::sleep(PAUSE);
+            // As after a real pause, the runtime has not yet seen that the socket is readable.
+            intake.turn();
+            assert!((0..100).all(|_| is_taken()));
+            std::future::poll_fn(|cx| intake.poll_readable(cx)).await;
+            intake.turn();
+            while intake.is_mid_batch() || intake.is_readable() {
+                intake.turn();
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@ mod backend;
 mod builder;
 mod driver;
 mod engine;
+mod headroom;
 mod intake;
 mod keeper;
 mod nap;
