@@ -113,25 +113,33 @@ impl Depot {
 }
 
 /// Serves one phone. Every backend gets each short-header packet, and only its owner can read it.
-async fn run_switch(socket: UdpSocket, switch: watch::Sender<Switch>) {
-    let (mut buffer, mut phone) = ([0; 2048], None);
-    while let Ok((length, from)) = socket.recv_from(&mut buffer).await {
-        let mut destinations = Vec::new();
-        switch.send_modify(|switch| {
-            if switch.backends.contains(&from) {
-                destinations.extend(phone);
-            } else if switch
-                .limit
-                .is_none_or(|limit| switch.uploaded_bytes < limit)
-            {
-                phone = Some(from);
-                switch.uploaded_bytes += length;
-                let count = if buffer[0] & 0x80 == 0 { usize::MAX } else { 1 };
-                destinations.extend(switch.backends.iter().rev().take(count));
+/// Each way has its own socket, so that an upload which overflows one costs no backend its close.
+async fn run_switch(front: UdpSocket, switch: watch::Sender<Switch>) {
+    let back = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let phone = watch::Sender::new(None);
+    let up = async {
+        let mut buffer = [0; 2048];
+        while let Ok((length, from)) = front.recv_from(&mut buffer).await {
+            phone.send_replace(Some(from));
+            let mut backends = Vec::<SocketAddr>::new();
+            switch.send_modify(|switch| {
+                if switch.uploaded_bytes < switch.limit.unwrap_or(usize::MAX) {
+                    switch.uploaded_bytes += length;
+                    let count = if buffer[0] & 0x80 == 0 { usize::MAX } else { 1 };
+                    backends.extend(switch.backends.iter().rev().take(count));
+                }
+            });
+            for backend in backends {
+                _ = back.send_to(&buffer[..length], backend).await;
             }
-        });
-        for destination in destinations {
-            _ = socket.send_to(&buffer[..length], destination).await;
         }
-    }
+    };
+    let down = async {
+        let mut buffer = [0; 2048];
+        while let Ok(length) = back.recv(&mut buffer).await {
+            let phone = phone.borrow().expect("the phone speaks first");
+            _ = front.send_to(&buffer[..length], phone).await;
+        }
+    };
+    tokio::join!(up, down);
 }
