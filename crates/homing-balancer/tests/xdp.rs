@@ -234,17 +234,23 @@ fn a_flood_meets_the_guard_and_a_fast_phone_does_not() {
         mint(&keys, 0, rig.workers[0].owner, 1),
     );
     let counter = |name| rig.balancer.counters().get(name).unwrap();
-    soon("the kernel path", || {
-        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
-        rig.workers[0].next_packet();
-        (counter("xdp_to_backend_packets") > 0).then_some(())
-    });
-    let before = counter("xdp_to_backend_packets");
+    let mut by_kernel = |id: &[u8], count: u64| {
+        let before = counter("xdp_to_backend_packets");
+        (0..count).for_each(|_| rig.send_from_phone(&header, &packet(id, 100, &mut rng)));
+        (0..count).for_each(|_| drop(rig.workers[0].next_packet()));
+        counter("xdp_to_backend_packets") - before
+    };
+    // A worker whose heartbeat is late leaves the kernel path with all its phones. So a burst is
+    // judged only if a quiet phone's packets took that path just before and just after it.
+    let mut quiet_ids = (2..).map(|counter| mint(&keys, 0, rig.workers[0].owner, counter));
     for _ in 0..200 {
-        (0..20).for_each(|_| rig.send_from_phone(&header, &packet(&id, 100, &mut rng)));
-        (0..20).for_each(|_| drop(rig.workers[0].next_packet()));
+        let burst = soon("a burst to a worker on the kernel path", || {
+            let before = by_kernel(&quiet_ids.next()?, 1);
+            let burst = by_kernel(&id, 20);
+            (before + by_kernel(&quiet_ids.next()?, 1) == 2).then_some(burst)
+        });
+        assert_eq!(burst, 20);
     }
-    assert_eq!(counter("xdp_to_backend_packets") - before, 4000);
 
     let replayed = packet(&id, 100, &mut rng);
     soon("the guard", || {
