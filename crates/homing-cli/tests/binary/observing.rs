@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use serde_json::Value;
 
 use crate::support::stock::{self, echo};
-use crate::support::{Conditions, Fleet, Nat, Role, any_port, until};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, distinct_sockets, until};
 
 const ONE_OF_EACH: &[&str] = &["--balancers", "1", "--backends", "1"];
 
@@ -54,10 +54,8 @@ async fn metrics_count_sessions_handovers_and_drops() {
     };
     let endpoint = stock::endpoint(&fleet);
     let session = stock::session_at(&endpoint, fleet.manifest.public).await;
-    for _ in 0..3 {
-        endpoint
-            .rebind(UdpSocket::bind(any_port()).unwrap())
-            .unwrap();
+    for socket in distinct_sockets(3) {
+        endpoint.rebind(socket).unwrap();
         echo(&session, 1000).await;
     }
     let stranger = UdpSocket::bind(any_port()).unwrap();

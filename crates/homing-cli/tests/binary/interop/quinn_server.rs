@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 
 use super::{CLEAN, LARGE, LOSSY, REBINDING};
 use crate::support::stock::ALPN;
-use crate::support::{Conditions, Nat, any_port, payload, until, within};
+use crate::support::{Conditions, Nat, any_port, distinct_sockets, payload, until, within};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Habit {
@@ -162,8 +162,8 @@ async fn rebinding() {
 #[tokio::test]
 async fn migration() {
     let (_server, nat, client, session) = connect(Habit::Plain, CLEAN).await;
-    for moves in 1..=12 {
-        echo(&session, 300_000, || _ = client.rebind().unwrap()).await;
+    for (moves, socket) in (1..).zip(distinct_sockets(12)) {
+        echo(&session, 300_000, || _ = client.migrate(socket).unwrap()).await;
         until("the move", async || session.stats().moves >= moves).await;
     }
     assert_eq!(nat.seen().client_addresses, 13);

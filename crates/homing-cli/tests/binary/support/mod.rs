@@ -5,7 +5,7 @@ pub mod nat;
 pub mod services;
 pub mod stock;
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -36,6 +36,12 @@ pub fn any_port() -> SocketAddr {
     static NEXT: AtomicU32 = AtomicU32::new(Ipv4Addr::new(127, 64, 0, 1).to_bits());
     thread_local!(static OWN: Ipv4Addr = NEXT.fetch_add(1, Ordering::Relaxed).into());
     OWN.with(|&ip| (ip, 0).into())
+}
+
+/// Bound together, since the kernel may give a port again once it is closed.
+pub fn distinct_sockets(count: usize) -> Vec<UdpSocket> {
+    let bind = |_| UdpSocket::bind(any_port()).unwrap();
+    (0..count).map(bind).collect()
 }
 
 /// Bytes in which any loss, repeat or reordering shows.
