@@ -22,7 +22,7 @@ const BALANCER_ADMIN_PORT: u16 = 9500;
 const BACKEND_ADMIN_PORT: u16 = 9800;
 const LANE_PORT: u16 = 11_000;
 /// How many of one kind fit on a host before their ports would meet those of the next kind.
-const MOST_ON_A_HOST: u32 = 256;
+const MOST_ON_A_HOST: u16 = 256;
 
 /// A run on one machine takes one block of loopback addresses: first balancers, then backends.
 const FIRST_BLOCK: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
@@ -85,12 +85,13 @@ impl Layout {
             }
         }
         for (what, count, hosts) in [
-            ("balancers", balancers, balancer_hosts.len()),
-            ("backends", backends, backend_hosts.len()),
+            ("balancers", balancers, &balancer_hosts),
+            ("backends", backends, &backend_hosts),
         ] {
             ensure!(
-                count <= MOST_ON_A_HOST * hosts as u32,
-                "{count} {what} do not fit on {hosts} hosts: each takes {MOST_ON_A_HOST} at most"
+                (0..count).all(|number| deal(hosts, number, 0).port() < MOST_ON_A_HOST),
+                "{count} {what} do not fit on {} hosts: each takes {MOST_ON_A_HOST} at most",
+                hosts.len()
             );
         }
         ensure!(
@@ -171,10 +172,11 @@ impl Layout {
     }
 }
 
+/// A host may be listed more than once. Its nodes take its ports in order.
 fn deal(hosts: &[Ipv4Addr], number: u32, first_port: u16) -> SocketAddrV4 {
-    let number = number as usize;
-    SocketAddrV4::new(
-        hosts[number % hosts.len()],
-        first_port + (number / hosts.len()) as u16,
-    )
+    let (round, place) = (number as usize / hosts.len(), number as usize % hosts.len());
+    let host = hosts[place];
+    let turns = |hosts: &[Ipv4Addr]| hosts.iter().filter(|listed| **listed == host).count();
+    let earlier = round * turns(hosts) + turns(&hosts[..place]);
+    SocketAddrV4::new(host, first_port + earlier as u16)
 }

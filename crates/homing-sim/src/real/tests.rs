@@ -39,6 +39,16 @@ fn no_two_sockets_of_a_run_share_an_address() {
 }
 
 #[test]
+fn a_host_that_is_listed_twice_takes_two_shares_of_the_nodes() {
+    let (large, small) = (Ipv4Addr::new(10, 0, 0, 9), Ipv4Addr::new(10, 0, 1, 3));
+    let hosts = vec![large, large, small, Ipv4Addr::new(10, 0, 1, 4)];
+    let layout = Layout::new(&scenario("", ""), hosts.clone(), hosts, vec![small], 4).unwrap();
+    let tunnels: HashSet<_> = layout.nodes().map(|node| layout.tunnel(node)).collect();
+    let on = |host| tunnels.iter().filter(|it| *it.ip() == host).count();
+    assert_eq!((tunnels.len(), on(large), on(small)), (416, 208, 104));
+}
+
+#[test]
 fn too_many_nodes_for_the_hosts_are_refused() {
     let host = || vec![Ipv4Addr::new(10, 0, 0, 9)];
     let error = Layout::new(&scenario("", ""), host(), host(), host(), 4).unwrap_err();
