@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use homing_udp::{Envelope, SendBatch};
 
-/// How long a datagram waits for company: until an edge's next tick. Links between machines are
-/// short of packets, not bytes.
-const WAIT: Duration = Duration::from_micros(700);
+/// How long a datagram waits for company. Links between machines are short of packets, not bytes.
+const WAIT: Duration = Duration::from_millis(2);
 const ENTRY_HEADER_LEN: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
