@@ -143,12 +143,15 @@ impl Connection {
                 .into_iter()
                 .for_each(|(frame, fate)| self.settle(space, frame, fate));
         }
+        // A server that has probed in vain may have thousands of sessions doing the same, behind a
+        // link that is full. A bare packet's acknowledgement shows what to send again.
+        let is_bare = self.paths.is_server() && self.recovery.is_backing_off();
         self.recovery.on_probe_timeout();
         if space == Space::Data {
             self.with_paths(now, |paths, context| {
                 paths.client().map(|paths| paths.on_probe_timeout(context))
             });
-            return self.owe_probes(now, space, 2);
+            return self.owe_probes(now, space, if is_bare { 0 } else { 2 });
         }
         // A handshake's flight is short, so all of it goes again.
         self.owe_probes(now, Space::Initial, usize::MAX);
@@ -175,7 +178,11 @@ impl Connection {
             .iter()
             .filter(|packet| !packet.frames.is_empty())
             .count();
-        log.probes_owed = laden.clamp(1, 2) as u8;
+        log.probes_owed = if count == 0 {
+            1
+        } else {
+            laden.clamp(1, 2) as u8
+        };
         // Also when the probe is held by the budget, or the timer would fire without end.
         log.last_eliciting = now;
         let frames: Vec<_> = log.take_oldest_frames(count).collect();

@@ -13,6 +13,9 @@ use crate::{MAX_DATAGRAM, Route, Space, Time, Transmit};
 /// Bulk bytes risked on a path that has not answered. More would queue ahead of the response that
 /// the server is waiting for.
 const UNANSWERED_WINDOW: u64 = 2400;
+/// After a silence a client's address may have changed, and its response would queue behind the
+/// first flight. So that takes only this share of the window, which a slow uplink clears in time.
+const WINDOW_PERCENT_AFTER_SILENCE: u64 = 66;
 /// Keeps an acknowledgement from crowding out data, or a probe's copy out of its budget.
 const MAX_ACK: usize = 160;
 const MAX_PROBE_ACK: usize = 16;
@@ -183,7 +186,6 @@ impl Connection {
         }
         let moving =
             probe.with_copies || self.paths.client().is_some_and(|paths| paths.is_copying());
-        let may_risk = self.paths.is_answered() || self.recovery.in_flight() < UNANSWERED_WINDOW;
         // On an uplink, bulk data waits for a repeated packet's copy, which would queue behind it.
         let repeating = !self.paths.is_server()
             && (probe.repeated
@@ -192,9 +194,22 @@ impl Connection {
         Plan {
             // A move's few packets are not held back by a window that the old address filled.
             small: small && (moving || self.recovery.may_send_small(now)),
-            bulk: backlog.bulk && !repeating && may_risk && self.recovery.may_send_bulk(now),
+            bulk: backlog.bulk && !repeating && self.may_send_bulk(now),
             ping: self.ping_owed,
         }
+    }
+
+    fn may_send_bulk(&mut self, now: Time) -> bool {
+        if !self.paths.is_answered() && self.recovery.in_flight() >= UNANSWERED_WINDOW {
+            return false;
+        }
+        let is_silent = self.data.received.silence(now) > self.recovery.ack_wait();
+        let percent = if is_silent && !self.paths.is_server() {
+            WINDOW_PERCENT_AFTER_SILENCE
+        } else {
+            100
+        };
+        self.recovery.may_send_bulk(now, percent)
     }
 
     fn size_limit(&self, now: Time, plan: Plan) -> usize {

@@ -156,8 +156,9 @@ impl Recovery {
         open || trickles
     }
 
-    pub fn may_send_bulk(&mut self, now: Time) -> bool {
-        if self.in_flight + MIN_DATAGRAM as u64 > self.congestion.window() {
+    pub fn may_send_bulk(&mut self, now: Time, percent_of_window: u64) -> bool {
+        if self.in_flight + MIN_DATAGRAM as u64 > self.congestion.window() * percent_of_window / 100
+        {
             self.congestion.on_limited();
             return false;
         }

@@ -75,6 +75,32 @@ fn a_rebinding_in_mid_transfer_is_challenged_and_the_transfer_completes() {
 }
 
 #[test]
+fn a_response_does_not_wait_long_behind_the_start_of_an_upload() {
+    let mut world = Setup::new(80).connect();
+    world.link().kbit = Some(500);
+    world.run(1000);
+    world.rebind();
+    world.phone.send(0, 200_000);
+    let followed = world.run_until(1000, World::has_followed).unwrap();
+    // A whole window takes 195 ms to leave, and the response half a round trip more.
+    assert!(followed <= 180, "{followed} ms");
+}
+
+#[test]
+fn a_server_sends_data_into_silence_twice_and_then_only_asks() {
+    let mut world = Setup::new(60).connect();
+    let address = world.address(0);
+    world.server.sent.clear();
+    world.phone.send(0, 1000);
+    world.run(31);
+    world.link().up = false;
+    world.run(6000);
+    assert_eq!(world.server.sent_to(address, is_stream).len(), 2);
+    world.link().up = true;
+    assert!(world.await_echo(5000) <= 2200);
+}
+
+#[test]
 fn a_rebinding_by_one_minimal_packet_draws_a_small_challenge_and_bulk_data_a_padded_one() {
     let mut setup = Setup::new(60);
     setup.client.extensions = false;
