@@ -5,14 +5,13 @@ use std::net::UdpSocket;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use quinn::ConnectionError;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tempfile::TempDir;
 
 use crate::support::fleet::homing;
 use crate::support::stock::{self, echo};
-use crate::support::{Fleet, Role, services, until, within};
+use crate::support::{Fleet, Role, services, until};
 
 #[tokio::test]
 async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
@@ -40,8 +39,7 @@ async fn stopping_up_closes_sessions_and_leaves_no_process() {
         Signal::SIGINT,
     )
     .unwrap();
-    // Read at once: quinn answers a close, and lets a reset that comes later replace its reason.
-    let reason = within("the close", session.closed()).await;
+    stock::assert_is_closed(&session).await;
     until("the exit", async || {
         fleet.up_process().try_wait().unwrap().is_some()
     })
@@ -49,10 +47,6 @@ async fn stopping_up_closes_sessions_and_leaves_no_process() {
     assert!(fleet.up_process().wait().unwrap().success());
     assert!(fleet.manifest.nodes.iter().all(|node| !node.is_running()));
     assert!(!fleet.dir().join("fleet.json").exists());
-    assert!(
-        matches!(reason, ConnectionError::ApplicationClosed(_)),
-        "{reason}"
-    );
 }
 
 #[tokio::test]
@@ -157,11 +151,7 @@ async fn the_grace_period_or_a_second_signal_ends_a_drain_with_an_explicit_close
             until("the drain", async || !backend.is_ready().await).await;
             backend.signal(Signal::SIGTERM);
         }
-        let reason = within("the close", session.closed()).await;
-        assert!(
-            matches!(reason, ConnectionError::ApplicationClosed(_)),
-            "{reason}"
-        );
+        stock::assert_is_closed(&session).await;
         until("the exit", async || !backend.is_running()).await;
     }
 }

@@ -65,6 +65,16 @@ pub async fn is_served(endpoint: &Endpoint, to: SocketAddr) -> bool {
     within("an answer or a refusal", attempt()).await.is_ok()
 }
 
+/// Waits for the backend to close the session. Call it before the close comes.
+pub async fn assert_is_closed(connection: &Connection) {
+    match within("the close", connection.closed()).await {
+        ConnectionError::ApplicationClosed(_) => {}
+        // quinn answers a close. If the backend has gone by then, the reset replaces the reason.
+        ConnectionError::Reset => assert!(connection.stats().frame_rx.connection_close > 0),
+        reason => panic!("{reason}"),
+    }
+}
+
 pub async fn echo(connection: &Connection, len: usize) {
     echo_in_parts(connection, len, 1, async |_| {}).await;
 }
