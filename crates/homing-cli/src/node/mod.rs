@@ -201,6 +201,12 @@ impl<S: Service> Node<S> {
     }
 }
 
+/// A worker stops as soon as it is empty, and its node drains until the last one has.
+fn is_draining(reports: &[Report]) -> bool {
+    let mut states = reports.iter().map(|report| report.state);
+    states.any(|state| matches!(state, State::Draining | State::Stopped))
+}
+
 impl<S: Service> admin::Observed for Node<S> {
     fn liveness(&self) -> Verdict {
         if self.service.is_alive() {
@@ -214,11 +220,11 @@ impl<S: Service> admin::Observed for Node<S> {
         if self.service.is_ready() {
             return Ok(State::Ready.name());
         }
-        let mut states = self
-            .service
-            .reports()
-            .into_iter()
-            .map(|report| report.state);
+        let reports = self.service.reports();
+        if is_draining(&reports) {
+            return Err(State::Draining.name());
+        }
+        let mut states = reports.iter().map(|report| report.state);
         Err(states
             .find(|&state| state != State::Ready)
             .unwrap_or(State::Starting)
@@ -245,11 +251,7 @@ impl<S: Service> admin::Observed for Node<S> {
             "1 while the node takes new traffic",
             self.service.is_ready(),
         );
-        metrics.gauge(
-            "draining",
-            "1 while the node drains",
-            report.state == State::Draining,
-        );
+        metrics.gauge("draining", "1 while the node drains", is_draining(&reports));
         metrics.gauge("key_epoch", "The epoch of the ID key", report.epoch);
         metrics.gauge(
             "secrets_held",

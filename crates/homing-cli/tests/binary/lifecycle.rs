@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::support::fleet::homing;
 use crate::support::stock::{self, echo};
-use crate::support::{Fleet, Role, services, until};
+use crate::support::{Conditions, Fleet, Nat, Role, services, until, within};
 
 #[tokio::test]
 async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
@@ -138,14 +138,42 @@ async fn a_draining_backend_finishes_its_streams_and_takes_no_new_session() {
 }
 
 #[tokio::test]
+async fn a_backend_says_that_it_drains_until_its_last_worker_has_stopped() {
+    let args = "--backends 1 --threads 2 --set backend.drain=10min";
+    let fleet = Fleet::echoing(&Vec::from_iter(args.split(' '))).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    // The first worker is to be empty, and the second to hold a stream.
+    let (_nat, session) = within("a session at the second worker", async {
+        loop {
+            let nat = Nat::start(fleet.manifest.public, Conditions::default()).await;
+            let session = stock::session_at(&stock::endpoint(&fleet), nat.address).await;
+            let id = hex::encode(&nat.seen().recent[0][1..18]);
+            let owner = fleet.json(&["id", "decode", &id, "--json"]).await;
+            if owner["worker"] != backend.option("--tunnel") {
+                break (nat, session);
+            }
+        }
+    })
+    .await;
+    let _held = stock::open_stream(&session).await;
+
+    backend.signal(Signal::SIGTERM);
+    let stopped = format!("now stopped worker={}", backend.option("--tunnel"));
+    until("the first worker", async || fleet.log().contains(&stopped)).await;
+    assert_eq!(
+        backend.get("/ready").await,
+        Some((503, "draining\n".into()))
+    );
+    assert_eq!(backend.metric("homing_draining").await, 1.0);
+}
+
+#[tokio::test]
 async fn the_grace_period_or_a_second_signal_ends_a_drain_with_an_explicit_close() {
     for (grace, second_signal) in [("backend.drain=1s", false), ("backend.drain=10min", true)] {
         let fleet = Fleet::echoing(&["--backends", "1", "--set", grace]).await;
         let backend = &fleet.nodes(Role::Backend)[0];
         let session = stock::session(&fleet).await;
-        let (mut held, mut back) = session.open_bi().await.unwrap();
-        held.write_all(b".").await.unwrap();
-        back.read_exact(&mut [0]).await.unwrap();
+        let _held = stock::open_stream(&session).await;
         backend.signal(Signal::SIGTERM);
         if second_signal {
             until("the drain", async || !backend.is_ready().await).await;

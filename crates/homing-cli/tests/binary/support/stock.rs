@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use quinn::crypto::rustls::QuicClientConfig;
-use quinn::{Connection, ConnectionError, Endpoint};
+use quinn::{Connection, ConnectionError, Endpoint, RecvStream, SendStream};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -63,6 +63,14 @@ pub async fn is_served(endpoint: &Endpoint, to: SocketAddr) -> bool {
         Ok(receive.read_exact(&mut [0]).await?)
     };
     within("an answer or a refusal", attempt()).await.is_ok()
+}
+
+/// A stream that the backend knows of, and that stays open while it is held.
+pub async fn open_stream(connection: &Connection) -> (SendStream, RecvStream) {
+    let (mut send, mut receive) = connection.open_bi().await.unwrap();
+    send.write_all(b".").await.unwrap();
+    receive.read_exact(&mut [0]).await.unwrap();
+    (send, receive)
 }
 
 /// Waits for the backend to close the session. Call it before the close comes.
