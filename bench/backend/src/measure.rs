@@ -96,6 +96,8 @@ pub fn run(
         let phase = run.flat_out(Work::Echo, 512);
         let tally = run.cost("Echo, saturated, µs", phase)?;
         run.rate("... echoes/s", &tally);
+        let row = Row::Note("... datagrams received per echo".into());
+        (run.record)(row, tally.datagrams_to_server as f64 / tally.units);
     }
     if options.wants(Part::Upload) {
         for (label, runs) in [

@@ -1,7 +1,9 @@
 //! What every node asks of its machine. All of it may block, so keep it off the packet threads.
 
 mod file;
+mod memory;
 mod seeds;
 
 pub use file::{read_state, replace_file, write_state};
+pub use memory::advise_huge_pages;
 pub use seeds::{LookupError, SeedNames};

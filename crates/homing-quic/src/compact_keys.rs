@@ -15,6 +15,7 @@ use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::{Error, SupportedCipherSuite, Tls13CipherSuite, quic};
 
+use crate::held_keys::Twins;
 use crate::key_cache::{Cache, Expanded, KEY_LEN, RawKey};
 use crate::wire::header::{LONG_FORM, TAG_LEN};
 
@@ -57,11 +58,16 @@ struct Compact;
 
 impl quic::Algorithm for Compact {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn quic::PacketKey> {
-        Box::new(PacketKey { key: raw(&key), iv })
+        let (key, iv) = (raw(&key), Nonce::new(&iv, 0).0);
+        let key = Box::new(PacketKey { key, iv });
+        Twins::note_packet_key(&key);
+        key
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn quic::HeaderProtectionKey> {
-        Box::new(HeaderKey(raw(&key)))
+        let key = Box::new(HeaderKey(raw(&key)));
+        Twins::note_header_key(&key);
+        key
     }
 
     fn aead_key_len(&self) -> usize {
@@ -89,14 +95,15 @@ fn raw(key: &AeadKey) -> RawKey {
     )
 }
 
-struct PacketKey {
+#[derive(Clone)]
+pub(crate) struct PacketKey {
     key: RawKey,
-    iv: Iv,
+    iv: [u8; aead::NONCE_LEN],
 }
 
 impl PacketKey {
     fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
-        let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv, number).0);
+        let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv.into(), number).0);
         PACKET_KEYS.with_borrow_mut(|cache| cache.with(&self.key, |key| act(key, nonce)))
     }
 }
@@ -146,7 +153,8 @@ impl quic::PacketKey for PacketKey {
     }
 }
 
-struct HeaderKey(RawKey);
+#[derive(Clone)]
+pub(crate) struct HeaderKey(RawKey);
 
 impl Drop for HeaderKey {
     fn drop(&mut self) {

@@ -13,6 +13,7 @@ pub(crate) trait Expanded {
     fn expand(bytes: &[u8; KEY_LEN]) -> Self;
 }
 
+#[derive(Clone)]
 pub(crate) struct RawKey {
     bytes: Zeroizing<[u8; KEY_LEN]>,
     /// Names it in a cache. Unlike the key, it may show in the timing of memory accesses.
@@ -56,6 +57,13 @@ impl<T: Expanded> Cache<T> {
         {
             return act(expanded);
         }
+        self.with_missing(key, act)
+    }
+
+    /// Apart, so that a hit does not pay for the stack that an expansion needs.
+    #[inline(never)]
+    fn with_missing<R>(&mut self, key: &RawKey, act: impl FnOnce(&T) -> R) -> R {
+        let place = key.place();
         if std::mem::replace(&mut self.missed[place], key.serial) != key.serial {
             return act(&T::expand(&key.bytes));
         }

@@ -5,7 +5,7 @@
 
 const CACHE_LINE: usize = 64;
 /// A longer value is one that is in heavy use, and so in the cache already.
-const MOST_BYTES: usize = 2048;
+pub(crate) const MOST_BYTES: usize = 2560;
 
 /// Starts loading `value`, and does not wait for it.
 #[inline]

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use rustls::Side;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
-use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Version};
+use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, Secrets, Version};
 
+use crate::held_keys::{HeldKeys, HeldPacketKey, Twins};
 use crate::wire::header::{KEY_PHASE, LONG_FORM, TAG_LEN, expand_number};
 use crate::{Direction, ErrorCode, Time, TransportError};
 
@@ -19,13 +20,23 @@ pub(crate) fn initial_keys(client_chosen_id: &[u8], side: Side) -> Keys {
         .keys(client_chosen_id, side, Version::V1)
 }
 
+pub(crate) fn seal(keys: &Keys, packet: &mut [u8], number_offset: usize, number: u64) {
+    let keys = (&*keys.local.header, &*keys.local.packet);
+    seal_with(keys, packet, number_offset, number);
+}
+
 /// Protects a packet in place. It ends with room for the tag, and its first byte gives the length
 /// of its number.
-pub(crate) fn seal(keys: &Keys, packet: &mut [u8], number_offset: usize, number: u64) {
+pub(crate) fn seal_with(
+    (header_key, packet_key): (&dyn HeaderProtectionKey, &dyn PacketKey),
+    packet: &mut [u8],
+    number_offset: usize,
+    number: u64,
+) {
     let number_len = usize::from(packet[0] & 3) + 1;
     let (header, rest) = packet.split_at_mut(number_offset + number_len);
     let (payload, tag) = rest.split_at_mut(rest.len() - TAG_LEN);
-    let sealed = keys.local.packet.encrypt_in_place(number, header, payload);
+    let sealed = packet_key.encrypt_in_place(number, header, payload);
     tag.copy_from_slice(
         sealed
             .expect("a packet is not too long to encrypt")
@@ -33,10 +44,7 @@ pub(crate) fn seal(keys: &Keys, packet: &mut [u8], number_offset: usize, number:
     );
     let (first, header) = header.split_first_mut().expect("a header is not empty");
     let sample = &rest[4 - number_len..][..SAMPLE_LEN];
-    let masked =
-        keys.local
-            .header
-            .encrypt_in_place(sample, first, &mut header[number_offset - 1..]);
+    let masked = header_key.encrypt_in_place(sample, first, &mut header[number_offset - 1..]);
     masked.expect("the sample and number have valid lengths");
 }
 
@@ -103,7 +111,8 @@ pub(crate) fn open(keys: &Keys, packet: &mut [u8], offset: usize, expected: u64)
 
 /// The 1-RTT keys.
 pub(crate) struct DataKeys {
-    pub current: Keys,
+    local: HeldKeys,
+    remote: HeldKeys,
     phase: bool,
     /// The first number sent under the current keys, and the lowest received.
     first_sent: u64,
@@ -113,20 +122,36 @@ pub(crate) struct DataKeys {
     failures: u64,
     previous: Option<Box<Previous>>,
     /// Derived when first needed and then kept, since most sessions never update.
-    next: Option<Box<PacketKeySet>>,
+    next: Option<Box<PacketKeys>>,
     secrets: Box<Secrets>,
 }
 
+struct PacketKeys {
+    local: HeldPacketKey,
+    remote: HeldPacketKey,
+}
+
+impl PacketKeys {
+    fn derive(secrets: &mut Secrets) -> Box<Self> {
+        let (keys, twins) = Twins::of(|| secrets.next_packet_keys());
+        Box::new(Self {
+            local: twins.hold_packet_key(keys.local),
+            remote: twins.hold_packet_key(keys.remote),
+        })
+    }
+}
+
 struct Previous {
-    key: Box<dyn PacketKey>,
+    keys: Box<PacketKeys>,
     until: Time,
 }
 
 impl DataKeys {
-    pub fn new(current: Keys, secrets: Secrets) -> Self {
+    pub fn new(current: Keys, twins: &Twins, secrets: Secrets) -> Self {
         Self {
             update_at: current.local.packet.confidentiality_limit() / 2,
-            current,
+            local: twins.hold(current.local),
+            remote: twins.hold(current.remote),
             phase: false,
             first_sent: 0,
             first_received: None,
@@ -135,6 +160,11 @@ impl DataKeys {
             next: None,
             secrets: Box::new(secrets),
         }
+    }
+
+    pub fn seal(&self, packet: &mut [u8], number_offset: usize, number: u64) {
+        let keys = (&*self.local.header, &*self.local.packet);
+        seal_with(keys, packet, number_offset, number);
     }
 
     pub fn phase_bit(&self) -> u8 {
@@ -151,21 +181,14 @@ impl DataKeys {
         (expected, next_sent): (u64, u64),
         grace: impl FnOnce() -> u64,
     ) -> Option<Opened> {
-        let opened = Opened::unmask(
-            &*self.current.remote.header,
-            packet,
-            number_offset,
-            expected,
-        )?;
+        let opened = Opened::unmask(&*self.remote.header, packet, number_offset, expected)?;
         self.previous.take_if(|previous| previous.until < now);
         let is_late = self
             .first_received
             .is_none_or(|first| opened.number < first);
         let authentic = match &self.previous {
-            _ if opened.phase() == self.phase => {
-                opened.decrypt(&*self.current.remote.packet, packet)
-            }
-            Some(previous) if is_late => opened.decrypt(&*previous.key, packet),
+            _ if opened.phase() == self.phase => opened.decrypt(&*self.remote.packet, packet),
+            Some(previous) if is_late => opened.decrypt(&*previous.keys.remote, packet),
             _ => {
                 let updated = opened.decrypt(&*self.next_keys().remote, packet);
                 if updated {
@@ -196,8 +219,8 @@ impl DataKeys {
         expected: u64,
     ) -> Option<Opened> {
         let keys = match direction {
-            Direction::Sent => &self.current.local,
-            Direction::Received => &self.current.remote,
+            Direction::Sent => &self.local,
+            Direction::Received => &self.remote,
         };
         Opened::unmask(&*keys.header, packet, number_offset, expected)
             .filter(|opened| opened.decrypt(&*keys.packet, packet))
@@ -205,7 +228,7 @@ impl DataKeys {
 
     /// RFC 9001 §6.6.
     pub fn check_limits(&self, next_sent: u64) -> Result<(), TransportError> {
-        let key = &self.current.local.packet;
+        let key = &self.local.packet;
         if self.failures > key.integrity_limit()
             || next_sent - self.first_sent >= key.confidentiality_limit() - 16
         {
@@ -234,25 +257,24 @@ impl DataKeys {
         }
     }
 
-    fn next_keys(&mut self) -> &PacketKeySet {
+    fn next_keys(&mut self) -> &PacketKeys {
         self.next
-            .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()))
+            .get_or_insert_with(|| PacketKeys::derive(&mut self.secrets))
     }
 
     fn update(&mut self, next_sent: u64) {
-        let next = self
-            .next
-            .take()
-            .map_or_else(|| self.secrets.next_packet_keys(), |next| *next);
-        self.current.local.packet = next.local;
-        let key = std::mem::replace(&mut self.current.remote.packet, next.remote);
+        let next = self.next.take();
+        let mut next = next.unwrap_or_else(|| PacketKeys::derive(&mut self.secrets));
+        // Swapped, not moved out, so that what stays in the box is wiped with it.
+        std::mem::swap(&mut self.local.packet, &mut next.local);
+        std::mem::swap(&mut self.remote.packet, &mut next.remote);
         self.previous = Some(Box::new(Previous {
-            key,
+            keys: next,
             until: Time::NEVER,
         }));
         self.phase = !self.phase;
         self.first_sent = next_sent;
         self.first_received = None;
-        self.update_at = next_sent + self.current.local.packet.confidentiality_limit() / 2;
+        self.update_at = next_sent + self.local.packet.confidentiality_limit() / 2;
     }
 }

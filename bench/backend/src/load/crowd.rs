@@ -238,13 +238,14 @@ impl Crowd {
                 tally.delays.push(now - request.started);
                 tally.busy = now - phase_start;
             }
-            self.transmit(now, index, work == Work::Upload { runs: true });
+            tally.datagrams_to_server += self.transmit(now, index, work == Work::Upload { runs: true });
         }
         self.socket.send(&mut self.out);
         Ok(busy)
     }
 
-    fn transmit(&mut self, now: Instant, index: usize, runs: bool) {
+    /// Returns how many datagrams it sent.
+    fn transmit(&mut self, now: Instant, index: usize, runs: bool) -> usize {
         let phone = &mut self.phones[index];
         phone.touched = false;
         // A drained connection is never reported, so that its handle is never reused.
@@ -259,7 +260,8 @@ impl Crowd {
             from: Some(address(index, phone)),
             ..Envelope::to(self.server)
         };
-        for count in 0.. {
+        let mut count = 0;
+        loop {
             self.scratch.clear();
             if phone
                 .connection
@@ -273,6 +275,7 @@ impl Crowd {
                 self.socket.send(&mut self.out);
             }
             self.out.push(envelope, &[&self.scratch]);
+            count += 1;
         }
         if let Some(at) = phone.connection.poll_timeout()
             && phone.timer.is_none_or(|set| at < set)
@@ -280,6 +283,7 @@ impl Crowd {
             phone.timer = Some(at);
             self.timers.push(Reverse((at, index)));
         }
+        count
     }
 
     fn touch(&mut self, index: usize) -> &mut Phone {

@@ -55,6 +55,7 @@ pub struct Tally {
     pub units: f64,
     /// From the server.
     pub datagrams: usize,
+    pub datagrams_to_server: usize,
     pub unanswered: usize,
     pub not_resumed: usize,
     pub delays: Vec<Duration>,
@@ -107,6 +108,7 @@ impl Load {
             let tally = tally?;
             sum.units += tally.units;
             sum.datagrams += tally.datagrams;
+            sum.datagrams_to_server += tally.datagrams_to_server;
             sum.unanswered += tally.unanswered;
             sum.not_resumed += tally.not_resumed;
             sum.delays.extend(tally.delays);

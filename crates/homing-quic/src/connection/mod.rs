@@ -92,17 +92,9 @@ impl Connection {
 
     /// Starts loading what a packet needs from the session's other allocations.
     pub fn prefetch_parts(&self) {
-        use crate::prefetch::prefetch;
-        if let Some(keys) = &self.keys {
-            for keys in [&keys.current.remote, &keys.current.local] {
-                prefetch(&*keys.header);
-                prefetch(&*keys.packet);
-            }
-        }
-        prefetch(self.data.sent.packets.as_slices().0);
+        self.data.sent.packets.prefetch();
         self.data.received.prefetch();
         self.streams.prefetch();
-        self.peer_ids.prefetch();
     }
 
     /// The validated path that the session runs on, or last ran on.

@@ -181,8 +181,11 @@ impl Connection {
                     self.settle(space, frame, Fate::Lost);
                 }
             }
-            let (keys, log) = match space {
-                Space::Data => (&self.keys.as_ref()?.current, &mut self.data.sent),
+            let log = match space {
+                Space::Data => {
+                    self.keys.as_ref()?.seal(packet, number_offset, number);
+                    &mut self.data.sent
+                }
                 _ => {
                     set_long_length(packet, number_offset);
                     let handshake = self.handshake.as_mut()?;
@@ -190,10 +193,10 @@ impl Connection {
                         handshake.last_probe = now;
                     }
                     let long = handshake.space(space)?;
-                    (&long.keys, &mut long.packets.sent)
+                    seal(&long.keys, packet, number_offset, number);
+                    &mut long.packets.sent
                 }
             };
-            seal(keys, packet, number_offset, number);
             if on_active {
                 log.newest = Some((number, now));
                 self.idle.on_sent(now, contents.tracked);

@@ -24,6 +24,8 @@ struct PeerId {
 pub(crate) struct PeerIds {
     /// By sequence number.
     held: SmallVec<[PeerId; 1]>,
+    /// A copy from `held`, which may lie on the heap. The oldest is nearly always the one in use.
+    oldest: Option<(u64, ConnectionId)>,
     /// So that a late copy of a frame cannot bring a spent ID back.
     retired: RangeSet,
     to_retire: RangeSet,
@@ -45,6 +47,7 @@ impl PeerIds {
                 used: true,
             }]
             .into(),
+            oldest: Some((0, first)),
             retired: RangeSet::default(),
             to_retire: RangeSet::default(),
             retire_prior_to: 0,
@@ -58,6 +61,7 @@ impl PeerIds {
     pub fn set_first(&mut self, id: ConnectionId) {
         if let Some(first) = self.held.first_mut().filter(|first| first.sequence == 0) {
             first.id = id;
+            self.copy_oldest();
         }
     }
 
@@ -75,14 +79,17 @@ impl PeerIds {
 
     /// `None` once it is retired.
     pub fn get(&self, sequence: u64) -> Option<ConnectionId> {
+        if let Some((_, id)) = self.oldest.filter(|oldest| oldest.0 == sequence) {
+            return Some(id);
+        }
         self.held
             .iter()
             .find(|held| held.sequence == sequence)
             .map(|held| held.id)
     }
 
-    pub fn prefetch(&self) {
-        crate::prefetch::prefetch(self.held.as_slice());
+    fn copy_oldest(&mut self) {
+        self.oldest = self.held.first().map(|held| (held.sequence, held.id));
     }
 
     pub fn spare(&self) -> u32 {
@@ -109,6 +116,7 @@ impl PeerIds {
 
     pub fn retire(&mut self, sequence: u64) {
         self.held.retain(|held| held.sequence != sequence);
+        self.copy_oldest();
         if !self.retired.contains(sequence) {
             self.retired.insert(sequence..sequence + 1);
             self.to_retire.insert(sequence..sequence + 1);
@@ -155,6 +163,7 @@ impl PeerIds {
                     used: false,
                 },
             );
+            self.copy_oldest();
         }
         // The bounds on retirements answer CVE-2024-22189 and CVE-2024-1410.
         if self.held.len() > self.limit as usize

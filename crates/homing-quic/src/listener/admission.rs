@@ -139,10 +139,10 @@ impl<I: IdIssuer> Listener<I> {
     /// Lets a test play a server that breaks the rules.
     #[cfg(test)]
     pub(crate) fn handshakes_mut(&mut self) -> impl Iterator<Item = &mut Connection> {
-        let slots = self.slots.iter_mut().map(|(_, slot)| slot);
+        let slots = self.slots.values_mut();
         slots
             .filter(|slot| !slot.held)
-            .map(|slot| &mut *slot.session)
+            .map(|slot| &mut slot.session)
     }
 
     pub(super) fn reply(&mut self, route: Route, datagram: Vec<u8>) {

@@ -4,7 +4,6 @@ use smallvec::SmallVec;
 
 use super::{Listener, SessionId};
 use crate::IdIssuer;
-use crate::prefetch::prefetch;
 use crate::wire::header::LONG_FORM;
 
 /// How many datagrams ahead a session is loaded. Its parts follow half as far ahead.
@@ -13,7 +12,7 @@ const LEAD: usize = 4;
 /// The sessions that a batch of datagrams claims to be for.
 #[derive(Debug, Default)]
 pub struct Addressees {
-    /// Those not heard from lately. They are being loaded, and the caller can load its own state too.
+    /// Those not heard from lately. They are being loaded.
     pub cold: SmallVec<[SessionId; 64]>,
     pub warm: SmallVec<[SessionId; 64]>,
     loaded: usize,
@@ -49,9 +48,13 @@ impl<I: IdIssuer> Listener<I> {
         found
     }
 
+    /// The sessions that `poll_event` will speak of, for the caller to load its own state for.
+    pub fn sessions_with_events(&self) -> impl Iterator<Item = SessionId> {
+        self.to_report.iter().copied().map(SessionId)
+    }
+
     pub(super) fn start_loading(&self, found: &mut Addressees) {
         for id in &found.cold {
-            prefetch(&self.slots[id.0 as usize]);
             self.timers.prefetch(id.0);
         }
         (0..LEAD).for_each(|_| self.load_next(found));
@@ -60,15 +63,14 @@ impl<I: IdIssuer> Listener<I> {
     /// Call before each `receive` of the batch. A CPU waits for only so many lines at once, so
     /// sessions are loaded one at a time, while earlier ones are served.
     pub fn load_next(&self, found: &mut Addressees) {
-        let session = |step: usize| {
-            let id = found.cold.get(step)?;
-            Some((id.0, &*self.slots.get(id.0 as usize)?.session))
-        };
-        if let Some((_, session)) = session(found.loaded) {
-            prefetch(session);
+        if let Some(id) = found.cold.get(found.loaded) {
+            self.slots.prefetch(id.0 as usize);
         }
-        if let Some((key, session)) = found.loaded.checked_sub(LEAD / 2).and_then(session) {
-            session.prefetch_parts();
+        if let Some(step) = found.loaded.checked_sub(LEAD / 2)
+            && let Some(&SessionId(key)) = found.cold.get(step)
+            && let Some(slot) = self.slots.get(key as usize)
+        {
+            slot.session.prefetch_parts();
             self.timers.prefetch_neighbours(key);
         }
         found.loaded += 1;

@@ -9,6 +9,7 @@ mod renewal;
 mod runs;
 mod shares;
 mod stateless;
+mod table;
 mod timer_wheel;
 
 use std::collections::{HashMap, VecDeque};
@@ -17,7 +18,6 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use slab::Slab;
 
 use self::directory::Directory;
 use self::lobby::Lobby;
@@ -28,6 +28,8 @@ pub use self::runs::short_id;
 use self::shares::{Origin, Shares};
 pub use self::stateless::stateless_reset;
 use self::stateless::{RetryKey, version_negotiation};
+pub use self::table::PrepareMemory;
+use self::table::Table;
 use self::timer_wheel::TimerWheel;
 use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
@@ -70,8 +72,9 @@ pub type Observers = Box<dyn FnMut(ConnectionId) -> Option<Box<dyn Observer>> + 
 /// The ID that a client chose, and its address.
 type HandshakeName = (ConnectionId, SocketAddr);
 
+#[repr(align(64))]
 struct Slot {
-    session: Box<Connection>,
+    session: Connection,
     /// `None` once the session has drained and left the directory.
     first_block: Option<Serial>,
     /// While the handshake lasts, with whether a Retry has proven its address.
@@ -84,10 +87,12 @@ struct Slot {
     awaits_report: bool,
 }
 
+const _: () = assert!(size_of::<Option<Slot>>() <= crate::prefetch::MOST_BYTES);
+
 impl Slot {
     fn new(session: Connection, first_block: Serial, name: HandshakeName, proven: bool) -> Self {
         Self {
-            session: Box::new(session),
+            session,
             first_block: Some(first_block),
             handshake: Some(Box::new((name, proven))),
             origin: name.1.into(),
@@ -103,7 +108,7 @@ pub struct Listener<I> {
     config: ServerConfig,
     accepting: bool,
     ignores_newcomers: bool,
-    slots: Slab<Slot>,
+    slots: Table<Slot>,
     directory: Directory<I>,
     /// Clients choose these keys, so the hash is a keyed one (CVE-2025-23020).
     handshakes: HashMap<HandshakeName, u32>,
@@ -133,7 +138,7 @@ impl<I: IdIssuer> Listener<I> {
             config,
             accepting: true,
             ignores_newcomers: false,
-            slots: Slab::new(),
+            slots: Table::new(),
             directory: Directory::new(issuer),
             handshakes: HashMap::new(),
             unproven: 0,
@@ -236,13 +241,13 @@ impl<I: IdIssuer> Listener<I> {
         self.slots
             .get(id.0 as usize)
             .filter(|slot| slot.held)
-            .map(|slot| &*slot.session)
+            .map(|slot| &slot.session)
     }
 
     /// Established sessions that have not been released.
     pub fn sessions(&self) -> impl Iterator<Item = (SessionId, &Connection)> {
         let held = self.slots.iter().filter(|(_, slot)| slot.held);
-        held.map(|(key, slot)| (SessionId(key as u32), &*slot.session))
+        held.map(|(key, slot)| (SessionId(key as u32), &slot.session))
     }
 
     /// The application is done with the session; it gets no more events. One that is still open is
@@ -270,6 +275,11 @@ impl<I: IdIssuer> Listener<I> {
         self.ignores_newcomers = true;
     }
 
+    /// Lets a driver ask the system for huge pages.
+    pub fn set_prepare_memory(&mut self, prepare: PrepareMemory) {
+        self.slots.prepare = prepare;
+    }
+
     /// Gives each new session an observer, from its first packet.
     pub fn set_observers(&mut self, make: Observers) {
         self.observers = Some(make);
@@ -278,7 +288,7 @@ impl<I: IdIssuer> Listener<I> {
     /// Call after the issuer's generation has risen: moves every session to new IDs within
     /// `spread`. A session that keeps old ones for longer than the idle timeout is closed.
     pub fn renew_ids(&mut self, now: Time, spread: Duration) {
-        self.renewal.start(now, now + spread, self.slots.capacity());
+        self.renewal.start(now, now + spread, self.slots.end());
     }
 
     /// The oldest generation of which a living session or handshake still holds an ID.

@@ -1,6 +1,7 @@
 //! Loss recovery and the right to send (RFC 9002): all that is known of the active path.
 
 mod congestion;
+mod flight;
 mod mtu;
 mod pacer;
 mod received;
@@ -198,7 +199,7 @@ impl Recovery {
         }
         log.last_eliciting = packet.time;
         log.probes_owed = log.probes_owed.saturating_sub(1);
-        log.push(packet);
+        log.packets.push_back(packet);
     }
 
     pub fn on_ack(
@@ -239,7 +240,7 @@ impl Recovery {
                 // A packet that overtook others, as a raced copy does, did not wait in the queue.
                 if log
                     .packets
-                    .front()
+                    .first()
                     .is_none_or(|oldest| oldest.number > ack.largest)
                 {
                     self.congestion.on_rtt(now, sent, rtt);

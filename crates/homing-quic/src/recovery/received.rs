@@ -37,7 +37,7 @@ pub(crate) struct ReceivedLog {
     unacked: u8,
     ack_due: Time,
     /// Indexed by `Ecn as usize - 1`.
-    ecn: Option<Box<[u64; 3]>>,
+    ecn: [u64; 3],
 }
 
 impl Default for ReceivedLog {
@@ -50,7 +50,7 @@ impl Default for ReceivedLog {
             period_start: Time::ZERO,
             unacked: 0,
             ack_due: Time::NEVER,
-            ecn: None,
+            ecn: [0; 3],
         }
     }
 }
@@ -102,7 +102,7 @@ impl ReceivedLog {
             self.forget_lowest();
         }
         if ecn != Ecn::NotEct {
-            self.ecn.get_or_insert_default()[ecn as usize - 1] += count;
+            self.ecn[ecn as usize - 1] += count;
         }
         if !eliciting {
             return;
@@ -139,10 +139,8 @@ impl ReceivedLog {
             return false;
         };
         let delay = now.micros_since(self.largest_time) >> ACK_DELAY_EXPONENT;
-        let counts = self
-            .ecn
-            .as_deref()
-            .map(|&[ect1, ect0, ce]| [ect0, ect1, ce]);
+        let [ect1, ect0, ce] = self.ecn;
+        let counts = (self.ecn != [0; 3]).then_some([ect0, ect1, ce]);
         let counts = counts.as_ref().map_or([].as_slice(), |counts| counts);
         let kind = if counts.is_empty() {
             kind::ACK

@@ -1,23 +1,15 @@
 //! The packets of one space that await acknowledgement.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::flight::Flight;
 use crate::frame::Ack;
 use crate::range_set::RangeSet;
 use crate::{Dir, ErrorCode, StreamId, Time, TransportError};
 
 const MAX_SUSPECT_RANGES: usize = 16;
-const SHORT_LOG: usize = 2;
-const SPARE_LOGS: usize = 512;
-
-thread_local! {
-    /// A quiet session holds no log. See `spare` for why they are kept.
-    static SPARE: RefCell<Vec<VecDeque<SentPacket>>> = const { RefCell::new(Vec::new()) };
-}
 
 /// What became of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +63,7 @@ pub(crate) enum SentFrame {
 
 pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct SentPacket {
     pub number: u64,
     pub time: Time,
@@ -82,7 +74,7 @@ pub(crate) struct SentPacket {
 #[derive(Debug, Default)]
 pub(crate) struct SentLog {
     /// Ack-eliciting packets on the active path, by number.
-    pub packets: VecDeque<SentPacket>,
+    pub packets: Flight,
     pub next_number: u64,
     pub largest_acked: Option<u64>,
     /// One more than the largest acknowledged number that went by the active path. A probe on a
@@ -101,14 +93,6 @@ pub(crate) struct SentLog {
 }
 
 impl SentLog {
-    pub fn push(&mut self, packet: SentPacket) {
-        if self.packets.capacity() == 0 {
-            let spare = SPARE.with_borrow_mut(Vec::pop);
-            self.packets = spare.unwrap_or_else(|| VecDeque::with_capacity(SHORT_LOG));
-        }
-        self.packets.push_back(packet);
-    }
-
     pub fn skip_number(&mut self) {
         self.skipped = Some(self.next_number);
         self.next_number += 1;
@@ -135,10 +119,10 @@ impl SentLog {
             let end = self
                 .packets
                 .partition_point(|packet| packet.number <= *range.end());
-            for packet in self.packets.drain(start..end) {
+            self.packets.remove(start..end, |packet| {
                 self.loss_horizon = self.loss_horizon.max(packet.number + 1);
                 on_acked(packet);
-            }
+            });
         }
         Ok(())
     }
@@ -179,17 +163,11 @@ impl SentLog {
         }
         let overtaken = self
             .packets
-            .front()
+            .first()
             .filter(|packet| packet.number < horizon);
         self.loss_time = overtaken.map(|packet| packet.time.after(delay));
         if self.packets.is_empty() {
             self.probes_owed = 0;
-            let log = std::mem::take(&mut self.packets);
-            if log.capacity() == SHORT_LOG {
-                SPARE.with_borrow_mut(|spare| {
-                    spare.extend((spare.len() < SPARE_LOGS).then_some(log))
-                });
-            }
         }
     }
 

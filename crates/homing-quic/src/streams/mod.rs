@@ -25,8 +25,8 @@ use crate::wire::parameters::Parameters;
 
 #[derive(Debug)]
 pub(crate) struct Streams {
-    /// Sorted by ID.
-    table: Vec<Stream>,
+    /// Sorted by ID. A lone stream lies in the session, and is loaded with it.
+    table: SmallVec<[Stream; 1]>,
     /// Streams with something to send, by falling priority; equals in the order of their turns.
     queue: SmallVec<[(i8, StreamId); 1]>,
     /// Some stream may owe a frame other than STREAM.
@@ -72,7 +72,7 @@ struct TheirStreams {
 impl Streams {
     pub fn new(is_server: bool, config: &TransportConfig) -> Self {
         Self {
-            table: Vec::new(),
+            table: SmallVec::new(),
             queue: SmallVec::new(),
             control_pending: false,
             is_server,
@@ -102,7 +102,9 @@ impl Streams {
     }
 
     pub fn prefetch(&self) {
-        crate::prefetch::prefetch(self.table.as_slice());
+        if self.table.spilled() {
+            crate::prefetch::prefetch(self.table.as_slice());
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -18,24 +18,9 @@ pub fn reserve_for(phones: usize) {
 
 fn mapped_block() -> Vec<u8> {
     let mut block = Vec::with_capacity(BLOCK);
-    advise_huge_pages(block.spare_capacity_mut());
+    homing_host::advise_huge_pages(block.spare_capacity_mut());
     block.resize(BLOCK, 1);
     std::hint::black_box(block)
-}
-
-fn advise_huge_pages<T>(memory: &mut [T]) {
-    const PAGE: usize = 4096;
-    let start = memory
-        .as_mut_ptr()
-        .map_addr(|address| address & !(PAGE - 1));
-    // SAFETY: this advice changes no memory's contents, and its failure changes nothing.
-    unsafe {
-        libc::madvise(
-            start.cast(),
-            size_of_val(memory) + PAGE,
-            libc::MADV_HUGEPAGE,
-        )
-    };
 }
 
 /// Has the allocator take large blocks from its heaps, and never give a heap back.

@@ -24,7 +24,8 @@ pub(super) struct Backend {
 }
 
 impl Backend {
-    pub fn new(engine: Engine, socket: Arc<Socket>) -> Self {
+    pub fn new(mut engine: Engine, socket: Arc<Socket>) -> Self {
+        with_listener!(&mut engine, it => it.set_prepare_memory(homing_host::advise_huge_pages));
         Self {
             engine,
             moves: MoveTimes::default(),

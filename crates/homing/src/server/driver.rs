@@ -126,13 +126,10 @@ impl Driver {
         let mut runs = Runs::default();
         runs.sort(turn.into_iter_mut(), state.core.engine.header_len());
         let mut sessions = state.core.engine.look_ahead(&runs);
-        let readers = state.readers(sessions.cold.iter().map(|session| session.0));
         let all = sessions.cold.iter().chain(&sessions.warm);
         self.nap.note(now, all.map(|session| session.0));
-        let mut readers = readers.into_iter();
         runs.for_each(|passage, run| {
             with_listener!(&state.core.engine, it => it.load_next(&mut sessions));
-            readers.next().inspect(|task| task.prefetch());
             state.core.engine.receive(now, passage, run);
         });
         let served = runs.len();
@@ -175,8 +172,13 @@ impl Driver {
     }
 
     fn dispatch(&mut self, state: &mut hub::State<Backend>, now: Time) {
+        let readers = with_listener!(&state.core.engine, it => {
+            state.readers(it.sessions_with_events().map(|session| session.0))
+        });
+        let mut readers = readers.into_iter();
         while let Some((id, event)) = with_listener!(&mut state.core.engine, it => it.poll_event())
         {
+            readers.next().inspect(|task| task.prefetch());
             match event {
                 Event::Connected => {
                     state.admit(now, id.0);
