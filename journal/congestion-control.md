@@ -60,6 +60,21 @@ stream. With a window of 12,000 bytes it usually missed the first flight, and on
 24,000 bytes is fitted to this case: it holds two seconds of that flow, and a longer outage takes more flights. Phones keep 12,000,
 since uplinks are the slow side.
 
+## The first flight of a photo
+
+In `handover/slow-uplink.toml` most of the slowest rebindings were of a photo that began at the new address. Its first window, 12,000 bytes, takes 190 ms at 500 kbit/s,
+and the response queued behind it. These runs have 1,000 such phones and 8,700 moves, most of them rebindings. The last column is from a run on Pelican's networks.
+
+| Rule | Rebinding excess p99 / p99.9, ms | Photo p50 on fast links, ms | Kept |
+|---|---|---|---|
+| None | 227 / 329 | 506 | |
+| The pacer's burst is 2,400 bytes | 231 / 287 | 496 | No: the window has still left before the challenge comes |
+| 7,200 bytes until the first acknowledgement | 196 / 289 | 569 | No |
+| **Two thirds of the window after a silence** | 198 / 274 | 536 | Yes |
+| The base round trip starts from the estimate, not from the first sample | 218 / 295 | 506 | No: a second seed showed no gain |
+
+What is left is a standing queue. When a rebinding loses the first acknowledgements of an upload, the base round trip seems to be taken from a packet that had queued.
+
 ## What failed
 
 - A raced copy arrives half a round trip ahead of the packets before it. A dozen of them were then declared lost, and the

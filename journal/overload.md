@@ -6,7 +6,7 @@ On real machines, once a link saturated, the fleet's traffic rose three to five 
 
 ## The model
 
-A throwaway patch to the deterministic engine put one first-in, first-out queue in front of each balancer, for all that reaches it
+The first model was a throwaway patch to the deterministic engine, and is now the scenario key `fleet.links.bottleneck`. It put one first-in, first-out queue in front of each balancer, for all that reaches it
 from either side, and counted every packet by its frames. The load was a hundredth of Pelican, with photos every 2 hours, and the
 figures are scaled back up. The links carry 2,400,000 packets a second in all. Steady traffic is 1,450,000, the attack makes it
 2,300,000, and the storm 2,900,000. The attack ends at 39 s.
@@ -32,8 +32,8 @@ Seconds from the attack's end until the traffic is back to normal, by the length
 | No follow-up at all | | | Not in 30; none unfinished | No: it breaks P2 |
 | The follow-up is padding, which draws no answer | 8 | 17 | Not in 30; none unfinished | Yes |
 | And no copies of a move's later packets, and a slow round trip remembered across a move | 8 | 11 | 26 | In part. Remembering the round trip took the p99.9 past 200 ms on leaving a slow Wi-Fi |
-| Today | 8 | 17 | Not in 90; 1 unfinished | |
-| Today's, and no follow-up on a path slower than 900 ms (half the phones) | | | 44 | No: it breaks P2 on such paths |
+| Those that were kept | 8 | 17 | Not in 90; 1 unfinished | |
+| The same, and no follow-up on a path slower than 900 ms (half the phones) | | | 44 | No: it breaks P2 on such paths |
 
 With the pings still in place, these changed nothing or made it worse: a fourfold back-off, one probe in place of two, and a timeout
 of at least the last round trip.
@@ -44,8 +44,29 @@ A fix for outages capped the probe timeout at three times the least round trip e
 timed out, for ever: 3,500,000 packets a second, and 341 handovers unfinished. We found it only because we measured again. The cap
 now goes by the least sample of the last two round trips.
 
+## The second round: a move's own packets
+
+A trace of one hard move at a round trip of 2 s showed about 45 datagrams, where a quick one takes 9. The phone retried five times before any answer could come, and
+probed besides. Each retry drew a challenge, each challenge two responses and a ping, and each ping an acknowledgement and a follow-up.
+
+These are from `scenarios/deterministic/saturated-link.toml`, a thousandth of Pelican. The figure is the seconds from the attack's end until the queue was last over half full. One seed.
+
+| Change | 300 ms | 1 s | Kept |
+|---|---|---|---|
+| None | 15 | Not in 90 | |
+| Only the first challenge is copied, and one that crossed the response draws a single packet | 13 | 51 | Yes |
+| After the first retry, the old path's round trip paces the others; no probe timeout until the path answers | 14 | 34 | Yes |
+| Both, and no copy of a packet without stream data | 14 | 31 | Yes |
+| And no copies at all on a path over 500 ms | 13 | 30 | No: it gains little, and a slow path loses its copies |
+| As kept, with the [last chance](repeat-policy.md#a-last-chance) and bare probes; three seeds | 12 to 14 | 29 to 32 | |
+
+Remembering the round trip had failed before, because it slowed the first retry too. Only that one can meet the bound, so only that one assumes a quick path.
+A budget of repeats for each session was not built. Most sessions move once in such an episode, so it would be full when it mattered.
+
+After a pause, each session's probe timeouts sent its update again and again. A backend's second probe in a row is now bare. With 6 s of silence in a run of 20 s, the
+backend sent 14.8 MB instead of 18.5, and the delay of updates did not change.
+
 ## What is left
 
-A link with a queue of 1 s each way, 60% full in normal times, stays full. On a 2 s round trip a move takes some 25 packets, and each
-location report is followed up. Nothing sheds load across sessions, because the extra packets are the phones', and a balancer could
-drop them only after they had crossed the link. So the manual asks for short queues.
+Short queues recover no faster: 8 to 10 s with 100 ms, against 7 to 8 before. Each location report on a path slower than 900 ms is still followed up, for P2.
+Nothing sheds load across sessions, because a balancer could drop the phones' packets only after they had crossed the link. So the manual still asks for short queues.

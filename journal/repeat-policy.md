@@ -47,7 +47,46 @@ Copies cost a backend half of a move's datagrams, and they lengthen a queue that
 | No copy of a backend's data on a path of 25 ms or less, where one timeout fits the bound (33bbf76) | One datagram a move | `quick-lossy-path.toml`: 121 to 275 ms, since two losses cost two timeouts | No |
 | That copy waits for the acknowledgement instead | The same | 122 ms; p99 goes from 26 to 77 | Yes |
 | A round trip over 400 ms is taken for a queue before the fleet: no copy of a response, and it paces the next path's retries (deb57a8) | A move at a round trip of 1 s: 40 datagrams to 19 | `slow-old-path.toml`: 65 to 266 ms. A slow Wi-Fi is the usual reason to move | No |
-| No copies once a move has taken 250 ms, or three tries | Fewer packets behind a long queue | `slow-old-path.toml`: 160 ms, which is two losses in a row and one retry | Yes |
+| No copies once a move has taken 250 ms, or three tries | Fewer packets behind a long queue | `slow-old-path.toml`: 160 ms, which is two losses in a row and one retry | Replaced: only a move's first probe is copied |
 
 The two that were dropped passed 30,000 random seeds and the standard scenarios. P8 is absolute only without loss, so only a percentile on a lossy path shows
 such a fault. Both files were written for that.
+
+## A last chance
+
+With 1% loss and a 10 ms round trip inside the fleet, real machines gave a p99.9 of 221 ms. The virtual clock gave 159 for the same
+scenario (`deterministic/lossy-fleet.toml`). Both are on one cliff: somewhat under one handover in 1,000 loses a packet and its copy, and then waits
+100 to 400 ms for a timeout. So the options were compared by counting late handovers, in a denser run on the same networks: 2,000 phones make 78,000 hard
+moves and rebindings, with no other load but a ping a second.
+
+| Policy | Over 200 ms | Datagrams in / out, thousands |
+|---|---|---|
+| Two copies; two seeds | 24 and 31 | 504 / 543 |
+| A probe timeout of 1.5 round trips after a move, instead of 3 | 31 | 504 / 545 |
+| A prompt third copy of the phone's probes, on paths over 55 ms | 17 | 590 / 544 |
+| And of the backend's data, with the shorter timeout and the savings of [overload](overload.md) | 17 | 578 / 569 |
+| And of its challenge | 7 | 578 / 623 |
+| **A last chance that waits for the answer**, with the same savings; two seeds | 5 and 6 | 567 / 597 |
+| The same, with the phone's own waiting 60 ms instead of 10, as kept | Not counted; p99.9 the same | 545 / 606 |
+
+The last chance waits 150 ms less the round trip. On Wi-Fi the answer always comes first, so nothing is sent. The challenge's is the candidate's first timed repeat,
+brought forward. It draws a new response, so the response needs no third copy, and a raced copy's is called off when the original arrives. Stock clients get none,
+since they send their own packets once.
+
+It costs about 1.3 datagrams for each of these moves. On `pelican-small.toml` that is 0.2% of all datagrams, because a backend no longer copies a
+packet that holds only a new ID. Three runs of the lossy fleet on real machines then gave 176, 185 and 175 ms, though the simulator's bundling was also 3 ms shorter.
+
+At 2% loss, more than one handover in 1,000 loses both copies, so the p99.9 is that of the last chance. `slow-old-path.toml` gave 160, 65 and 160 ms on three
+seeds, with a slowest of 735. It now gives 120 to 122, with a slowest of 160. The 65 was luck, and so was `outage.toml`'s 67, which is now 120.
+
+## The cost on a 60 ms path
+
+A move there costs a backend 0.57 of quiche's CPU, and the goal is 0.5. Nothing that was tried removes a copy for free. These are 40,000 moves with the radio's loss alone.
+
+| Rule | Datagrams out | Excess p99.9, ms | Kept |
+|---|---|---|---|
+| The echo's copy waits for the acknowledgement on paths up to 62 ms | 5% fewer | 135 to 137. Each lost echo on such a path takes up to 165, which at 2% loss is the p99 | No |
+| The same, and no copy of the challenge, without Homing's extensions | 19% fewer | 140 to 202 | No |
+
+Copies that follow the loss that a session or a worker has seen were weighed on paper only. A session sends too few packets to tell 0% from 0.5%, and a new path is another
+radio. A worker could tell, but one copy is enough only under about 0.05% loss, which none of Pelican's networks has. So only a benchmark would gain, and a peer could dilute the estimate.

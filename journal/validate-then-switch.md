@@ -32,6 +32,9 @@ Data for the challenge, as weighed beforehand: a table of issued values fills up
 with a counter that rises at each switch lets the answer from B void the challenge to C on moves A, B, C. A timestamp and
 a keyed hash has neither fault.
 
+An address is challenged at most every 50 ms. A packet that comes sooner once had two special cases in which it waited its turn, each added for a seed. They are one rule: it
+waits unless a proof for its ID, or a challenge that is already due, will serve it. In `few-addresses.toml` that left the bytes sent to forged addresses at 0.116 for each received.
+
 ## Padding
 
 Padded probes cost 7,200 bytes a move with two copies of each, and 2 ms a leg at 5 Mbit/s, against a goal of 10 ms over
