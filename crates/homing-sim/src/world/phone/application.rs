@@ -30,6 +30,7 @@ struct Tally {
     probes_unechoed: u32,
     updates_read: u32,
     awaits_updates: bool,
+    is_draining: bool,
 }
 
 impl Session {
@@ -153,8 +154,10 @@ impl Phone {
         Some((&mut session.courier, self.dialer.session_mut(current)?))
     }
 
+    /// Like the courier's client, it starts none on a draining session.
     fn send_photo(&mut self, delivery: Name, size: u64) {
-        match self.newest_session() {
+        let draining = self.sessions.last().is_some_and(|it| it.tally.is_draining);
+        match self.newest_session().filter(|_| !draining) {
             Some((courier, connection)) => courier.send_test_photo(connection, delivery, size),
             None => self
                 .backlog
@@ -233,6 +236,7 @@ impl Phone {
         let (Some(session), Some(connection)) = (session, self.dialer.session_mut(number)) else {
             return;
         };
+        session.tally.is_draining |= event == Transport::Draining;
         let mut sizes = Vec::new();
         if stage.receipts.is_some() {
             sizes.extend(
