@@ -266,3 +266,16 @@ fn a_client_that_has_had_notice_moves_at_its_end_unasked() {
         world.echo(1);
     }
 }
+
+#[test]
+fn a_session_outlasts_two_minutes_without_coverage_from_the_moment_it_is_announced() {
+    let mut world = Setup::new(60).dial();
+    world.run(119);
+    world.link().loss = 1.0;
+    assert_eq!(connects_in(&mut world), 1);
+    // To the server, this is a phone that gave up its handshake and will never send again.
+    world.run(120_000);
+    world.link().loss = 0.0;
+    world.phone.open();
+    assert!(world.echo(32) < 2500);
+}
