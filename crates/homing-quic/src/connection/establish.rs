@@ -28,13 +28,26 @@ impl Connection {
         local: u32,
         seed: [u8; 32],
     ) -> Result<Self, rustls::Error> {
+        Self::dial(now, config, local, seed, false)
+    }
+
+    /// Both ends send the first datagrams of an `urgent` session twice.
+    pub(crate) fn dial(
+        now: Time,
+        config: &ClientConfig,
+        local: u32,
+        seed: [u8; 32],
+        urgent: bool,
+    ) -> Result<Self, rustls::Error> {
         let (key, original) = seed.split_first_chunk().expect("32 bytes hold 16");
         let original = ConnectionId::new(original).expect("16 bytes make an ID");
         let ids = HandshakeIds {
             original,
             ..HandshakeIds::default()
         };
-        let parameters = local_parameters(Side::Client, &config.transport, ids.local).encode();
+        let mut parameters = local_parameters(Side::Client, &config.transport, ids.local);
+        parameters.urgent = urgent;
+        let parameters = parameters.encode();
         let name = config.server_name.clone();
         let tls = quic::ClientConnection::new(config.tls.clone(), Version::V1, name, parameters)?;
         let route = Route {
@@ -43,13 +56,17 @@ impl Connection {
         };
         let paths = ClientPaths::new(now, route, micros(config.transport.standby_refresh));
         let start = (tls.into(), initial_keys(&original, Side::Client), ids);
-        Ok(Self::new(
+        let mut session = Self::new(
             now,
             &config.transport,
             SessionKey(*key),
             Paths::Client(Box::new(paths)),
             start,
-        ))
+        );
+        if urgent {
+            session.gate.begin_urgent_start();
+        }
+        Ok(session)
     }
 
     /// A server's end, for a first packet that `keys` have been seen to open.
@@ -143,7 +160,12 @@ impl Connection {
             return Ok(());
         };
         let was_handshaking = handshake.tls().is_handshaking();
+        let had_parameters = handshake.peer.is_some();
         handshake.on_crypto(space, (offset, data), &mut self.keys)?;
+        let is_urgent = handshake.peer.as_ref().is_some_and(|peer| peer.urgent);
+        if is_urgent && !had_parameters && self.config.extensions {
+            self.gate.begin_urgent_start();
+        }
         if was_handshaking && !handshake.tls().is_handshaking() {
             self.on_tls_complete(now);
         }

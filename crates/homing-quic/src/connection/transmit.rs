@@ -96,7 +96,7 @@ impl Connection {
         self.recovery.paced_until = Time::NEVER;
         let active = self.paths.active()?;
         let complete = self.is_tls_complete();
-        let probe = if complete {
+        let mut probe = if complete {
             self.with_paths(now, Paths::take_active_probe)
         } else {
             Probe::default()
@@ -121,7 +121,7 @@ impl Connection {
         if !self.confirmed {
             self.draft_long_packets(now, &mut datagram, &id);
         }
-        let mut repeated = probe.repeated;
+        let mut repeated = false;
         if complete && has_data_packet {
             self.draft(&mut datagram, Space::Data, &id, |session, out| {
                 let start = out.len();
@@ -142,7 +142,8 @@ impl Connection {
         if !self.confirmed {
             self.drop_initial_keys_if_done();
         }
-        let repeat = self.repeat_last(repeated, &probe);
+        probe.repeated |= self.gate.take_urgent();
+        let repeat = self.repeat_last(repeated || probe.repeated, &probe);
         self.gate.pass(
             now,
             &mut self.paths,

@@ -317,7 +317,9 @@ impl Dialer {
     fn start_handshake(&mut self, now: Time, path: u32) {
         let number = SessionNumber(self.next_number);
         self.next_number = self.next_number.wrapping_add(1);
-        match Connection::connect(now, &self.config, path, self.backoff.draw()) {
+        // A session that is open is draining, and may have little time left.
+        let urgent = self.current().is_some();
+        match Connection::dial(now, &self.config, path, self.backoff.draw(), urgent) {
             Ok(connection) => {
                 self.slots.push(Slot {
                     connection: Box::new(connection),

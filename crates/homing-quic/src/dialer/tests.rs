@@ -19,6 +19,8 @@ struct World {
     dead_paths: Vec<u32>,
     /// The port that a NAT gives every path.
     port: u16,
+    /// How many datagrams pass before one is lost.
+    lose_after: Option<u32>,
     events: VecDeque<DialerEvent>,
     accepted: Vec<SessionId>,
 }
@@ -69,6 +71,7 @@ impl World {
             wire: VecDeque::new(),
             dead_paths: Vec::new(),
             port: 443,
+            lose_after: None,
             events: VecDeque::new(),
             accepted: Vec::new(),
         }
@@ -87,7 +90,10 @@ impl World {
                 remote.set_port(self.port);
             }
             let (route, ecn) = (Route { remote, local }, Ecn::NotEct);
+            let lost = self.lose_after == Some(0);
+            self.lose_after = self.lose_after.and_then(|left| left.checked_sub(1));
             match up {
+                _ if lost => {}
                 _ if self.dead_paths.contains(&path) => {}
                 true => _ = self.listener.receive(now, route, ecn, &mut bytes),
                 false => _ = self.dialer.receive(now, route, ecn, &mut bytes),
@@ -247,4 +253,30 @@ fn a_handshake_starts_again_when_the_draining_session_finds_that_its_path_has_re
     world.port += 1;
     let new = world.connected(Duration::from_millis(800));
     world.assert_carries(new);
+}
+
+#[test]
+fn no_single_loss_delays_a_draining_sessions_successor_or_its_greeting() {
+    for lose_after in 0..24 {
+        let mut world = World::new(0);
+        world.connected(Duration::from_secs(1));
+        world.run(Duration::from_secs(1));
+        let old = world.listener.session_mut(world.accepted[0]).unwrap();
+        old.ask_to_move();
+        world.run(ONE_WAY + STEP);
+        world.lose_after = Some(lose_after);
+        let step = ONE_WAY + STEP * 4;
+        let new = world.connected(step * 4);
+
+        let near = world.dialer.session_mut(new).unwrap();
+        let stream = near.open(Dir::Bidi).unwrap();
+        near.write(stream, b"hello").unwrap();
+        world.run(step);
+        let far = world.listener.session_mut(world.accepted[1]).unwrap();
+        assert_eq!(far.accept(Dir::Bidi), Some(stream), "{lose_after}");
+        far.write(stream, b"welcome").unwrap();
+        world.run(step);
+        let near = world.dialer.session_mut(new).unwrap();
+        assert_eq!(near.peek(stream), Ok(&b"welcome"[..]), "{lose_after}");
+    }
 }

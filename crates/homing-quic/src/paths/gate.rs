@@ -8,6 +8,8 @@ const MAX_WAITING: usize = 16;
 /// How many packets make the first flight of a move, and how soon they must follow it.
 const FIRST_FLIGHT: u8 = 3;
 const FIRST_FLIGHT_WINDOW: u64 = 50_000;
+/// The datagrams that either end needs for a resumed handshake and a greeting, and one to spare.
+const URGENT_START: u8 = 4;
 
 /// No datagram of only acknowledgements and path responses from Homing's client is longer.
 pub const SMALL_DATAGRAM: usize = 224;
@@ -74,6 +76,7 @@ pub(crate) struct Gate {
     waiting: Vec<Copy>,
     first_flight_until: Time,
     first_flight_left: u8,
+    urgent_left: u8,
     pub bytes_sent: u64,
 }
 
@@ -164,6 +167,17 @@ impl Gate {
     pub fn begin_first_flight(&mut self, now: Time) {
         self.first_flight_until = now.after(FIRST_FLIGHT_WINDOW);
         self.first_flight_left = FIRST_FLIGHT;
+    }
+
+    pub fn begin_urgent_start(&mut self) {
+        self.urgent_left = URGENT_START;
+    }
+
+    /// Whether the next datagram belongs to an urgent start; if so, counts it.
+    pub fn take_urgent(&mut self) -> bool {
+        let within = self.urgent_left > 0;
+        self.urgent_left -= u8::from(within);
+        within
     }
 
     /// Whether a copy is still to go by `route`, other than a last chance.

@@ -14,6 +14,8 @@ const RETRY_SOURCE_ID: u64 = 0x10;
 const HOMING: u64 = 0x3d48_4f4d;
 /// An integer: the latest revision of those extensions that its sender knows.
 const HOMING_REVISION: u64 = 0x3d48_4f4e;
+/// Empty. The client is replacing a session that is about to end, and cannot afford a timeout.
+const URGENT: u64 = 0x3d48_4f4f;
 
 /// What one end declares in its handshake.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +34,7 @@ pub struct Parameters {
     pub migration_disabled: bool,
     pub homing: bool,
     pub homing_revision: u64,
+    pub urgent: bool,
     pub initial_source_id: Option<ConnectionId>,
     pub original_destination_id: Option<ConnectionId>,
     pub retry_source_id: Option<ConnectionId>,
@@ -56,6 +59,7 @@ impl Default for Parameters {
             migration_disabled: false,
             homing: false,
             homing_revision: 0,
+            urgent: false,
             initial_source_id: None,
             original_destination_id: None,
             retry_source_id: None,
@@ -97,6 +101,7 @@ impl Parameters {
             ),
             (DISABLE_ACTIVE_MIGRATION, flag(self.migration_disabled)),
             (HOMING, flag(self.homing)),
+            (URGENT, flag(self.urgent)),
         ] {
             if let Some(value) = value {
                 out.varint(id);
@@ -151,6 +156,7 @@ impl Parameters {
                     parameters.migration_disabled = value.is_empty().then_some(true)?;
                 }
                 HOMING => parameters.homing = true,
+                URGENT => parameters.urgent = true,
                 _ => {
                     let known = parameters
                         .integers()
