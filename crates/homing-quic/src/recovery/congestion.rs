@@ -113,6 +113,8 @@ impl Congestion {
             let before = (self.window, self.slow_start);
             self.cut(now, self.window * 7 / 10);
             self.before_loss = Some(before);
+            // A lost ping has not found the path's limit, so the next photo must search for it.
+            self.slow_start = self.limited == [false; 2];
         }
         is_new
     }

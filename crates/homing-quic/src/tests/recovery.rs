@@ -106,6 +106,22 @@ fn a_rise_in_the_paths_own_delay_does_not_starve_the_window() {
 }
 
 #[test]
+fn a_lost_ping_costs_the_next_photo_one_round_trip_at_most() {
+    let photo_ms = |loss| {
+        let mut world = Setup::new(60).connect();
+        world.link().loss = loss;
+        world.phone.send(0, 200);
+        world.run(1);
+        world.link().loss = 0.0;
+        world.run(5000);
+        assert_eq!(world.phone.session.stats().packets_lost, loss as u64);
+        world.echo(400_000)
+    };
+    let (clean, after_loss) = (photo_ms(0.0), photo_ms(1.0));
+    assert!(after_loss <= clean + 60, "{after_loss} against {clean}");
+}
+
+#[test]
 fn packet_size_rises_to_what_the_path_carries_and_falls_in_a_black_hole() {
     let mut world = Setup::new(20).connect();
     world.echo(100_000);
