@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// What P8 allows the fleet, beyond the network's own delays.
-const ALLOWANCE: Duration = Duration::from_millis(200);
+pub(super) const ALLOWANCE: Duration = Duration::from_millis(200);
 
 /// From a hidden phone's first packet at the fleet: one round trip for the challenge, half for the
 /// request, two for a confirmed handshake and one for the greeting, rounded up.

@@ -12,6 +12,7 @@ mod gaps;
 mod handover;
 mod holes;
 mod ids;
+mod photos;
 pub mod results;
 mod session;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use std::fmt;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use homing_courier::Name;
 use smallvec::SmallVec;
 
 pub use distribution::Distribution;
@@ -34,6 +36,7 @@ use addresses::Addresses;
 use faults::FaultLog;
 use handover::{Handover, Outcome};
 use ids::Ids;
+use photos::Uploads;
 use session::Session;
 
 /// P9: a client with the default pool of IDs survives this many paths in a row that never answer.
@@ -57,6 +60,9 @@ pub struct Judge {
     shallow_pool: bool,
     /// The session that ended last was on a stopping backend, and could be told so in time.
     last_end_was_in_reach: bool,
+    /// If it was on a stopping backend, until when its photos could use the grace period.
+    last_end_usable_until: Option<Duration>,
+    uploads: Uploads,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -172,6 +178,7 @@ impl Judge {
                 session.judge_gap(at, &self.faults, &mut self.results);
             }
             self.last_end_was_in_reach = session.had_time_to_leave(at, &self.faults);
+            self.last_end_usable_until = session.usable_until(at, &self.faults);
             session.judge_end(at, &ending, &self.faults, &mut self.results);
         }
     }
@@ -283,14 +290,22 @@ impl Judge {
         self.results.photos.taken += 1;
     }
 
+    /// A photo was given to a session, for the first time or again.
+    pub fn photo_began(&mut self, at: Duration, phone: u32, delivery: &Name) {
+        self.uploads.begin(at, phone, delivery);
+    }
+
     /// A photo that had begun on the session that has just ended is sent again from its start.
-    pub fn photo_restarted(&mut self) {
+    pub fn photo_restarted(&mut self, phone: u32, delivery: &Name) {
+        (self.uploads).cut_short(phone, delivery, self.last_end_usable_until);
         self.results.photos.restarted += 1;
         self.results.photos.restarted_in_reach += u64::from(self.last_end_was_in_reach);
     }
 
     /// The application read a photo's receipt.
-    pub fn photo_confirmed(&mut self) {
+    pub fn photo_confirmed(&mut self, at: Duration, phone: u32, delivery: &Name) {
+        let had_time = self.uploads.finish(at, phone, delivery);
+        self.results.photos.restarted_with_time += u64::from(had_time);
         self.results.photos.confirmed += 1;
         self.results.verdicts[Promise::P1 as usize].checked += 1;
     }

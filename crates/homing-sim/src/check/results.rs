@@ -146,6 +146,8 @@ pub struct Photos {
     pub restarted: u64,
     /// Of those, the ones that a planned stop cut short on a phone that could be told of it in time.
     pub restarted_in_reach: u64,
+    /// Of the restarted photos, those that could have finished within a stop's grace period.
+    pub restarted_with_time: u64,
 }
 
 /// Handovers that are counted together.
@@ -385,6 +387,7 @@ impl Photos {
         self.confirmed += other.confirmed;
         self.restarted += other.restarted;
         self.restarted_in_reach += other.restarted_in_reach;
+        self.restarted_with_time += other.restarted_with_time;
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::faults::FaultLog;
-use super::gaps::{Gap, Reach};
+use super::gaps::{ALLOWANCE, Gap, Reach};
 use super::ids::SessionIds;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
 
@@ -190,6 +190,12 @@ impl Session {
                 format!("{self} came in reach with {} of grace left", Millis(left))
             }),
         }
+    }
+
+    /// The end of its owner's grace period, less what P8 allows a phone to prove a new address.
+    pub fn usable_until(&self, at: Duration, faults: &FaultLog) -> Option<Duration> {
+        let stop = self.stop(at, faults)?;
+        Some(stop.end.saturating_sub(self.rtt() + ALLOWANCE))
     }
 
     fn stop(&self, at: Duration, faults: &FaultLog) -> Option<Range<Duration>> {

@@ -100,6 +100,7 @@ pub struct PhotoFigures {
     pub confirmed: u64,
     pub restarted: u64,
     pub restarted_in_reach: u64,
+    pub restarted_with_time: u64,
     pub unfinished: u64,
 }
 
@@ -215,6 +216,7 @@ impl Report {
                 confirmed: results.photos.confirmed,
                 restarted: results.photos.restarted,
                 restarted_in_reach: results.photos.restarted_in_reach,
+                restarted_with_time: results.photos.restarted_with_time,
                 unfinished: results.photos.unfinished(),
             },
             handover: HandoverFigures::new(scenario, &results),

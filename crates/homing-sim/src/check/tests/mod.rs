@@ -112,7 +112,7 @@ fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_t
         }
         run.now = exit;
         run.begin(OWNER, Fault::Dead).send(PING).end(Ending::Reset);
-        run.judge.photo_restarted();
+        run.judge.photo_restarted(0, &1u64.into());
         let results = run.results();
         assert_eq!(results.sessions.gaps_after_stop, 1);
         let avoidable = results.avoidable_gaps.0.len() as u64;
@@ -130,6 +130,32 @@ fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_t
     assert_eq!(gap(240, 5000), [0, 0, 1]);
     assert_eq!(gap(0, 4581), [0, 1, 0]);
     assert_eq!(gap(0, 4580), [0, 0, 1]);
+}
+
+#[test]
+fn a_restarted_photo_is_a_fault_if_the_grace_period_left_it_the_time_that_it_needs() {
+    // The grace lasts from 0 to 5 s. The phone's NAT has rebound, and it is never told of the stop.
+    let faults = |begins: u64, exits: u64, takes: u64| {
+        let (mut run, photo) = (Run::new(), 1u64.into());
+        run.reply(HOME, ACK).begin(OWNER, Fault::Stopping);
+        run.judge
+            .expect_stop(OWNER, run.now, Duration::from_secs(5));
+        run.judge.moved(run.now, 0, MoveKind::Rebind);
+        run.wait(begins);
+        run.judge.photo_began(run.now, 0, &photo);
+        run.wait(exits - begins);
+        run.begin(OWNER, Fault::Dead).end(Ending::Reset);
+        run.judge.photo_restarted(0, &photo);
+        run.wait(300);
+        run.judge.photo_began(run.now, 0, &photo);
+        run.wait(takes);
+        run.judge.photo_confirmed(run.now, 0, &photo);
+        run.results().photos.restarted_with_time
+    };
+    assert_eq!(faults(3000, 5000, 1760), 1);
+    assert_eq!(faults(3000, 5000, 1761), 0);
+    assert_eq!(faults(1000, 1100, 1000), 1, "the backend left early");
+    assert_eq!(faults(5500, 6000, 1), 0, "it began after the grace period");
 }
 
 #[test]

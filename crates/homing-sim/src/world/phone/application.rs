@@ -59,7 +59,7 @@ impl Phone {
     pub fn take_photo(&mut self, size: u64, stage: &mut Stage) {
         stage.judge.photo_taken();
         self.last_photo_micros = stage.now.as_micros().max(self.last_photo_micros + 1);
-        self.send_photo(Name::from(self.last_photo_micros), size);
+        self.send_photo(Name::from(self.last_photo_micros), size, stage);
         self.drive(stage);
     }
 
@@ -155,10 +155,14 @@ impl Phone {
     }
 
     /// Like the courier's client, it starts none on a draining session.
-    fn send_photo(&mut self, delivery: Name, size: u64) {
+    fn send_photo(&mut self, delivery: Name, size: u64, stage: &mut Stage) {
+        let phone = self.index;
         let draining = self.sessions.last().is_some_and(|it| it.tally.is_draining);
         match self.newest_session().filter(|_| !draining) {
-            Some((courier, connection)) => courier.send_test_photo(connection, delivery, size),
+            Some((courier, connection)) => {
+                stage.judge.photo_began(stage.at(), phone, &delivery);
+                courier.send_test_photo(connection, delivery, size);
+            }
             None => self
                 .backlog
                 .get_or_insert_default()
@@ -194,7 +198,7 @@ impl Phone {
                 .for_each(|size| courier.send_test_ping(connection, *size));
         }
         for (delivery, size) in backlog.photos {
-            self.send_photo(delivery, size);
+            self.send_photo(delivery, size, stage);
         }
     }
 
@@ -286,8 +290,8 @@ impl Phone {
             let session = self.sessions.remove(position);
             self.sessions.shrink_to_fit();
             for (delivery, size) in session.courier.unconfirmed() {
-                stage.judge.photo_restarted();
-                self.send_photo(delivery.clone(), size);
+                stage.judge.photo_restarted(self.index, delivery);
+                self.send_photo(delivery.clone(), size, stage);
             }
         }
     }
@@ -318,7 +322,7 @@ impl Tally {
                 stage.judge.probe_echoed(at, id, probe_name(id, number));
             }
             Event::Confirmed(delivery) => {
-                stage.judge.photo_confirmed();
+                stage.judge.photo_confirmed(at, id.phone, &delivery);
                 if let Ok(taken) = delivery.as_str().parse() {
                     stage
                         .judge
