@@ -59,3 +59,7 @@ rounds, but it is not meant as a MAC.
   which had rebound, and held only a challenge. The next move ended the session. Only a padded challenge brings IDs to an address that is not
   validated, so a client that is short of them now sends one at each probe timeout. Padding every packet while short would close the remaining
   window, in which new data gets through before a probe. But a client is short for good if its server keeps a small pool.
+- **An abandoned handshake can hold a key for 180 s.** A phone that loses its path after its Finished, and before HANDSHAKE_DONE, dials again and
+  leaves a session behind. Ending sessions that have sent no 1-RTT packet after 10 s would break P3: the server cannot tell that phone from one that read
+  HANDSHAKE_DONE and then lost coverage. A close from the new path would break P9, unless the handshake brought a spare ID, and it could still be lost.
+  Any phone that vanishes holds its key as long, so we left it.
