@@ -154,6 +154,9 @@ impl Balancer {
         if self.members.deaths.contains_key(&owner) {
             return self.beat_worker(now, worker, |beat| beat.condemned = Some(incarnation));
         }
+        if report.state == State::Starting {
+            self.bury_predecessors(now, owner);
+        }
         let member = self.members.by_address.entry(worker).or_default();
         let before = member.report.replace(report);
         // Two empty balancers can make each other ready before any worker has found them.

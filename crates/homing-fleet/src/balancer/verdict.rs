@@ -161,6 +161,22 @@ impl Balancer {
         }
     }
 
+    /// A starting worker has minted no ID, so any that phones have used at its address is an earlier
+    /// process's. Hearing it settles the doubt, and those phones' packets would go unanswered.
+    pub(super) fn bury_predecessors(&mut self, now: Time, starting: Owner) {
+        let member = self.members.by_address.get(&starting.worker);
+        let doubted = member.and_then(|member| member.doubt.as_ref());
+        let doubted = doubted.into_iter().flat_map(|doubt| doubt.silence.keys());
+        let earlier = doubted.filter(|it| **it != starting.incarnation);
+        for incarnation in earlier.copied().collect::<Vec<_>>() {
+            let owner = Owner {
+                incarnation,
+                ..starting
+            };
+            self.declare_dead(now, owner, Cause::Replaced);
+        }
+    }
+
     fn finding(&self, dead: Owner) -> Finding {
         Finding::Dead {
             worker: self.config.range.expand(dead.worker),

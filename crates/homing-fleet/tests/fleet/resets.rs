@@ -345,6 +345,31 @@ fn a_life_too_short_for_a_verdict_is_known_dead_from_its_successor() {
 }
 
 #[test]
+fn a_life_known_only_from_a_phones_packet_is_known_dead_from_its_successor() {
+    let mut rig = Rig::busy(1, 2, 8);
+    let phone = rig.phones_of(0)[0];
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    rig.run(ms(100));
+    rig.workers[0].life = Life::Killed;
+    rig.start_balancer(0, Disk::Empty);
+    rig.run(secs(1));
+    let (from, packet) = (
+        rig.phones[phone].address(0),
+        rig.phones[phone].last_sent.clone(),
+    );
+    rig.arrive(0, from, &packet);
+    rig.run(ms(100));
+    assert!(rig.deaths().is_empty());
+    rig.start_worker(0, Disk::Kept);
+    rig.run(ms(20));
+    assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
+    rig.connect(8);
+    rig.run(secs(1));
+    assert!(rig.phones[8..].iter().any(|phone| phone.owner == Some(0)));
+    assert!((rig.phones[8..].iter()).all(|phone| phone.session.close_reason().is_none()));
+}
+
+#[test]
 fn old_packets_in_a_woken_balancers_socket_do_not_delay_a_verdict() {
     let mut rig = Rig::busy(3, 2, 12);
     rig.balancers[1].life = Life::Paused;
