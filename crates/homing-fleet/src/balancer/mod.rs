@@ -34,7 +34,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// A longer gap between ticks means that this balancer was not running.
 const LONGEST_TICK: Duration = Duration::from_millis(300);
 
-/// Views come at most this often, however fast the fleet changes.
+/// Views come at most this often, however fast the members change.
 const PUBLISH_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
@@ -168,11 +168,7 @@ impl Balancer {
     }
 
     pub fn next_timeout(&self) -> Time {
-        if self.view_is_stale() {
-            self.next_tick.min(self.published + PUBLISH_GAP)
-        } else {
-            self.next_tick
-        }
+        self.next_tick.min(self.view_due())
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -190,7 +186,7 @@ impl Balancer {
                 self.beat_peers(now);
             }
         }
-        if self.view_is_stale() && now >= self.published + PUBLISH_GAP {
+        if now >= self.view_due() {
             self.publish(now);
         }
     }
@@ -215,8 +211,15 @@ impl Balancer {
         self.update_state(now);
     }
 
-    fn view_is_stale(&self) -> bool {
-        self.changed || !Arc::ptr_eq(&self.view.keys, &self.node.keys)
+    /// New keys do not wait: after a pause they may be the only ones that open phones' IDs.
+    fn view_due(&self) -> Time {
+        if !Arc::ptr_eq(&self.view.keys, &self.node.keys) {
+            self.published
+        } else if self.changed {
+            self.published + PUBLISH_GAP
+        } else {
+            Time::NEVER
+        }
     }
 
     fn publish(&mut self, now: Time) {

@@ -95,6 +95,17 @@ fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
 }
 
 #[test]
+fn a_balancer_that_wakes_many_rotations_behind_routes_as_soon_as_it_knows() {
+    let mut rig = Rig::busy(2, 3, 12);
+    rig.balancers[0].life = Life::Paused;
+    (0..10).for_each(|_| rig.rotate(1));
+    rig.balancers[0].life = Life::Running;
+    // One step to read its socket, and one for its timers.
+    rig.run(ms(10));
+    assert_routes_to_owners(&mut rig, 0);
+}
+
+#[test]
 fn a_balancer_cut_off_for_30_s_withdraws_and_resets_nothing() {
     // With a worker on its side, it does hear someone, but not most of the fleet.
     for side in [vec![balancer(0)], vec![balancer(0), worker(4)]] {
