@@ -254,6 +254,8 @@ impl Balancer {
             if was_starting {
                 self.history.caught_up_alone = self.peers.most_workers().unwrap_or(0) == 0;
                 self.history.fleet_ran |= self.node.epoch.number() > 0;
+                // Another may catch up from the heartbeat below, and must get the hold with it.
+                self.hold_keys_of_the_unknown();
             }
             self.publish(now);
             self.beat_peers(now);

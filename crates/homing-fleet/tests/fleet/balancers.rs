@@ -1,6 +1,6 @@
 //! Nothing that happens to a balancer ends a session.
 
-use homing_fleet::{Action, State};
+use homing_fleet::{Action, State, Wait};
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
 
@@ -103,6 +103,25 @@ fn a_balancer_that_wakes_many_rotations_behind_routes_as_soon_as_it_knows() {
     // One step to read its socket, and one for its timers.
     rig.run(ms(10));
     assert_routes_to_owners(&mut rig, 0);
+}
+
+#[test]
+fn a_balancer_that_catches_up_from_a_restarted_one_takes_its_hold_on_old_keys() {
+    for lag in (50..600).step_by(100) {
+        let mut rig = Rig::new(2, 3);
+        (0..6).for_each(|_| rig.rotate(0));
+        rig.workers[0].life = Life::Paused;
+        rig.balancers[1].life = Life::Killed;
+        rig.start_balancer(0, Disk::Empty);
+        rig.run(ms(lag));
+        rig.start_balancer(1, Disk::Empty);
+        rig.until(secs(1), "it serves", |rig| rig.balancers[1].core.is_ready());
+        let outcome = rig.balancers[1].core.rotate(rig.now);
+        assert!(
+            matches!(outcome, Err(Wait::Held { epoch: 0, .. })),
+            "{lag} ms: {outcome:?}"
+        );
+    }
 }
 
 #[test]
