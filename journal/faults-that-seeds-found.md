@@ -42,5 +42,19 @@ Two fixes brought faults of their own, which later rounds caught. The 10 s wait 
 | P2 | A balancer woke from a pause, took the old packets in its socket as signs of life, and restarted everyone's 10 s count. |
 | P4 | A new balancer rotated past a silent backend's key while the only balancer that knew of it was paused. |
 | P4 | Two balancers started together with empty disks. Each took the other to know the fleet's past, so neither held the old keys. |
+| P2 | A restarted balancer knew a dead worker only from a phone's packet, and dropped the doubt when its successor started. That packet drew no reset. |
+| P4 | A balancer woke eight rotations behind, learnt the epoch, and routed by its old view for 10 ms more. |
+| P4 | A restarted balancer said that it was ready before it held the old keys. Another caught up from that heartbeat, and rotated past them. |
+
+The last three came from denser scenarios: a seed's own, without attacks and bursts, plus two to four faults taken from other seeds with the same fleet. 9 of about 430,000 failed.
+The other six are left:
+
+| Count | Promise | Case | Why it is left |
+|---|---|---|---|
+| 2 | P3 | A gap of 73 to 81 ms between two silences, which only a balancer without heartbeats could see | The judge would have to probe every 5 ms. It is a stated limit. |
+| 1 | P4 | A balancer wakes nine rotations behind, with phones' packets ahead of any heartbeat in its socket | It routes up to seven behind |
+| 1 | P4 | The only balancer with heartbeats restarts empty, and hears only a new backend | Nothing tells it from a new fleet |
+| 1 | P2 | The balancer that took a bare acknowledgement is killed before the verdict, and the phone later rebinds to another | P2 excuses it, but the checker looks only at the last balancer |
+| 1 | P2 | The phone's last packet is a response with a copy of data that is then acknowledged | The phone awaits nothing, but the checker counts it as sending |
 
 Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together). One case has no fix. If every node loses its disk at once, after enough rotations, no key for the old IDs can be found, and their phones wait for the idle timeout.
