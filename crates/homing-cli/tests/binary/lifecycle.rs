@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::support::fleet::homing;
 use crate::support::stock::{self, echo};
-use crate::support::{Conditions, Fleet, Nat, Role, services, until, within};
+use crate::support::{Conditions, Fleet, Nat, Role, services, until};
 
 #[tokio::test]
 async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
@@ -142,20 +142,19 @@ async fn a_backend_says_that_it_drains_until_its_last_worker_has_stopped() {
     let args = "--backends 1 --threads 2 --set backend.drain=10min";
     let fleet = Fleet::echoing(&Vec::from_iter(args.split(' '))).await;
     let backend = &fleet.nodes(Role::Backend)[0];
-    // The first worker is to be empty, and the second to hold a stream.
-    let (_nat, session) = within("a session at the second worker", async {
-        loop {
-            let nat = Nat::start(fleet.manifest.public, Conditions::default()).await;
-            let session = stock::session_at(&stock::endpoint(&fleet), nat.address).await;
-            let id = hex::encode(&nat.seen().recent[0][1..18]);
-            let owner = fleet.json(&["id", "decode", &id, "--json"]).await;
-            if owner["worker"] != backend.option("--tunnel") {
-                break (nat, session);
-            }
-        }
+    // The first worker is to have no open stream, and the second to hold one. Every session stays
+    // in reach, or its last stream might never be acknowledged.
+    let mut phones = Vec::new();
+    until("a session at the second worker", async || {
+        let nat = Nat::start(fleet.manifest.public, Conditions::default()).await;
+        let session = stock::session_at(&stock::endpoint(&fleet), nat.address).await;
+        let id = hex::encode(&nat.seen().recent[0][1..18]);
+        phones.push((nat, session));
+        let owner = fleet.json(&["id", "decode", &id, "--json"]).await;
+        owner["worker"] != backend.option("--tunnel")
     })
     .await;
-    let _held = stock::open_stream(&session).await;
+    let _held = stock::open_stream(&phones.last().unwrap().1).await;
 
     backend.signal(Signal::SIGTERM);
     let stopped = format!("now stopped worker={}", backend.option("--tunnel"));
