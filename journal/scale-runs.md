@@ -119,3 +119,44 @@ the simulator's own bundles to the phones. It is now on every link between a bal
 That drops a case: a lost bundle took both copies of a packet at once. The bound is still missed. With the radio's loss each leg
 loses 1.5%, so both copies of one of a handover's four packets are lost about once in 1,000, and the links and the simulator add
 34 ms to every handover. A third copy would cure it, at 3.5 datagrams a move for every fleet. We did not try it.
+
+## Real faults with the balancers at their peak
+
+The earlier fault runs gave each balancer a seventh of its share. The `peak-` scenarios are a quarter of Pelican, with direct return.
+The sounding program ran beside each. Runs at 94a516e and a6408c1 were built just before those commits were rebased. No run broke a session.
+
+First on 18 machines: 4 balancers of 5 cores, 10 machines of 4 cores with 10 backends each, and 3 of 8 cores for the phones.
+
+| Commit | Run | Excess | P4 / P8 | Cause |
+|---|---|---|---|---|
+| 94a516e | `peak-faults.toml` | 5,669 | 6,625 / 13,538 | All but 25 came as a machine of 10 backends recovered from 6 s of silence. The 25 were in seconds when a link to a machine of phones stalled. All 44,184 photos with a receipt were on disk |
+| 94a516e | `peak-lossy-fleet.toml`, with no loss added | 162 | 0 / 0 | |
+| a6408c1 | The same | 160 | 0 / 0 | Shorter bundling: see below |
+| 94a516e | `peak-lossy-fleet.toml` | 178 | 0 / 1 | The host withheld 0.86 s from a machine of phones in that second |
+| a6408c1 | `peak-lost-machines.toml`, then with photos every 30 min | 226 | 0 / 316 | 201 came as 50,000 phones dialled again: the three remaining balancers' links passed 1 Gbit/s and dropped 16,000 packets. Most of the rest met stalls of 150 ms on the links to one machine of phones |
+
+**Recovery needs spare CPU.** Those backends' machines were 60 to 70% busy in normal times, more than half of it for the links. After a pause or
+a one-way cut they were full for 12 s, and after a partition for 5 s. The paused ones sent about 4 Gbit where 0.7 was owed: every session had an update in flight,
+its acknowledgement waited in a queue, and each probe carried the whole update again. Since f38b5b5 a backend's second probe in a row carries no data.
+
+We left the scenario as it was and changed the machines. The 30 backends that fall silent now have 15 machines of 3 cores. The balancers have 6 cores,
+and the phones 6 machines of 4. We also stretched the photos of `peak-lost-machines.toml` to every 2 hours, for the links.
+
+| Commit | Run | Excess | P8 | Cause |
+|---|---|---|---|---|
+| a6408c1 | `peak-faults.toml` | 164 | 0 | All 44,109 photos with a receipt were on disk |
+| e71b7bd, short bundling | `lossy-fleet.toml`, three times | 176, 185, 175 | 0, 9, 0 | The 9 met a link that stalled for 189 ms |
+| The same | `peak-lost-machines.toml` | 175 | 20 | All came before the faults, 18 of them within a second, and those that we read lost packets on the way through balancer 3. Its link's log was destroyed with it |
+
+**Shorter bundling was not kept.** Holding a bundle for one tick in place of 2 ms took the median excess from 61.3 to 57.8 ms, and p99.9 from 162 to 160. It about
+doubles the bundles, which grow with the pairs of machines. A full-size run fails by its links and not by 3 ms, so the wait is 2 ms again.
+
+Writing to the machines' memory beforehand did nothing here, because their hosts take free pages back.
+
+## Two million phones with the default gather
+
+16 balancers of 5 cores, 25 machines of 6 cores with 16 backends each, and 10 of 8 cores for the phones. Direct return, and no other setting.
+
+| Commit | Photos every | Excess | P8 | Cause |
+|---|---|---|---|---|
+| 8944b86 | 30 min | 166 | 24 | 19 in one stall of 125 ms between a balancer and a backends' machine, in the storm. 5 as two balancers' links dropped 920 and 1,409 packets |
