@@ -88,7 +88,8 @@ impl Header {
             public: Endpoint::from(public),
         };
         let mut bytes = [0; HEADER_LEN];
-        header.write(key, covered(kind, payload), payload.len(), &mut bytes);
+        let mac = header.mac(key, covered(kind, payload), payload.len());
+        header.write(mac, &mut bytes);
         bytes
     }
 
@@ -135,26 +136,29 @@ impl Header {
 /// payload. `covered` is the first [`COVERED_LEN`] bytes of a payload that has `len` in all.
 impl Header<Endpoint> {
     #[inline(always)]
-    pub fn write(&self, key: &TunnelKey, covered: &[u8], len: usize, bytes: &mut [u8; HEADER_LEN]) {
+    pub fn mac(&self, key: &TunnelKey, covered: &[u8], len: usize) -> u64 {
+        key.mac(self.words(), covered, len)
+    }
+
+    #[inline(always)]
+    pub fn write(&self, mac: u64, bytes: &mut [u8; HEADER_LEN]) {
+        // The MAC takes the place of the last word's six spare bytes.
+        for (index, word) in self.words().into_iter().enumerate() {
+            bytes[index * 8..][..8].copy_from_slice(&word.to_le_bytes());
+        }
+        bytes[FIELDS_LEN..].copy_from_slice(&mac.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn words(&self) -> [u64; 6] {
         let flags = (self.kind as u8) << 2 | self.ecn & 3;
         let first = u64::from(VERSION) << 56
             | u64::from(flags) << 48
             | u64::from(self.epoch) << 16
             | u64::from(self.client.port);
         let ([a, b], [c, d]) = (self.client.ip, self.public.ip);
-        let words = [
-            first.swap_bytes(),
-            a,
-            b,
-            c,
-            d,
-            self.public.port.swap_bytes().into(),
-        ];
-        // The MAC takes the place of the last word's six spare bytes.
-        for (index, word) in words.into_iter().enumerate() {
-            bytes[index * 8..][..8].copy_from_slice(&word.to_le_bytes());
-        }
-        bytes[FIELDS_LEN..].copy_from_slice(&key.mac(words, covered, len).to_le_bytes());
+        let last = self.public.port.swap_bytes().into();
+        [first.swap_bytes(), a, b, c, d, last]
     }
 
     /// Nothing in the result can be trusted until [`TunnelKey::verify`] has passed.
@@ -230,9 +234,13 @@ impl TunnelKey {
     #[inline(always)]
     fn mac(&self, [a, b, c, d, e, last]: [u64; 6], covered: &[u8], len: usize) -> u64 {
         let mut hasher = SipHasher24::new_with_key(&self.0);
-        for word in [a, b, c, d, e, last | (len as u64) << 16] {
-            hasher.write_u64(word);
-        }
+        // A loop would stay one in the kernel program, and keep its words on the stack.
+        hasher.write_u64(a);
+        hasher.write_u64(b);
+        hasher.write_u64(c);
+        hasher.write_u64(d);
+        hasher.write_u64(e);
+        hasher.write_u64(last | (len as u64) << 16);
         hasher.write(covered);
         hasher.finish()
     }

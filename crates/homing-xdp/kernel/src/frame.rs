@@ -286,6 +286,14 @@ pub fn opaque(mut value: usize) -> usize {
     value
 }
 
+/// Has `value` worked out by this point, and nothing that follows loaded before it.
+#[inline(always)]
+pub fn by_now(mut value: u64) -> u64 {
+    // SAFETY: there are no instructions.
+    unsafe { core::arch::asm!("/* {} */", inout(reg) value, options(nostack, preserves_flags)) };
+    value
+}
+
 #[inline(always)]
 fn halves(word: u64) -> u64 {
     (word >> 32) + (word & 0xffff_ffff)

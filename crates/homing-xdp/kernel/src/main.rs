@@ -78,7 +78,18 @@ fn to_backend(
         return None;
     }
     let id = start[1..].first_chunk()?;
-    let Some(owner) = opened::owner(id, settings) else {
+    let set = opened::Set::fetch(id)?;
+    let header = Header {
+        kind: Kind::ToBackend,
+        ecn: from_phone.ecn,
+        epoch: settings.epoch,
+        client: from_phone.from,
+        public: from_phone.to,
+    };
+    // The MAC takes about as long as the set takes to come.
+    let covered = &start[..COVERED_LEN];
+    let mac = frame::by_now(header.mac(&settings.tunnel_key, covered, from_phone.len));
+    let Some(owner) = set.owner(id, settings) else {
         counters.invalid_id += 1;
         return Some(XDP_DROP);
     };
@@ -99,28 +110,10 @@ fn to_backend(
         counters.no_next_hop += 1;
         return Some(XDP_PASS);
     };
-
-    let header = Header {
-        kind: Kind::ToBackend,
-        ecn: from_phone.ecn,
-        epoch: settings.epoch,
-        client: from_phone.from,
-        public: from_phone.to,
-    };
-    let sent = frame.replace_headers(
-        payload_at,
-        HEADER_LEN,
-        &tunnelled,
-        &link,
-        false,
-        |header_at| {
-            let (bytes, covered) = frame
-                .bytes::<{ HEADER_LEN + COVERED_LEN }>(header_at)?
-                .split_first_chunk_mut()?;
-            header.write(&settings.tunnel_key, covered, from_phone.len, bytes);
-            Some(())
-        },
-    )?;
+    let sent = frame.replace_headers(payload_at, HEADER_LEN, &tunnelled, &link, false, |at| {
+        header.write(mac, frame.bytes(at)?);
+        Some(())
+    })?;
     counters.to_backend_packets += 1;
     counters.to_backend_bytes += tunnelled.len as u64;
     Some(if sent { XDP_TX } else { XDP_DROP })

@@ -14,43 +14,57 @@ use homing_route::{ID_LEN, decode};
 use crate::frame::le32;
 use crate::layout::{Settings, worker_key};
 
-/// A set fills a cache line. The table is in shelves because an entry of a per-CPU map holds at
-/// most 32 kB.
-const WAYS: usize = 8;
+/// The table is in shelves because an entry of a per-CPU map holds at most 32 kB.
+const WAYS: usize = 7;
 const SHELF_LEN: u32 = 512;
-const SHELVES: u32 = 32;
+const SHELVES: u32 = 64;
 
 #[map]
-static OPENED: PerCpuArray<[[u64; WAYS]; SHELF_LEN as usize]> =
-    PerCpuArray::with_max_entries(SHELVES, 0);
+static OPENED: PerCpuArray<[Set; SHELF_LEN as usize]> = PerCpuArray::with_max_entries(SHELVES, 0);
 
-/// The worker that `id` names, if it is valid.
-#[inline(always)]
-pub fn owner(id: &[u8; ID_LEN], settings: &Settings) -> Option<SocketAddrV4> {
-    // The block is ciphertext, so it needs no hashing to spread over the sets.
-    let place = le32(id, 1) % (SHELVES * SHELF_LEN);
-    // SAFETY: the entry is this CPU's.
-    let shelf = unsafe { &mut *OPENED.get_ptr_mut(place / SHELF_LEN)? };
-    let set = &mut shelf[(place % SHELF_LEN) as usize];
-    let mask = mask(id, settings);
-    if let Some(key) = set
-        .iter()
-        .map(|entry| entry ^ mask)
-        .find(|key| key >> 48 == 0)
-    {
-        let worker = SocketAddrV4::new(Ipv4Addr::from_bits((key >> 16) as u32), key as u16);
-        if settings.range.contains(worker) {
-            return Some(worker);
+/// The entries that an ID may be among. It fills a cache line.
+#[repr(C)]
+pub struct Set {
+    entries: [u64; WAYS],
+    spare: u64,
+}
+
+impl Set {
+    /// Starts bringing the set of `id` from memory. The caller should do other work meanwhile.
+    #[inline(always)]
+    pub fn fetch(id: &[u8; ID_LEN]) -> Option<&'static mut Self> {
+        // The block is ciphertext, so it needs no hashing to spread over the sets.
+        let place = le32(id, 1) % (SHELVES * SHELF_LEN);
+        // SAFETY: the entry is this CPU's.
+        let shelf = unsafe { &mut *OPENED.get_ptr_mut(place / SHELF_LEN)? };
+        let set = &mut shelf[(place % SHELF_LEN) as usize];
+        // BPF has no prefetch. A load would soon stall the processor, and a store does not.
+        // SAFETY: it is a reference.
+        unsafe { (&raw mut set.spare).write_volatile(0) };
+        Some(set)
+    }
+
+    /// The worker that `id` names, if it is valid.
+    #[inline(always)]
+    pub fn owner(&mut self, id: &[u8; ID_LEN], settings: &Settings) -> Option<SocketAddrV4> {
+        let (set, mask) = (&mut self.entries, mask(id, settings));
+        let mut keys = set.iter().map(|entry| entry ^ mask);
+        if let Some(key) = keys.find(|key| key >> 48 == 0) {
+            let worker = SocketAddrV4::new(Ipv4Addr::from_bits((key >> 16) as u32), key as u16);
+            if settings.range.contains(worker) {
+                return Some(worker);
+            }
         }
+        core::hint::cold_path();
+        let worker = decode(id, settings, &settings.range)?.id.owner.worker;
+        // The oldest entry goes.
+        for way in (1..WAYS).rev() {
+            // SAFETY: it is a reference. A plain loop would become a call of `memmove`.
+            set[way] = unsafe { (&raw const set[way - 1]).read_volatile() };
+        }
+        set[0] = worker_key(worker) ^ mask;
+        Some(worker)
     }
-    let worker = decode(id, settings, &settings.range)?.id.owner.worker;
-    // The oldest entry goes.
-    for way in (1..WAYS).rev() {
-        // SAFETY: it is a reference. A plain loop would become a call of `memmove`.
-        set[way] = unsafe { (&raw const set[way - 1]).read_volatile() };
-    }
-    set[0] = worker_key(worker) ^ mask;
-    Some(worker)
 }
 
 /// A multilinear hash. Whichever two IDs are chosen, their masks differ at random in the top 49 bits.

@@ -50,6 +50,7 @@ pub fn reach(
     let shelf = unsafe { &mut *COPIES.get_ptr_mut(place / SHELF_LEN)? };
     let copied = &mut shelf[(place % SHELF_LEN) as usize];
     if copied.worker != worker || copied.serial != serial || !serves(&copied.hop) {
+        core::hint::cold_path();
         // SAFETY: the entry stays in memory until this program ends. A race with another CPU can at
         // worst send frames to a mix of an old Ethernet address and a new one, for one window.
         let hop = unsafe { &mut *WORKERS.get_ptr_mut(worker)? };
