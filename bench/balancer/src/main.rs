@@ -30,6 +30,9 @@ const THREADS: usize = 8;
 const TURNS: usize = 2 * THREADS;
 const TURN: Duration = Duration::from_millis(150);
 
+/// Packets a second that every balancer keeps up with, so that their delays can be compared.
+const LIGHT_LOAD: f64 = 25_000.0;
+
 #[derive(Parser)]
 struct Arguments {
     /// Each figure is the median of this many rounds, in each of which all balancers take a turn
@@ -44,7 +47,7 @@ struct Arguments {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "mirror,nginx,nftables,sockets,pinned,xdp"
+        default_value = "mirror,nginx,nftables,sockets,unpinned,xdp"
     )]
     subjects: Vec<Subject>,
     #[arg(
@@ -59,13 +62,13 @@ struct Arguments {
 enum Measure {
     /// Packets a second on one core, from phones to workers
     Peak,
-    /// The rate at under 0.01% loss, and the delay at half of that
+    /// The rate at under 0.01% loss, and the delay at half of that and at a light load
     Lossless,
     /// Homing's peak from workers to phones
     Replies,
     /// Packets a second on one core that also makes and checks the load, with no other core involved
     Looped,
-    /// Homing's rate on 8 threads over that on one, beside 8 separate balancers, at the first size
+    /// Homing's rate on 8 threads over that on one, beside 8 separate balancers
     Threads,
 }
 
@@ -111,7 +114,7 @@ fn take_turn(
     size: usize,
     figures: &mut Figures,
 ) -> Result<()> {
-    let applies = |measure| subject != Subject::Pinned || measure == Measure::Threads;
+    let applies = |measure| subject != Subject::Unpinned || measure == Measure::Threads;
     let wants = |measure| arguments.measures.contains(&measure) && applies(measure);
     let record: Record = &mut |figure, value| figures.record(name(subject, size, figure), value);
     let keys = support::keys(support::secrets(), load::range());
@@ -138,7 +141,7 @@ fn take_turn(
         let rates: Result<Vec<_>> = (0..TURNS).map(|_| looped.rate(0..1, TURN)).collect();
         record("looped k/s", median(&mut rates?) / 1e3);
     }
-    if subject.is_homing() && wants(Measure::Threads) && size == arguments.sizes[0] {
+    if subject.is_homing() && wants(Measure::Threads) {
         scaling(subject, &from_phones, record)?;
     }
     Ok(())
@@ -147,16 +150,17 @@ fn take_turn(
 /// The added delay is the balancer's less the mirror's, at the same rate.
 fn loss_and_delay(fed: Fed, peak: f64, mirrored: &Load, record: Record) -> Result<()> {
     let lossless = fed.lossless(peak)?;
-    let half = lossless.max(2000.0) / 2.0;
-    let balanced = fed.trial(half, 1000)?;
-    drop(fed);
-    let mirrored = Fed::start(Subject::Mirror, mirrored, Ring::Deep)?.trial(half, 1000)?;
     record("lossless k/s", lossless / 1e3);
-    record(
-        "added p50 us",
-        balanced.median_delay_us - mirrored.median_delay_us,
-    );
-    record("p99 us", balanced.p99_delay_us);
+    let rates = [("half", lossless.max(2000.0) / 2.0), ("light", LIGHT_LOAD)];
+    let balanced = rates.map(|(_, rate)| fed.trial(rate, 1000));
+    drop(fed);
+    let mirror = Fed::start(Subject::Mirror, mirrored, Ring::Deep)?;
+    for ((load, rate), balanced) in rates.into_iter().zip(balanced) {
+        let (balanced, mirrored) = (balanced?, mirror.trial(rate, 1000)?);
+        let added = balanced.median_delay_us - mirrored.median_delay_us;
+        record(&format!("{load} added p50 us"), added);
+        record(&format!("{load} p99 us"), balanced.p99_delay_us);
+    }
     Ok(())
 }
 

@@ -29,8 +29,8 @@ pub enum Subject {
     Nginx,
     Nftables,
     Sockets,
-    /// Sockets, with `balancer.pin`. It differs only on several cores.
-    Pinned,
+    /// Sockets, with `balancer.pin = false`. It differs only on several cores.
+    Unpinned,
     Xdp,
 }
 
@@ -45,11 +45,11 @@ pub struct Running {
 
 impl Subject {
     pub fn is_homing(self) -> bool {
-        matches!(self, Self::Sockets | Self::Pinned | Self::Xdp)
+        matches!(self, Self::Sockets | Self::Unpinned | Self::Xdp)
     }
 
     pub fn uses_sockets(self) -> bool {
-        matches!(self, Self::Nginx | Self::Sockets | Self::Pinned)
+        matches!(self, Self::Nginx | Self::Sockets | Self::Unpinned)
     }
 
     /// nginx needs a descriptor for each client, so it gets fewer clients where that is limited.
@@ -117,10 +117,10 @@ impl Subject {
                 })?);
                 support::soon("nginx", || dir.join("nginx.pid").exists().then_some(()));
             }
-            Self::Sockets | Self::Pinned | Self::Xdp => {
+            Self::Sockets | Self::Unpinned | Self::Xdp => {
                 let mut config = support::config(PUBLIC.into(), TUNNEL.into(), load::range(), &dir);
                 config.threads = NonZeroUsize::new(rig.cores.len()).context("no threads")?;
-                config.pin = self == Self::Pinned;
+                config.pin = (self == Self::Unpinned).then_some(false);
                 config.xdp = (self == Self::Xdp).then(|| rig.arm.name.clone());
                 let balancer = running.homing.insert(rig.inside.enter(|| {
                     pin(0, &rig.cores)?;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use homing_fleet::{Event, Secrets, Sightings};
 use homing_udp::{Envelope, SendBatch, Socket};
 
+use crate::pinning::{self, Pinning};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
 
@@ -40,10 +41,16 @@ pub(crate) struct Control {
     state_file: StateFile,
     tunnel: Arc<Socket>,
     outgoing: SendBatch,
+    pinning: Option<Pinning>,
 }
 
 impl Control {
-    pub fn new(core: homing_fleet::Balancer, shared: Arc<Shared>, state_file: StateFile) -> Self {
+    pub fn new(
+        core: homing_fleet::Balancer,
+        shared: Arc<Shared>,
+        state_file: StateFile,
+        pinning: Option<Pinning>,
+    ) -> Self {
         let tunnel = shared.sockets.lock().tunnel.sockets[0].clone();
         Self {
             core,
@@ -51,12 +58,15 @@ impl Control {
             state_file,
             tunnel,
             outgoing: SendBatch::new(),
+            pinning,
         }
     }
 
     pub fn run(mut self, queue: &Receiver<Input>) -> io::Result<()> {
         loop {
-            let first = queue.recv_timeout(self.core.next_timeout() - self.shared.now());
+            let next_look = self.pinning.iter().map(Pinning::next_look);
+            let due = next_look.fold(self.core.next_timeout(), Ord::min);
+            let first = queue.recv_timeout(due - self.shared.now());
             for input in first
                 .into_iter()
                 .chain(queue.try_iter().take(INPUTS_PER_TURN))
@@ -81,6 +91,24 @@ impl Control {
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
             self.flush();
+            self.review_pinning();
+        }
+    }
+
+    fn review_pinning(&mut self) {
+        let (shared, now) = (&self.shared, self.shared.now());
+        if let Some(pinning) = &mut self.pinning
+            && now >= pinning.next_look()
+        {
+            let forwarded = shared.lanes.iter().map(|lane| lane.tally.forwarded());
+            let received = || pinning::received_by(shared.cores.numbers());
+            let pinned = pinning.look(now, forwarded.collect(), received);
+            match (shared.is_pinned(), pinned) {
+                (false, true) => tracing::info!("pinning each packet thread to a core"),
+                (true, false) => tracing::info!("unpinning the packet threads"),
+                _ => {}
+            }
+            shared.set_pinned(pinned);
         }
     }
 

@@ -103,6 +103,10 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
+    pub fn forwarded(&self) -> u64 {
+        self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
+    }
+
     pub fn dropped(&self, reason: DropReason) -> &Counter {
         &self.dropped[reason as usize]
     }

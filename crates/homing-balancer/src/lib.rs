@@ -10,6 +10,7 @@ mod control;
 mod counters;
 mod crowd;
 mod packets;
+mod pinning;
 mod shared;
 mod sockets;
 mod state_file;
@@ -33,9 +34,11 @@ use homing_xdp::Xdp;
 use crate::control::{Control, Input};
 pub use crate::counters::Counters;
 use crate::packets::PacketThread;
+use crate::pinning::Pinning;
 use crate::shared::Shared;
 use crate::sockets::Sockets;
 use crate::state_file::StateFile;
+use crate::steering::Cores;
 
 /// Heartbeats and reports waiting for the control thread: several seconds' worth in a large fleet.
 const CONTROL_QUEUE: usize = 32_768;
@@ -46,9 +49,9 @@ pub struct Config {
     /// This balancer's address inside the fleet. Port 0 picks one.
     pub tunnel: SocketAddr,
     pub threads: NonZeroUsize,
-    /// Each thread stays on one of the caller's cores, and takes the packets that the kernel
-    /// receives there. That is faster if the network card spreads its packets over those cores.
-    pub pin: bool,
+    /// Whether each thread stays on one of the caller's cores, and takes the packets that the kernel
+    /// receives there. With `None` they do while the network card spreads a heavy load over those cores.
+    pub pin: Option<bool>,
     pub secrets: Secrets,
     /// The tunnel addresses of some balancers.
     pub seeds: Vec<SocketAddr>,
@@ -94,14 +97,15 @@ pub struct Balancer {
 impl Balancer {
     /// Returns once the sockets are bound, which is before the balancer [is ready](Self::is_ready).
     pub fn start(config: Config) -> Result<Self, Error> {
-        let cpus: Vec<_> = match config.pin {
-            true => steering::choose_cores(config.threads)?
-                .into_iter()
-                .map(Some)
-                .collect(),
-            false => vec![None; config.threads.get()],
-        };
-        let sockets = Sockets::bind(&config, &cpus)?;
+        let (cores, threads) = (Cores::allowed()?, config.threads.get());
+        let pinned = config.pin == Some(true);
+        if pinned {
+            cores.check_enough(config.threads)?;
+        }
+        // With cores to spare, or other balancers on them, the scheduler places threads better.
+        let owns_cores = threads > 1 && threads == cores.numbers().len() && !config.shared_address;
+        let pinning = (config.pin.is_none() && owns_cores).then(|| Pinning::new(threads));
+        let sockets = Sockets::bind(&config)?;
         let (state_file, stored) = StateFile::open(&config.state_dir)?;
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
@@ -125,22 +129,20 @@ impl Balancer {
         };
         let xdp = config.xdp.as_deref().map(attach).transpose()?;
 
-        let shared = Arc::new(Shared::new(&core, sockets, xdp, config.threads.get())?);
+        let shared = Arc::new(Shared::new(&core, sockets, xdp, cores)?);
+        shared.set_pinned(pinned);
         let (inputs, queue) = mpsc::sync_channel(CONTROL_QUEUE);
         let mut balancer = Self {
             shared: shared.clone(),
             inputs: inputs.clone(),
             threads: Vec::new(),
         };
-        for (index, cpu) in cpus.into_iter().enumerate() {
+        for index in 0..threads {
             let forwarder = Forwarder::new(core.view().clone(), seed()?);
             let thread = PacketThread::new(index, shared.clone(), forwarder, inputs.clone());
-            balancer.spawn(format!("packets-{index}"), move || {
-                cpu.map_or(Ok(()), steering::pin_this_thread)?;
-                thread.run()
-            })?;
+            balancer.spawn(format!("packets-{index}"), move || thread.run())?;
         }
-        let control = Control::new(core, shared, state_file);
+        let control = Control::new(core, shared, state_file, pinning);
         balancer.spawn("control".into(), move || control.run(&queue))?;
         Ok(balancer)
     }

@@ -25,10 +25,9 @@ const RECV_SLOTS: usize = 64;
 const MAX_BURST: usize = 8192;
 const MAX_BURST_BYTES: usize = 2 << 20;
 
-/// Under a crowd, a turn that finds less than this much is followed by a sleep until the end of
-/// `GATHER`. The limit keeps what gathers within the smallest socket buffer.
+/// Under a crowd, a turn that finds less than this much is followed by a sleep while more
+/// gathers. The limit keeps what gathers within the smallest socket buffer.
 const GATHER_BELOW_BYTES: usize = 96 << 10;
-const GATHER: Duration = Duration::from_micros(500);
 
 const SIGHTINGS_EVERY: Duration = Duration::from_millis(50);
 
@@ -36,6 +35,7 @@ pub(crate) struct PacketThread {
     index: usize,
     shared: Arc<Shared>,
     generation: u64,
+    pinned: bool,
     public: Arc<Socket>,
     tunnel: Arc<Socket>,
     forwarder: Forwarder,
@@ -61,7 +61,8 @@ impl PacketThread {
         drop(sockets);
         Self {
             index,
-            generation: shared.generation(),
+            generation: 0,
+            pinned: false,
             shared,
             public,
             tunnel,
@@ -116,8 +117,9 @@ impl PacketThread {
                     let _ = self.control.try_send(Input::Sightings(sightings));
                 }
             }
-            if self.crowd.is_present(now) && bytes < GATHER_BELOW_BYTES {
-                std::thread::sleep(now + GATHER - shared.now());
+            let gather = self.crowd.gather(now);
+            if bytes < GATHER_BELOW_BYTES {
+                std::thread::sleep(now + gather - shared.now());
             }
         }
         Ok(())
@@ -128,7 +130,13 @@ impl PacketThread {
         if generation != self.generation {
             self.generation = generation;
             self.forwarder.set_view(self.shared.view.lock().clone());
-            self.public = self.shared.sockets.lock().public.sockets[self.index].clone();
+            let public = self.shared.sockets.lock().public.sockets[self.index].clone();
+            let is_new = !Arc::ptr_eq(&self.public, &public);
+            self.public = public;
+            let pinned = self.shared.is_pinned();
+            if pinned != self.pinned || (pinned && is_new) {
+                self.set_pinned(pinned);
+            }
             let now = self.shared.now();
             while let Some(reset) = self.forwarder.poll_late_reset(now) {
                 tally.resets.add(1);
@@ -136,6 +144,15 @@ impl PacketThread {
                 self.to_phones.push(envelope, &[&reset.bytes]);
             }
             self.flush(tally);
+        }
+    }
+
+    fn set_pinned(&mut self, pinned: bool) {
+        self.pinned = pinned;
+        let (pinned_as, cores) = (pinned.then_some(self.index), &self.shared.cores);
+        // A core may have been taken from the process, which is no reason to stop forwarding.
+        if let Err(error) = cores.steer(pinned_as, [&self.public, &self.tunnel]) {
+            tracing::warn!("cannot move packet thread {}: {error}", self.index);
         }
     }
 

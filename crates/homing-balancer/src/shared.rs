@@ -14,6 +14,7 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use crate::counters::Tally;
 use crate::sockets::Sockets;
+use crate::steering::Cores;
 
 pub(crate) struct Shared {
     pub view: Mutex<Arc<View>>,
@@ -24,7 +25,9 @@ pub(crate) struct Shared {
     pub failure: OnceLock<String>,
     /// One for each packet thread.
     pub lanes: Box<[Lane]>,
-    /// Rises when `view` or `sockets` has changed, so that packet threads take no lock otherwise.
+    pub cores: Cores,
+    pinned: AtomicBool,
+    /// Rises when `view`, `sockets` or `pinned` has changed, so that packet threads take no lock otherwise.
     generation: AtomicU64,
     stopped: AtomicBool,
     origin: Instant,
@@ -41,8 +44,9 @@ impl Shared {
         core: &homing_fleet::Balancer,
         sockets: Sockets,
         xdp: Option<Xdp>,
-        threads: usize,
+        cores: Cores,
     ) -> io::Result<Self> {
+        let threads = sockets.public.sockets.len();
         let lane = |_| {
             let waker = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
             Ok(Lane {
@@ -58,6 +62,8 @@ impl Shared {
             drain_requested: AtomicBool::new(false),
             failure: OnceLock::new(),
             lanes: (0..threads).map(lane).collect::<io::Result<_>>()?,
+            cores,
+            pinned: AtomicBool::new(false),
             generation: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             origin: Instant::now(),
@@ -75,6 +81,17 @@ impl Shared {
     /// Packet threads take up the change before their next packet.
     pub fn announce_change(&self) {
         self.generation.fetch_add(1, Release);
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.pinned.load(Relaxed)
+    }
+
+    pub fn set_pinned(&self, pinned: bool) {
+        if self.pinned.swap(pinned, Relaxed) != pinned {
+            self.announce_change();
+            self.wake_all();
+        }
     }
 
     pub fn wake_all(&self) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use homing_udp::{Options, Socket};
 
-use crate::{Config, Error, steering};
+use crate::{Config, Error};
 
 /// About 100 ms of one thread's traffic at its peak.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -27,14 +27,13 @@ const TUNNEL: Options = Options {
 pub(crate) struct Sockets {
     pub public: Group,
     pub tunnel: Group,
-    cores: Vec<Option<usize>>,
     shared_address: bool,
     taking_traffic: bool,
 }
 
 impl Sockets {
-    /// `cores` has each thread's core, if it is pinned.
-    pub fn bind(config: &Config, cores: &[Option<usize>]) -> Result<Self, Error> {
+    pub fn bind(config: &Config) -> Result<Self, Error> {
+        let threads = config.threads.get();
         let failed = |role, address| {
             move |cause| Error::Bind {
                 role,
@@ -44,7 +43,7 @@ impl Sockets {
         };
         // A plain socket goes first, so that a second balancer cannot share the address by mistake.
         let tunnel = vacant(config.tunnel)
-            .and_then(|address| Group::bind(address, cores, TUNNEL))
+            .and_then(|address| Group::bind(address, threads, TUNNEL))
             .map_err(failed("tunnel", config.tunnel))?;
         let listen = if config.listen.port() == 0 {
             vacant(config.listen)
@@ -52,7 +51,7 @@ impl Sockets {
             Ok(config.listen)
         };
         let public = listen
-            .and_then(|address| Group::bind(address, cores, PUBLIC))
+            .and_then(|address| Group::bind(address, threads, PUBLIC))
             .map_err(failed("public", config.listen))?;
 
         if let Ok(granted) = public.sockets[0].receive_buffer_bytes()
@@ -66,7 +65,6 @@ impl Sockets {
         let mut sockets = Self {
             public,
             tunnel,
-            cores: cores.to_vec(),
             shared_address: config.shared_address,
             taking_traffic: true,
         };
@@ -92,7 +90,7 @@ impl Sockets {
         }
         self.taking_traffic = ready;
         if ready {
-            let fresh = Group::bind(self.public_addr(), &self.cores, PUBLIC)?;
+            let fresh = Group::bind(self.public_addr(), self.public.sockets.len(), PUBLIC)?;
             self.public = Group {
                 drops: self.public.kernel_drops(),
                 ..fresh
@@ -117,12 +115,8 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    fn bind(address: SocketAddr, cores: &[Option<usize>], options: Options) -> io::Result<Self> {
-        let sockets = cores.iter().map(|core| {
-            let socket = Socket::bind(address, options)?;
-            core.map_or(Ok(()), |core| steering::attract(&socket, core))?;
-            Ok(Arc::new(socket))
-        });
+    fn bind(address: SocketAddr, count: usize, options: Options) -> io::Result<Self> {
+        let sockets = (0..count).map(|_| Socket::bind(address, options).map(Arc::new));
         Ok(Self {
             sockets: sockets.collect::<io::Result<_>>()?,
             drops: 0,
@@ -145,37 +139,4 @@ impl Group {
 /// Checks that nothing is bound to `address`, and fills in a port of 0.
 fn vacant(address: SocketAddr) -> io::Result<SocketAddr> {
     UdpSocket::bind(address)?.local_addr()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::num::NonZeroUsize;
-    use std::thread;
-    use std::time::Duration;
-
-    use homing_udp::RecvBatch;
-    use rustix::event::{PollFd, PollFlags, poll};
-
-    use super::*;
-
-    /// Loopback receives a datagram on its sender's core.
-    #[test]
-    fn a_pinned_thread_gets_what_its_core_receives() {
-        let threads = thread::available_parallelism().unwrap();
-        let cores = steering::choose_cores(threads.min(NonZeroUsize::new(4).unwrap())).unwrap();
-        let address = vacant(([127, 0, 0, 1], 0).into()).unwrap();
-        let pinned: Vec<_> = cores.iter().copied().map(Some).collect();
-        let group = Group::bind(address, &pinned, PUBLIC).unwrap();
-        for (core, socket) in cores.into_iter().zip(&group.sockets) {
-            steering::pin_this_thread(core).unwrap();
-            for _ in 0..20 {
-                let phone = UdpSocket::bind("127.0.0.1:0").unwrap();
-                phone.send_to(b"hello", address).unwrap();
-                let mut waiting = [PollFd::new(&**socket, PollFlags::IN)];
-                let patience = Duration::from_secs(10).try_into().unwrap();
-                assert_eq!(poll(&mut waiting, Some(&patience)), Ok(1), "core {core}");
-                socket.recv(&mut RecvBatch::new(1)).unwrap();
-            }
-        }
-    }
 }

@@ -2,10 +2,12 @@
 
 mod support;
 
+use std::collections::HashSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::{fs, io};
 
 use fastrand::Rng;
 use homing_balancer::{Balancer, Config};
@@ -267,15 +269,28 @@ fn what_stops_a_start_is_named() {
 fn pinned_threads_forward_and_need_a_core_each() {
     let pin = |threads| {
         move |config: &mut Config| {
-            (config.pin, config.shared_address, config.threads) = (true, true, threads)
+            (config.pin, config.shared_address, config.threads) = (Some(true), true, threads)
         }
     };
     let cores = std::thread::available_parallelism().unwrap();
     let (fleet, mut rng) = (Fleet::start(ANY_PORT, pin(cores)), Rng::with_seed(9));
     (0..20).for_each(|_| fleet.echo(fleet.balancer.public_addr(), &mut rng));
+    soon("a thread on each core", || {
+        (cores_with_a_pinned_thread().len() >= cores.get()).then_some(())
+    });
 
     let too_many = pin(NonZeroUsize::new(5000).unwrap());
     let error = start(ANY_PORT, &TempDir::new().unwrap(), too_many).err();
     let error = error.unwrap().to_string();
     assert!(error.starts_with("cannot pin 5000 threads"), "{error}");
+}
+
+fn cores_with_a_pinned_thread() -> HashSet<usize> {
+    let core = |task: io::Result<fs::DirEntry>| {
+        let status = fs::read_to_string(task.ok()?.path().join("status")).ok()?;
+        let (_, rest) = status.split_once("Cpus_allowed_list:\t")?;
+        rest.lines().next()?.parse().ok()
+    };
+    let tasks = fs::read_dir("/proc/self/task").unwrap();
+    tasks.filter_map(core).collect()
 }

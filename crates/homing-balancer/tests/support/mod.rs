@@ -31,7 +31,7 @@ pub fn config(
         listen,
         tunnel,
         threads: NonZeroUsize::MIN,
-        pin: false,
+        pin: None,
         secrets: secrets(),
         seeds: Vec::new(),
         range,

@@ -78,7 +78,7 @@ pub struct Balancer {
     pub listen: SocketAddr,
     pub tunnel: Option<SocketAddr>,
     pub threads: Option<NonZeroU16>,
-    pub pin: bool,
+    pub pin: Option<bool>,
     pub xdp: Option<String>,
     pub shared: bool,
     #[serde(with = "humantime_serde")]
@@ -91,7 +91,7 @@ impl Default for Balancer {
             listen: ([0; 16], 443).into(),
             tunnel: None,
             threads: None,
-            pin: false,
+            pin: None,
             xdp: None,
             shared: false,
             drain: Duration::from_secs(2),

@@ -28,7 +28,7 @@ fn fleet() -> Fleet {
         rotate_every: Duration::from_secs(86_400),
         state_dir: directory.path().into(),
         shared_address: true,
-        pin: false,
+        pin: None,
         xdp: None,
     })
     .unwrap();
