@@ -104,7 +104,7 @@ fn start_balancer(identity: &Identity, workers: u16) -> Result<Balancer> {
         rotate_every: Duration::from_secs(86_400),
         state_dir: tempfile::tempdir_in(&identity.directory)?.keep(),
         shared_address: false,
-        pin: false,
+        pin: None,
         xdp: None,
     })?)
 }
