@@ -50,7 +50,43 @@ several packets in one tunnel datagram would cut sending most, but change the wi
 
 Eight threads did about 82% of what eight separate balancers did. No lock or counter of ours was at fault. The kernel picks a socket by a
 hash, so seven packets in eight were received on one core and read on another. With `SO_INCOMING_CPU` and pinned threads the gap closed.
-It is an option, `balancer.pin`, since behind a card or tunnel with one queue it would give one thread all the traffic.
+At first it was only an option, `balancer.pin`, since behind a card or tunnel with one queue it would give one thread all the traffic.
+
+For a default that is right on any card we weighed four designs, and built the last:
+
+| Design | Against it |
+|---|---|
+| Always pin, and let an overloaded thread give up its core's packets | Balancers on one machine, or in containers with a CPU quota, would all take the first cores |
+| Each thread claims the core that it finds itself on | Flows would change threads whenever the scheduler moved one, and the flood guard is per thread |
+| Pin for a moment and see whether the load is even | Behind one queue, each trial gives one thread everything, and loses packets |
+| Read each core's packets from `/proc/net/softnet_stat`, and pin when they are many and even | The counts include other programs', so the threads' own counts can undo it |
+
+Eight threads over one, at 100 bytes, with eight separate balancers in brackets: never pinned 5.2 (6.4) and 5.2 (6.5); always pinned 7.3 (7.6) and 6.5 (6.8).
+The first rule unpinned after 100 ms of uneven load. It made 6.8 (6.9) in a run where it stayed pinned, and 5.6 (6.7) in one where it twice let go
+of an even load; three more runs made 6.0 to 6.3. It now waits half a second.
+
+We looked for something else that threads share, and found little. Against separate balancers, the kernel's search for the core's socket
+takes 0.6 points more of the profile, and no other function over 0.2 (0.5 at 1,200 bytes, for the copy in `sendmmsg`).
+
+### How long to gather
+
+A fixed half millisecond added a median of 500 µs at half the lossless rate. What gathering saves is the wake-up, and a dozen runs
+share that nearly as well as fifty. Median and 99th percentile in µs, rig included, then how busy the core was; the range of four trials:
+
+| Wait for, up to 500 µs | 25,000 packets a second | 95,000 |
+|---|---|---|
+| Nothing | 60-65; 126-176; 73% | 74-149; 382-8,960; 93% |
+| 4 runs | 196-215; 365-473; 56% | 150-156; 464-1,760; 85% |
+| 8 | 291-321; 574-636; 52% | 175-180; 366-631; 82% |
+| 16 | 400-427; 766-841; 47% | 263-287; 631-1,480; 81% |
+| The whole time | 388-399; 705-774; 41% | 507-523; 927-3,120; 74% |
+
+We chose 12, which leaves the wait and its saving as they were up to 24,000 runs a second. Not waiting at all matches nginx's delay at a light load,
+for three quarters more CPU.
+
+The tail has another cause. Runs to 400 workers form only when some thousand packets are queued, so the lossless rate is reached with
+a long queue, and half of it is still most of what a thread can do without runs. With a profiler's overhead on top, 95,000 a second
+tipped it into medians of 4 to 10 ms in three trials of eight.
 
 ## XDP
 
@@ -100,8 +136,33 @@ An entry is the worker's address XOR a multilinear hash of the ID under a random
 that has 16 zero bits and names a living worker. With 400 workers that is once in 2^52, or once in 2^37 for an ID made from a known one, whose
 sender could as well have used the known one. The worker opens every ID again.
 
-What is left is mostly SipHash-2-4: 24 rounds of 32 instructions, since BPF cannot rotate. SipHash-1-3 would save about 40 ns and change the
-wire format, so we left it. Narrowing what the MAC covers would save two rounds for each eight bytes, at the same price.
+### Hiding the MAC
+
+SipHash-2-4 was then about two fifths of the program: 24 rounds of at least 32 instructions, since BPF cannot rotate. Its first word holds the phone's
+port, so no state can be prepared. Waiting for the cache's set was another sixth.
+
+Separate runs differ by more than these changes do, so we swapped programs on one running rig every 40 to 65 ms. These are median
+differences from the old program, in ns a packet. The quartiles lie some 50 ns to either side, and up to 100 when fed.
+
+| Program | Looped, Zen 5, busy: 100; 1,200 bytes | Fed, Zen 3: 1,200 bytes at two loads; 100 bytes |
+|---|---|---|
+| *The old one, in all* | *437; 460* | *468; 534; 514* |
+| MAC unrolled and better scheduled, and a copy of the code for IPv4 | -16; -19 | -13; -20; +38 |
+| ... with the set loaded before the MAC | -21; -26 | -8; -37; +45 |
+| ... and twice as many sets | -14; -12 | +12; -4; +19 |
+| A store into the set instead, which costs one way of eight | -30; -41 | -19; -34; +1 |
+| ... and twice as many sets. **Chosen** | -40; -62 | -16; -30; +2 |
+| ... and searched without branches | -51; -52 | -19; -26; -5 |
+| The chosen one with SipHash in assembly | -65; -67 | -15; -32; -7 |
+| The chosen one with no MAC at all | -73; -72 | -40; -76; -65 |
+
+A load cannot retire until its line comes, so the processor stops a few hundred instructions later, which is why loading early had shown no gain.
+A store retires at once, and the line comes during the MAC.
+
+In 150 turns on a quieter machine the chosen design saved 50 ns at both sizes. The copy for IPv4 was worth 3 to 4 of them and doubled the program, so it went.
+Assembly would save 3 to 5 more, which is no reason to write a cipher by hand. LLVM's source-order scheduler takes 20 rounds from 845 instructions to 760, for 1 to 5 ns.
+
+The last row bounds what any cheaper MAC could give: 10 to 65 ns. So we left the wire format alone.
 
 ### On a quiet machine
 

@@ -55,3 +55,14 @@ cores the host has paired, which we cannot choose. The deep ring did not hide it
 
 One machine, whose virtual CPUs waited for the host's about a third as long as they ran, held the mirror to 1.2 million. There
 XDP made 1.3 to 2.9 times nftables and eight cores 1.3 to 2.4 times one, which measured the host.
+
+## Delay at one load
+
+Delay at half of each balancer's lossless rate compares them at loads that differ thirtyfold. So it is now also taken at 25,000 packets
+a second for all. Scaling is measured at every size. The subject `pinned` became `unpinned` when the balancer began to pin itself.
+
+## Comparing two XDP programs
+
+Ten fed rigs started together and given turns held even the mirror to 0.7 million a second. We did not trace it; each keeps its heartbeats and its
+polling sink on the same cores. Swapping the program on one rig works. Even so, turns of one fed rig differ by 100 ns or more within a second, so
+a gain of 50 shows only in the median of many.
