@@ -325,13 +325,18 @@ impl Recovery {
         self.in_flight + MIN_DATAGRAM as u64 <= self.window()
     }
 
+    /// Returns the time that the network took.
     fn sample_rtt(&mut self, now: Time, space: Space, sent: Time, encoded_delay: u64) -> u64 {
         let delay = match space {
             Space::Data => encoded_delay.saturating_mul(1 << self.peer_ack_delay_exponent),
             _ => 0,
         };
-        self.rtt
-            .update(now, sent, delay.min(self.peer_max_ack_delay.into()))
+        let promised = u64::from(self.peer_max_ack_delay);
+        let rtt = self.rtt.update(now, sent, delay.min(promised));
+        // The timeout must allow for a late acknowledgement, but its wait was in no queue. A server
+        // holds one back until it next challenges a new address.
+        let late_by = delay.saturating_sub(promised);
+        rtt.saturating_sub(late_by).max(self.rtt.least())
     }
 
     fn rate(&self) -> Rate {

@@ -40,6 +40,10 @@ impl Rtt {
         self.recent[0].min(self.recent[1])
     }
 
+    pub fn least(&self) -> u64 {
+        self.least
+    }
+
     pub fn is_measured(&self) -> bool {
         self.least != u64::MAX
     }

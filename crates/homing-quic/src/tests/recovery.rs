@@ -122,6 +122,20 @@ fn a_lost_ping_costs_the_next_photo_one_round_trip_at_most() {
 }
 
 #[test]
+fn a_photo_that_is_a_rebound_phones_first_packet_stays_in_slow_start() {
+    for rtt_ms in [40, 60, 80, 120] {
+        let photo_ms = |rebinds: bool| {
+            let mut world = Setup::new(rtt_ms).connect();
+            world.link().kbit = Some(20_000);
+            rebinds.then(|| world.rebind());
+            world.echo(400_000)
+        };
+        let (clean, rebound) = (photo_ms(false), photo_ms(true));
+        assert!(rebound <= clean + 2 * rtt_ms, "{rebound} against {clean}");
+    }
+}
+
+#[test]
 fn packet_size_rises_to_what_the_path_carries_and_falls_in_a_black_hole() {
     let mut world = Setup::new(20).connect();
     world.echo(100_000);
