@@ -46,6 +46,25 @@ since a refusal ends a stock client's attempt. It then closed that session 60 ms
 | Answer with a Retry | A client takes only one, and the next worker may need to send its own. |
 | **Ignore the packet** | Built. The client's repeat goes elsewhere, at the cost of one probe timeout for those few. |
 
+## The last second of the grace
+
+Of 16 seeds, 5 had a gap that was called avoidable, and 4 restarted a photo on a phone in reach. We traced them.
+
+| Cause | Change |
+|---|---|
+| One lost packet in the next session's handshake or greeting cost 300 ms | Both ends send its first four datagrams twice. Seeds with such a gap: 5 and 2 of 16 without; 1 of 80 runs with, after three losses of one message |
+| The simulated phone began photos on a draining session, which the courier's client never does | The model waits too |
+| A lost ping had ended slow start for good | A loss while the window is unused leaves it on. In the test, 400 kB had taken 909 ms against 430 |
+| After a rebinding, the ACK in the second challenge comes 70 ms late. That looked like a queue, and ended slow start | The window takes the whole reported delay off the sample. In the test, 400 kB had taken 1,239 ms against 543 |
+| Four photos needed more time than was left | None in the system |
+
+We first blamed every restart on the last row. Comparing each photo with its own resending showed that some had had twice the time that they needed.
+
+The check had asked only whether a handshake fitted in what was left. It now asks whether the photo did, on any phone. By the old count 4 to 8 of 16 seeds fail, with no
+trend over these changes. By the new one, 1 of 16 does, in which a random loss slowed the first attempt and not the second.
+
+A challenge could carry the request to move, and tell a late phone one round trip sooner. We did not build it: it would spare about 2% of the gaps, by estimate.
+
 ## Rotations 2 s apart
 
 A rotation must wait until no phone holds the key of six before, and some phone is always out of reach for 10 s. So twenty take three such waits, and fit in the
