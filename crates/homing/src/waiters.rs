@@ -50,6 +50,11 @@ impl Ticket {
 pub(crate) struct Task(*const u8);
 
 impl Task {
+    /// Only its first line. A loop over many lets the CPU look their pages up together.
+    pub fn prefetch_page(&self) {
+        homing_quic::prefetch::prefetch_bytes(self.0, 1);
+    }
+
     pub fn prefetch(&self) {
         homing_quic::prefetch::prefetch_bytes(self.0, 640);
     }

@@ -400,6 +400,10 @@ impl<I: IdIssuer> Listener<I> {
                 self.review(key);
             }
             self.to_send.pop_front();
+            // A batch's sessions do not all fit in the nearest cache.
+            if let Some(&after_next) = self.to_send.get(1) {
+                self.slots.prefetch(after_next as usize);
+            }
         }
     }
 

@@ -19,6 +19,7 @@ use super::{WorkerFailed, Workers};
 use crate::Session;
 use crate::clock::Alarm;
 use crate::hub::{self, Hub};
+use crate::waiters::Task;
 
 /// Turns that share a flush, and so their acknowledgements.
 const TURNS_PER_SEND: usize = 8;
@@ -175,6 +176,7 @@ impl Driver {
         let readers = with_listener!(&state.core.engine, it => {
             state.readers(it.sessions_with_events().map(|session| session.0))
         });
+        readers.iter().for_each(Task::prefetch_page);
         let mut readers = readers.into_iter();
         while let Some((id, event)) = with_listener!(&mut state.core.engine, it => it.poll_event())
         {
