@@ -4,6 +4,7 @@
 
 mod bulk;
 mod floor;
+mod growth;
 mod identity;
 mod load;
 mod measure;
@@ -76,6 +77,9 @@ fn main() -> anyhow::Result<()> {
             }
             if stack == Stack::Homing && cli.options.wants(Part::Floor) {
                 floor::run(&cli.options, &mut record)?;
+            }
+            if stack == Stack::Homing && cli.options.wants(Part::Growth) {
+                growth::run(&identity, &cli.options, &mut record)?;
             }
             if stack == Stack::HomingFleet && cli.options.wants(Part::Scaling) {
                 scaling::run(&identity, &cli.options, &mut record)?;

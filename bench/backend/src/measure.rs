@@ -14,6 +14,7 @@ use crate::table::Row;
 
 /// Sessions opened before memory is first read, so that buffers of fixed size are not counted.
 const WARM_UP: usize = 256;
+pub const ECHOES_AT_ONCE: usize = 512;
 
 #[derive(Args)]
 pub struct Options {
@@ -51,6 +52,7 @@ pub enum Part {
     Moves,
     Bulk,
     Floor,
+    Growth,
     Scaling,
 }
 
@@ -93,7 +95,7 @@ pub fn run(
         run.paced_echo()?;
     }
     if options.wants(Part::Saturated) {
-        let phase = run.flat_out(Work::Echo, 512);
+        let phase = run.flat_out(Work::Echo, ECHOES_AT_ONCE);
         let tally = run.cost("Echo, saturated, µs", phase)?;
         run.rate("... echoes/s", &tally);
         let row = Row::Note("... datagrams received per echo".into());

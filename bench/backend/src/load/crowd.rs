@@ -238,7 +238,8 @@ impl Crowd {
                 tally.delays.push(now - request.started);
                 tally.busy = now - phase_start;
             }
-            tally.datagrams_to_server += self.transmit(now, index, work == Work::Upload { runs: true });
+            tally.datagrams_to_server +=
+                self.transmit(now, index, work == Work::Upload { runs: true });
         }
         self.socket.send(&mut self.out);
         Ok(busy)
