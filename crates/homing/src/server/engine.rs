@@ -111,7 +111,7 @@ impl Engine {
                     return false;
                 };
                 match transmit.source {
-                    None => sockets.commit(Envelope::to(transmit.to), transmit.len),
+                    None => sockets.commit_tunnelled(&transmit),
                     Some(source) => sockets.commit_direct(source, transmit.to, transmit.len),
                 }
             }
