@@ -130,6 +130,35 @@ impl Header {
             payload,
         ))
     }
+
+    /// The header of these datagrams, if they all have the same one and are all authentic. It costs
+    /// about half of an `open` for each.
+    #[inline]
+    pub fn open_run(keys: &TunnelKeys, run: &[impl AsRef<[u8]>]) -> Option<Self> {
+        let (first, rest) = run.split_first()?;
+        let (header, payload) = Self::open(keys, first.as_ref()).ok()?;
+        let fields = words(first.as_ref().first_chunk()?);
+        let sealed_by = |key: &TunnelKey| {
+            let usual = key.begin_mac(fields, payload.len());
+            rest.iter().all(|datagram| {
+                datagram
+                    .as_ref()
+                    .split_first_chunk()
+                    .is_some_and(|(bytes, other)| {
+                        let begun = match other.len() {
+                            len if len == payload.len() => usual,
+                            len => key.begin_mac(fields, len),
+                        };
+                        words(bytes) == fields
+                            && has_mac(bytes, end_mac(begun, covered(header.kind, other)))
+                    })
+            })
+        };
+        let sealed = rest.is_empty()
+            || sealed_by(&keys.current)
+            || keys.other.as_ref().is_some_and(sealed_by);
+        sealed.then_some(header)
+    }
 }
 
 /// The steps of `seal` and `open`, for the kernel program, which can name only a fixed part of a
@@ -224,15 +253,19 @@ impl TunnelKey {
         Self(bytes)
     }
 
-    /// Whether this key sealed the header. Comparing whole words takes the same time wherever they differ.
+    /// Whether this key sealed the header.
     #[inline(always)]
     pub fn verify(&self, bytes: &[u8; HEADER_LEN], covered: &[u8], len: usize) -> bool {
-        bytes.last_chunk().map(|mac| u64::from_le_bytes(*mac))
-            == Some(self.mac(words(bytes), covered, len))
+        has_mac(bytes, self.mac(words(bytes), covered, len))
     }
 
     #[inline(always)]
-    fn mac(&self, [a, b, c, d, e, last]: [u64; 6], covered: &[u8], len: usize) -> u64 {
+    fn mac(&self, fields: [u64; 6], covered: &[u8], len: usize) -> u64 {
+        end_mac(self.begin_mac(fields, len), covered)
+    }
+
+    #[inline(always)]
+    fn begin_mac(&self, [a, b, c, d, e, last]: [u64; 6], len: usize) -> SipHasher24 {
         let mut hasher = SipHasher24::new_with_key(&self.0);
         // A loop would stay one in the kernel program, and keep its words on the stack.
         hasher.write_u64(a);
@@ -241,9 +274,20 @@ impl TunnelKey {
         hasher.write_u64(d);
         hasher.write_u64(e);
         hasher.write_u64(last | (len as u64) << 16);
-        hasher.write(covered);
-        hasher.finish()
+        hasher
     }
+}
+
+#[inline(always)]
+fn end_mac(mut hasher: SipHasher24, covered: &[u8]) -> u64 {
+    hasher.write(covered);
+    hasher.finish()
+}
+
+/// Comparing whole words takes the same time wherever they differ.
+#[inline(always)]
+fn has_mac(bytes: &[u8; HEADER_LEN], mac: u64) -> bool {
+    bytes.last_chunk().map(|found| u64::from_le_bytes(*found)) == Some(mac)
 }
 
 impl fmt::Debug for TunnelKey {

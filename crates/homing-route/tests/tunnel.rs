@@ -126,3 +126,32 @@ fn either_secret_opens_and_no_other() {
         Err(OpenError::WrongMac)
     );
 }
+
+#[test]
+fn a_run_opens_only_if_each_datagram_would_and_under_one_header() {
+    let data = header("192.0.2.1:1000", "203.0.113.7:443");
+    let run = [(1, 100), (2, 100), (3, 10)].map(|(byte, len)| sealed(&data, &vec![byte; len]));
+    let replacing = TunnelKeys {
+        current: TunnelKey::new([2; 16]),
+        other: Some(KEY),
+    };
+    for keys in [KEYS, replacing] {
+        assert_eq!(Header::open_run(&keys, &run), Some(data));
+    }
+    for index in 0..run.len() {
+        let with = |datagram| {
+            let mut run = run.clone();
+            run[index] = datagram;
+            Header::open_run(&KEYS, &run)
+        };
+        for bit in 0..run[index].len().min(HEADER_LEN + COVERED_LEN) * 8 {
+            let mut datagram = run[index].clone();
+            datagram[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(with(datagram), None, "bit {bit} of {index}");
+        }
+        for len in 0..run[index].len() {
+            assert_eq!(with(run[index][..len].to_vec()), None);
+        }
+        assert_eq!(with(sealed(&Header { ecn: 3, ..data }, &[1; 100])), None);
+    }
+}

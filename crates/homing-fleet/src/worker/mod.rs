@@ -185,21 +185,14 @@ impl Worker {
 
     /// Like `receive` for each, but cheaper if they are one session's. It may shorten the slices.
     pub fn receive_run(&mut self, now: Time, from: SocketAddr, run: &mut [&mut [u8]]) {
-        let Some(header) = self.shared_header(run) else {
+        let header = Header::open_run(&self.node.keys.tunnel, run);
+        let Some(header) = header.filter(|header| header.kind == Kind::ToBackend) else {
             return run.iter_mut().for_each(|it| self.receive(now, from, it));
         };
         for datagram in &mut *run {
             *datagram = &mut std::mem::take(datagram)[HEADER_LEN..];
         }
         self.receive_tunnelled(now, from, &header, run);
-    }
-
-    /// `None` unless these are authentic, and all from one phone by one way.
-    fn shared_header(&self, run: &[&mut [u8]]) -> Option<Header> {
-        let open = |datagram: &[u8]| Some(Header::open(&self.node.keys.tunnel, datagram).ok()?.0);
-        let (first, rest) = run.split_first()?;
-        let header = open(first).filter(|header| header.kind == Kind::ToBackend)?;
-        (rest.iter().all(|other| open(other) == Some(header))).then_some(header)
     }
 
     fn receive_tunnelled(
