@@ -102,6 +102,7 @@ pub(crate) struct PacketKey {
 }
 
 impl PacketKey {
+    #[inline]
     fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
         let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv.into(), number).0);
         PACKET_KEYS.with_borrow_mut(|cache| cache.with(&self.key, |key| act(key, nonce)))
@@ -164,6 +165,7 @@ impl Drop for HeaderKey {
 
 impl HeaderKey {
     /// RFC 9001 §5.4.1 and §5.4.3. The length of the number is in the unprotected first byte.
+    #[inline]
     fn toggle(
         &self,
         sample: &[u8],

@@ -48,6 +48,17 @@ pub(crate) fn seal_with(
     masked.expect("the sample and number have valid lengths");
 }
 
+/// Takes header protection off, unless the packet is too short for `Opened::read`.
+#[inline]
+fn unmask(key: &dyn HeaderProtectionKey, packet: &mut [u8], number_offset: usize) {
+    if let Some(([first, header @ ..], rest)) = packet.split_at_mut_checked(number_offset + 4)
+        && let Some(sample) = rest.get(..SAMPLE_LEN)
+    {
+        let unmasked = key.decrypt_in_place(sample, first, &mut header[number_offset - 1..]);
+        unmasked.expect("the sample and number have valid lengths");
+    }
+}
+
 /// A packet whose header protection is off.
 pub(crate) struct Opened {
     pub number: u64,
@@ -56,27 +67,16 @@ pub(crate) struct Opened {
 }
 
 impl Opened {
-    fn unmask(
-        key: &dyn HeaderProtectionKey,
-        packet: &mut [u8],
-        number_offset: usize,
-        expected: u64,
-    ) -> Option<Self> {
-        let payload_end = packet.len().checked_sub(TAG_LEN)?;
-        let (header, rest) = packet.split_at_mut_checked(number_offset + 4)?;
-        let (first, header) = header.split_first_mut()?;
-        let number = &mut header[number_offset - 1..];
-        key.decrypt_in_place(rest.get(..SAMPLE_LEN)?, first, number)
-            .ok()?;
-        let len = usize::from(*first & 3) + 1;
-        let truncated = number[..len]
-            .iter()
-            .fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-        let number = expand_number(truncated, len, expected);
+    #[inline]
+    fn read(packet: &[u8], number_offset: usize, expected: u64) -> Option<Self> {
+        let sampled = packet.get(..number_offset + 4 + SAMPLE_LEN)?;
+        let (first, number) = (sampled[0], sampled[number_offset..].first_chunk()?);
+        let len = usize::from(first & 3) + 1;
+        let truncated = u32::from_be_bytes(*number) >> (8 * (4 - len));
         Some(Self {
-            number,
-            payload: number_offset + len..payload_end,
-            first: *first,
+            number: expand_number(truncated.into(), len, expected),
+            payload: number_offset + len..packet.len() - TAG_LEN,
+            first,
         })
     }
 
@@ -105,7 +105,8 @@ impl Opened {
 
 /// Decrypts a long-header packet in place.
 pub(crate) fn open(keys: &Keys, packet: &mut [u8], offset: usize, expected: u64) -> Option<Opened> {
-    Opened::unmask(&*keys.remote.header, packet, offset, expected)
+    unmask(&*keys.remote.header, packet, offset);
+    Opened::read(packet, offset, expected)
         .filter(|opened| opened.decrypt(&*keys.remote.packet, packet))
 }
 
@@ -171,8 +172,17 @@ impl DataKeys {
         if self.phase { KEY_PHASE } else { 0 }
     }
 
+    /// Comes before `open`. The masks of several packets are worked out side by side, whereas a
+    /// lone packet's decryption has to wait for its mask.
+    #[inline]
+    pub fn unmask(&self, packets: &mut [&mut [u8]], number_offset: usize) {
+        let key = &*self.remote.header;
+        (packets.iter_mut()).for_each(|packet| unmask(key, packet, number_offset));
+    }
+
     /// Decrypts a short-header packet in place, and follows the peer's key update. `next_sent` is
     /// our next packet number. Old keys are kept for `grace` microseconds after an update.
+    #[inline]
     pub fn open(
         &mut self,
         now: Time,
@@ -181,7 +191,7 @@ impl DataKeys {
         (expected, next_sent): (u64, u64),
         grace: impl FnOnce() -> u64,
     ) -> Option<Opened> {
-        let opened = Opened::unmask(&*self.remote.header, packet, number_offset, expected)?;
+        let opened = Opened::read(packet, number_offset, expected)?;
         self.previous.take_if(|previous| previous.until < now);
         let is_late = self
             .first_received
@@ -210,7 +220,7 @@ impl DataKeys {
         Some(opened)
     }
 
-    /// Like `open`, for either direction, changing nothing.
+    /// Like `unmask` and `open`, for either direction, changing nothing.
     pub fn inspect(
         &self,
         direction: Direction,
@@ -222,7 +232,8 @@ impl DataKeys {
             Direction::Sent => &self.local,
             Direction::Received => &self.remote,
         };
-        Opened::unmask(&*keys.header, packet, number_offset, expected)
+        unmask(&*keys.header, packet, number_offset);
+        Opened::read(packet, number_offset, expected)
             .filter(|opened| opened.decrypt(&*keys.packet, packet))
     }
 

@@ -128,8 +128,16 @@ impl Connection {
     }
 
     fn receive_short(&mut self, envelope: Envelope, packet: &mut [u8]) -> Result<(), DropReason> {
+        self.unmask_short(&mut [&mut *packet]);
         let opened = self.open_short(envelope.now, packet, self.data.received.expected());
         self.read_short(envelope, &opened.ok_or(DropReason::Unauthentic)?, packet)
+    }
+
+    #[inline]
+    pub(super) fn unmask_short(&self, packets: &mut [&mut [u8]]) {
+        if let Some(keys) = self.keys.as_ref().filter(|_| self.is_tls_complete()) {
+            keys.unmask(packets, 1 + self.local_id_len());
+        }
     }
 
     #[inline]

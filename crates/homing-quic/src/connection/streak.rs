@@ -80,37 +80,43 @@ impl Connection {
             len,
             id,
         };
+        if !self.is_established() {
+            let each = |datagram: &mut &mut [u8]| self.receive_under(now, route, ecn, id, datagram);
+            return run
+                .iter_mut()
+                .map(each)
+                .filter_map(Result::err)
+                .for_each(dropped);
+        }
+        self.unmask_short(run);
         let mut run = run.iter_mut();
-        while run.len() > 0 && self.takes_streaks(route) {
+        while run.len() > 0 {
+            let is_steady = self.takes_streaks(route);
             let mut streak = Streak::starting_at(self.data.received.expected());
             let mut other = None;
             for packet in &mut run {
-                let Some(opened) = self.open_short(now, packet, streak.numbers.end) else {
-                    dropped(DropReason::Unauthentic);
-                    break;
-                };
-                if !streak.extend(&opened, packet) {
-                    other = Some((opened, &**packet));
-                    break;
+                match self.open_short(now, packet, streak.numbers.end) {
+                    Some(opened) if is_steady && streak.extend(&opened, packet) => {}
+                    opened => {
+                        other = Some((opened, &**packet));
+                        break;
+                    }
                 }
             }
             self.read_streak(envelope(streak.datagram_bytes), &streak);
             if let Some((opened, packet)) = other {
-                let envelope = envelope(packet.len());
-                let outcome = self.unless_closed();
-                let outcome = outcome.and_then(|()| self.read_short(envelope, &opened, packet));
+                let outcome = self.unless_closed().and_then(|()| {
+                    let opened = opened.ok_or(DropReason::Unauthentic)?;
+                    self.read_short(envelope(packet.len()), &opened, packet)
+                });
                 outcome.map_or_else(&mut dropped, |()| self.on_datagram_used(packet.len()));
             }
-        }
-        for datagram in run {
-            let outcome = self.receive_under(now, route, ecn, id, datagram);
-            outcome.unwrap_or_else(&mut dropped);
         }
     }
 
     /// Any other address earns its budget and its challenges packet by packet.
     fn takes_streaks(&self, route: Route) -> bool {
-        self.is_established() && self.observer.is_none() && self.paths.route() == route
+        self.closing.is_none() && self.observer.is_none() && self.paths.route() == route
     }
 
     fn read_streak(&mut self, envelope: Envelope, streak: &Streak<'_>) {
