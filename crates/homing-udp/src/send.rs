@@ -1,6 +1,5 @@
 //! Sending many datagrams at once, in as few runs as their sizes and destinations allow.
 
-use std::cmp::Reverse;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::{AddAssign, Range};
 use std::os::fd::AsRawFd;
@@ -16,7 +15,6 @@ const MAX_RUN_DATAGRAMS: usize = 64;
 const MAX_RUN_BYTES: usize = 65_000;
 
 const OPEN_RUN_BITS: u32 = 12;
-const NO_RUN: u32 = u32::MAX;
 
 /// Everything about a datagram but its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +59,6 @@ pub struct SendBatch {
     used: usize,
     datagrams: Vec<Queued>,
     runs: Vec<Run>,
-    /// Those of `commit_early`, by their index. They are in no run yet.
-    early: Vec<(usize, Envelope)>,
     /// By a hash of the destination, the last run begun. A collision only costs a shorter run.
     open_runs: Box<[u32]>,
     parts: Vec<libc::iovec>,
@@ -97,8 +93,7 @@ impl Default for SendBatch {
             used: 0,
             datagrams: Vec::new(),
             runs: Vec::new(),
-            early: Vec::new(),
-            open_runs: vec![NO_RUN; 1 << OPEN_RUN_BITS].into(),
+            open_runs: vec![0; 1 << OPEN_RUN_BITS].into(),
             parts: Vec::new(),
             headers: Vec::new(),
             messages: Vec::new(),
@@ -150,20 +145,6 @@ impl SendBatch {
     /// If that space was shorter.
     #[inline]
     pub fn commit(&mut self, envelope: Envelope, len: usize) {
-        let index = self.queue(len);
-        self.join(envelope, index);
-    }
-
-    /// Like [`commit`](Self::commit), for a datagram that need follow no other. These leave first,
-    /// sorted by length, so that they make few runs.
-    #[inline]
-    pub fn commit_early(&mut self, envelope: Envelope, len: usize) {
-        let index = self.queue(len);
-        self.early.push((index, envelope));
-    }
-
-    #[inline]
-    fn queue(&mut self, len: usize) -> usize {
         assert!(
             self.used + len <= self.bytes.len(),
             "committed more than the space asked for"
@@ -174,12 +155,7 @@ impl SendBatch {
             next: index,
         });
         self.used += len;
-        index
-    }
 
-    #[inline]
-    fn join(&mut self, envelope: Envelope, index: usize) {
-        let len = self.datagrams[index].bytes.len();
         let open = &mut self.open_runs[bucket(envelope.to)];
         match self.runs.get_mut(*open as usize) {
             Some(run) if run.envelope == envelope && run.has_room_for(len) => {
@@ -192,23 +168,6 @@ impl SendBatch {
                 *open = self.runs.len() as u32;
                 self.runs.push(Run::single(envelope, index, len));
             }
-        }
-    }
-
-    fn join_early(&mut self) {
-        let (later, mut early) = (self.runs.len(), std::mem::take(&mut self.early));
-        self.close_runs();
-        early.sort_by_key(|&(index, _)| Reverse(self.datagrams[index].bytes.len()));
-        for (index, envelope) in early.drain(..) {
-            self.join(envelope, index);
-        }
-        self.runs.rotate_left(later);
-        self.early = early;
-    }
-
-    fn close_runs(&mut self) {
-        for run in &self.runs {
-            self.open_runs[bucket(run.envelope.to)] = NO_RUN;
         }
     }
 
@@ -295,9 +254,6 @@ impl Socket {
     /// be anywhere on the path.
     pub fn send(&self, batch: &mut SendBatch) -> Sent {
         let mut sent = Sent::default();
-        if !batch.early.is_empty() {
-            batch.join_early();
-        }
         let refused = batch.send_runs(self, 0, &mut sent);
         if !refused.is_empty() {
             // A size probe must not take the datagram after it down too, and some devices take no runs.
@@ -312,8 +268,9 @@ impl Socket {
         }
         batch.used = 0;
         batch.datagrams.clear();
-        batch.close_runs();
-        batch.runs.clear();
+        for run in batch.runs.drain(..) {
+            batch.open_runs[bucket(run.envelope.to)] = 0;
+        }
         sent
     }
 }

@@ -71,8 +71,6 @@ pub struct Transmit {
     /// With `direct_return`, the public address to send it from. Otherwise it leaves from the
     /// worker's own.
     pub source: Option<SocketAddr>,
-    /// Whom it is for in the end, unless it is for the fleet. One phone's datagrams come together.
-    pub phone: Option<SocketAddr>,
 }
 
 /// What the worker did before, or instead of, handing datagrams to its listener.
@@ -253,7 +251,6 @@ impl Worker {
                 to,
                 len: datagram.len(),
                 source: None,
-                phone: None,
             });
         }
         let headroom = if self.config.direct_return {
@@ -275,7 +272,6 @@ impl Worker {
                 to: route.remote,
                 len,
                 source: Some(public),
-                phone: Some(route.remote),
             });
         }
         let header = Header {
@@ -293,7 +289,6 @@ impl Worker {
             to: balancer,
             len: HEADER_LEN + len,
             source: None,
-            phone: Some(route.remote),
         })
     }
 

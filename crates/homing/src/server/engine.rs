@@ -111,7 +111,7 @@ impl Engine {
                     return false;
                 };
                 match transmit.source {
-                    None => sockets.commit_tunnelled(&transmit),
+                    None => sockets.commit(Envelope::to(transmit.to), transmit.len),
                     Some(source) => sockets.commit_direct(source, transmit.to, transmit.len),
                 }
             }

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use homing_fleet::MAX_DATAGRAM;
-use homing_fleet::worker::Transmit;
 use homing_udp::{Envelope, Options, SendBatch, Socket};
 
 use super::StartError;
@@ -12,8 +11,6 @@ use super::StartError;
 pub(super) struct Sockets {
     main: Arc<Socket>,
     batch: SendBatch,
-    /// Whom the last tunnelled datagram was for.
-    last_phone: Option<SocketAddr>,
     /// For direct return. These take nothing in.
     direct: Vec<(Socket, SendBatch)>,
     unsendable: u64,
@@ -54,7 +51,6 @@ impl Sockets {
         Ok(Self {
             main: Arc::new(main),
             batch: SendBatch::new(),
-            last_phone: None,
             direct: direct.collect::<Result<_, StartError>>()?,
             unsendable: 0,
         })
@@ -76,19 +72,6 @@ impl Sockets {
     /// Queues what was written to `space`.
     pub fn commit(&mut self, envelope: Envelope, len: usize) {
         self.batch.commit(envelope, len);
-    }
-
-    /// Queues what was written to `space`, for the fleet. Only a phone's own datagrams need keep
-    /// their order, so the acknowledgements of many can leave joined.
-    pub fn commit_tunnelled(&mut self, transmit: &Transmit) {
-        let envelope = Envelope::to(transmit.to);
-        let last_phone = std::mem::replace(&mut self.last_phone, transmit.phone);
-        match transmit.phone {
-            Some(phone) if Some(phone) != last_phone => {
-                self.batch.commit_early(envelope, transmit.len)
-            }
-            _ => self.batch.commit(envelope, transmit.len),
-        }
     }
 
     /// Queues what was written to `space`, to leave from a public address.
@@ -122,43 +105,6 @@ mod tests {
     use homing_udp::RecvBatch;
 
     use super::*;
-
-    #[test]
-    fn tunnelled_datagrams_are_joined_across_phones_and_keep_each_phones_order() {
-        let mut sockets = Sockets::tunnel(([127, 0, 0, 1], 0).into(), &[]).unwrap();
-        let (to, source) = (sockets.local_addr(), None);
-        let queued = [
-            (1, 80),
-            (2, 90),
-            (3, 80),
-            (3, 200),
-            (3, 70),
-            (4, 90),
-            (5, 80),
-            (6, 90),
-        ];
-        for (port, len) in queued {
-            sockets.space()[0] = port;
-            let phone = Some(([127, 0, 0, 1], port.into()).into());
-            sockets.commit_tunnelled(&Transmit {
-                to,
-                len,
-                source,
-                phone,
-            });
-        }
-        assert_eq!(sockets.flush(), 0);
-        let (mut batch, mut runs, mut came) = (RecvBatch::new(8), 0, Vec::new());
-        let arrived = (0..10_000).any(|_| {
-            std::thread::sleep(std::time::Duration::from_millis(1));
-            runs += sockets.main.recv(&mut batch).unwrap_or(0);
-            came.extend(batch.iter_mut().map(|it| (it.bytes[0], it.bytes.len())));
-            came.len() == queued.len()
-        });
-        assert!(arrived);
-        came.sort_by_key(|&(port, _)| port);
-        assert_eq!((came, runs), (queued.to_vec(), 3));
-    }
 
     /// RFC 9000 §13.4.1.
     #[test]
