@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::View;
 use super::guard::Guard;
-use super::recent::Recent;
+use super::recent::{Packet, Recent};
 use super::view::Reach;
 use crate::probe::{Hop, Probe};
 
@@ -99,7 +99,13 @@ pub struct LateReset {
 pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
+    /// Small packets, which need outlast only the report of their owner's closed port.
     recent: Recent,
+    /// Packets for owners in doubt, kept apart so that the others' cannot push them out before a verdict.
+    doubted: Recent,
+    /// Since `poll_late_reset` was last called.
+    new_doubts: bool,
+    new_deaths: bool,
     sightings: Sightings,
     rng: ChaCha12Rng,
 }
@@ -112,6 +118,9 @@ impl Forwarder {
             view,
             guard: Guard::new(&mut rng),
             recent: Recent::new(),
+            doubted: Recent::new(),
+            new_doubts: false,
+            new_deaths: false,
             sightings: Sightings::default(),
             rng,
         }
@@ -123,17 +132,25 @@ impl Forwarder {
 
     /// Drain [`Forwarder::poll_late_reset`] next.
     pub fn set_view(&mut self, view: Arc<View>) {
-        if view.has_deaths_since(&self.view) {
-            self.recent.review();
-        }
+        self.new_doubts |= view.has_doubts_since(&self.view);
+        self.new_deaths |= view.has_deaths_since(&self.view);
         self.view = view;
     }
 
     pub fn poll_late_reset(&mut self, now: Time) -> Option<LateReset> {
         let view = &*self.view;
-        self.recent.answer_next(now, |packet| {
-            let decoded = view.keys.ids.decode(&packet.id, &view.range);
-            let dead = decoded.filter(|decoded| view.dead.contains(&decoded.id.owner))?;
+        let decode = |packet: &Packet| view.keys.ids.decode(&packet.id, &view.range);
+        let new_deaths = std::mem::take(&mut self.new_deaths);
+        if std::mem::take(&mut self.new_doubts) || new_deaths {
+            self.recent.hand_over(now, &mut self.doubted, |packet| {
+                decode(packet).is_some_and(|decoded| !view.reaches(decoded.id.owner))
+            });
+        }
+        if new_deaths {
+            self.doubted.review();
+        }
+        self.doubted.answer_next(now, |packet| {
+            let dead = decode(packet).filter(|decoded| view.dead.contains(&decoded.id.owner))?;
             // A reset on the heels of a close would hide that close's reason.
             if view.goodbyes.contains(&dead.id.owner) {
                 return None;
@@ -281,7 +298,10 @@ impl Forwarder {
                         self.sightings.strangers.insert(decoded.id.owner);
                     }
                     // Uploads would fill the record, so they are noted only for an owner in doubt.
-                    if !long_header && (packet.len() <= SMALL_DATAGRAM || reach.is_none()) {
+                    if !long_header && reach.is_none() {
+                        self.doubted
+                            .note(now, wire_id, header.client, header.public);
+                    } else if !long_header && packet.len() <= SMALL_DATAGRAM {
                         self.recent.note(now, wire_id, header.client, header.public);
                     }
                     view.range.expand(decoded.id.owner.worker)

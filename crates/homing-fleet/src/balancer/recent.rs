@@ -1,4 +1,4 @@
-//! The packets that a thread has forwarded lately: small ones, and any to an owner in doubt.
+//! A record of packets that a thread has forwarded lately.
 //!
 //! A phone never repeats a bare acknowledgement. If one went to a worker that was dead but not yet
 //! known to be, only this record lets the phone be told before it next has something to send.
@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use homing_quic::Time;
 use homing_route::{Endpoint, ID_LEN};
 
-/// 1 MiB: half a second of 32,000 small packets a second.
+/// 1 MiB: 50 ms of 320,000 packets a second, or half a second of 32,000.
 const KEPT: usize = 1 << 14;
 
 /// A phone that has been quiet for longer is left to its next packet, which spreads their return.
@@ -65,13 +65,26 @@ impl Recent {
     #[inline]
     pub fn note(&mut self, now: Time, id: &[u8; ID_LEN], client: SocketAddr, public: SocketAddr) {
         let (client, public) = (Endpoint::from(client), Endpoint::from(public));
-        self.packets[self.noted % KEPT] = Packet {
+        self.keep(Packet {
             id: *id,
             ips: [client.ip, public.ip],
             ports: [client.port, public.port],
             millis: Some(millis(now)),
-        };
+        });
+    }
+
+    #[inline]
+    fn keep(&mut self, packet: Packet) {
+        self.packets[self.noted % KEPT] = packet;
         self.noted += 1;
+    }
+
+    /// Moves the packets that `pick` chooses, and that may still be answered, to `other`.
+    pub fn hand_over(&mut self, now: Time, other: &mut Self, pick: impl Fn(&Packet) -> bool) {
+        self.review();
+        while let Some(packet) = self.answer_next(now, |packet| pick(packet).then_some(*packet)) {
+            other.keep(packet);
+        }
     }
 
     /// There has been a verdict, so each packet is to be looked at again.

@@ -83,6 +83,15 @@ impl View {
         self.deaths_ever != earlier.deaths_ever
     }
 
+    /// Whether a worker that `earlier` could reach is out of reach in this view.
+    pub(super) fn has_doubts_since(&self, earlier: &Self) -> bool {
+        (earlier.reach.keys()).any(|worker| !self.reach.contains_key(worker))
+    }
+
+    pub(super) fn reaches(&self, owner: Owner) -> bool {
+        self.reach.contains_key(&owner.worker) && !self.dead.contains(&owner)
+    }
+
     pub fn id_keys(&self) -> &KeyTable {
         &self.keys.ids
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use homing_fleet::{Cause, Event, WorkerConfig};
+use homing_fleet::{Action, Cause, Event, WorkerConfig};
 
 use crate::resets::all_reset;
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
@@ -37,6 +37,30 @@ fn a_phone_whose_last_packet_is_a_bare_acknowledgement_is_reset() {
         rig.until(ms(500), "it is reset", |rig| all_reset(rig, &[0]));
         assert_eq!(rig.phones[0].last_sent, acknowledgement);
     }
+}
+
+#[test]
+fn other_backends_traffic_does_not_cost_a_phone_the_reset_for_its_acknowledgement() {
+    let mut rig = Rig::busy(1, 2, 8);
+    let (quiet, busy) = (rig.phones_of(0)[0], rig.phones_of(1)[0]);
+    let echoed = rig.phones[quiet].echoed;
+    rig.until(secs(1), "an echo", |rig| rig.phones[quiet].echoed > echoed);
+    rig.phones[quiet].every = None;
+    rig.workers[0].life = Life::Killed;
+    rig.run(ms(100));
+    let acknowledgement = rig.phones[quiet].last_sent.clone();
+    let (from, start) = (
+        rig.phones[busy].address(0),
+        rig.phones[busy].last_sent[..18].to_vec(),
+    );
+    for _ in 0..40_000 {
+        let rest = rig.seed();
+        let action = rig.arrive(0, from, &[&start[..], &rest].concat());
+        assert_eq!(action, Action::ToFleet { to: worker(1) });
+    }
+    assert!(!all_reset(&rig, &[quiet]));
+    rig.until(ms(500), "it is reset", |rig| all_reset(rig, &[quiet]));
+    assert_eq!(rig.phones[quiet].last_sent, acknowledgement);
 }
 
 #[test]
