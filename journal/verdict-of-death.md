@@ -139,3 +139,7 @@ If a phone's first packet after a death is an acknowledgement, nothing follows i
 | Make each lone acknowledgement ask for an answer | Sound, but three packets for each update in place of two. Not built. |
 | Reset the packets that ICMP quotes | Rationed, and a dying process keeps its socket open while its memory is freed. Not built. |
 | **Remember small packets, and reset them at the verdict** | Built. No packet is added while the owner lives. The worker may have answered them, so P6 needs 21 bytes kept back. |
+
+One record served all workers at first. `pelican-slice.toml` on the virtual clock, where a balancer has one thread, sends it about 60,000 small packets a second. They
+overwrote the record in 270 ms, and the verdict takes 300, so 21 to 27 closes came up to 10 s late. A larger record would only move that limit. Packets for workers
+in doubt now have a record of their own, and are moved there when the doubt begins.
