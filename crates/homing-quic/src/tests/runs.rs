@@ -29,7 +29,12 @@ fn script(world: &mut World, rng: &mut StdRng) -> Vec<Vec<u8>> {
             6 if rng.random_bool(0.2) => payload = varints(&[0x1d, 7, 0]),
             7 if rng.random_bool(0.2) => payload = stream_frame(400, 0, 1, false),
             8 if rng.random_bool(0.2) => payload = stream_frame(4, 1 << 40, 1, false),
-            9 => world.phone.session.update_keys(),
+            9 => {
+                // The keys change when the session next tries to send.
+                let session = &mut world.phone.session;
+                session.update_keys();
+                session.poll_transmit(world.now, &mut [0; MAX_DATAGRAM]);
+            }
             _ => {}
         }
         let mut packet = world.phone.session.forge(world.now, &payload);
