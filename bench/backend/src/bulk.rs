@@ -24,7 +24,14 @@ pub fn run(
         return Ok(());
     }
     let server = Process::start(stack, identity, 1)?;
-    let (tls, lasts) = (Arc::new(identity.client_tls()?), options.phase_length());
+    let suite = match stack {
+        Stack::Quinn => rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        _ => homing::tls::provider().cipher_suites[0],
+    };
+    let (tls, lasts) = (
+        Arc::new(identity.client_tls_on(suite)?),
+        options.phase_length(),
+    );
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use homing::fleet::Secrets;
 use rustls::client::WebPkiServerVerifier;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
@@ -42,10 +42,12 @@ impl Identity {
         })
     }
 
-    /// The same as Homing's settings, on rustls's stock provider.
+    /// The same as Homing's settings, with rustls's stock suites. As in Homing, `ring` protects
+    /// packets and aws-lc does the handshake, each being the faster at that.
     pub fn stock_server_tls(&self) -> Result<rustls::ServerConfig> {
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())?;
         let provider = CryptoProvider {
+            cipher_suites: ring::DEFAULT_CIPHER_SUITES.to_vec(),
             kx_groups: homing::tls::provider().kx_groups.clone(),
             ..aws_lc_rs::default_provider()
         };
