@@ -4,7 +4,6 @@
 
 mod bulk;
 mod floor;
-mod growth;
 mod identity;
 mod load;
 mod measure;
@@ -12,6 +11,7 @@ mod process;
 mod scaling;
 mod servers;
 mod table;
+mod turns;
 mod work;
 
 use std::path::PathBuf;
@@ -79,7 +79,10 @@ fn main() -> anyhow::Result<()> {
                 floor::run(&cli.options, &mut record)?;
             }
             if stack == Stack::Homing && cli.options.wants(Part::Growth) {
-                growth::run(&identity, &cli.options, &mut record)?;
+                turns::growth(&identity, &cli.options, &mut record)?;
+            }
+            if stack.is_peer() && cli.options.wants(Part::Turns) {
+                turns::beside(stack, &identity, &cli.options, &mut record)?;
             }
             if stack == Stack::HomingFleet && cli.options.wants(Part::Scaling) {
                 scaling::run(&identity, &cli.options, &mut record)?;

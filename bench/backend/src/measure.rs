@@ -53,6 +53,7 @@ pub enum Part {
     Bulk,
     Floor,
     Growth,
+    Turns,
     Scaling,
 }
 

@@ -1,11 +1,11 @@
-//! How a saturated echo's cost grows with a worker's sessions.
+//! Compares the cost of a saturated echo on two servers.
 //!
-//! A virtual machine's speed drifts by more than the growth, within seconds. So a small and a large
-//! server both stay up, and are timed in turns.
+//! A virtual machine's speed drifts by a quarter within seconds. So both stay up, and are timed in
+//! turns.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::identity::Identity;
 use crate::load::{Load, Pace, Phase, Work};
@@ -25,12 +25,18 @@ struct Subject {
     datagrams: usize,
 }
 
-pub fn run(identity: &Identity, options: &Options, record: &mut dyn FnMut(Row, f64)) -> Result<()> {
-    let [few, many] = SESSIONS.map(|sessions| Subject::start(identity, options, sessions));
-    let mut subjects = [few?, many?];
-    for turn in 0..2 * TURNS {
-        subjects[turn % 2].saturate(options.phase_length() / 2)?;
-    }
+/// How the cost grows with a worker's sessions.
+pub fn growth(
+    identity: &Identity,
+    options: &Options,
+    record: &mut dyn FnMut(Row, f64),
+) -> Result<()> {
+    let subjects = time(
+        identity,
+        options,
+        SESSIONS.map(|count| (Stack::Homing, count)),
+        record,
+    )?;
     for (sessions, subject) in SESSIONS.iter().zip(&subjects) {
         let row = Row::Note(format!("Echo, saturated, {sessions} sessions, µs"));
         record(row, subject.micros_an_echo());
@@ -45,9 +51,45 @@ pub fn run(identity: &Identity, options: &Options, record: &mut dyn FnMut(Row, f
     Ok(())
 }
 
+pub fn beside(
+    peer: Stack,
+    identity: &Identity,
+    options: &Options,
+    record: &mut dyn FnMut(Row, f64),
+) -> Result<()> {
+    let pair = [Stack::Homing, peer].map(|stack| (stack, options.sessions));
+    let [ours, theirs] = time(identity, options, pair, record)?.map(|it| it.micros_an_echo());
+    record(Row::Note("Echo, saturated, in turns, µs".into()), theirs);
+    record(Row::Note("... homing over it".into()), ours / theirs);
+    Ok(())
+}
+
+fn time(
+    identity: &Identity,
+    options: &Options,
+    pair: [(Stack, usize); 2],
+    record: &mut dyn FnMut(Row, f64),
+) -> Result<[Subject; 2]> {
+    let [first, second] =
+        pair.map(|(stack, count)| Subject::start(stack, identity, options, count));
+    let mut subjects = [first?, second?];
+    for turn in 0..2 * TURNS {
+        let unanswered = subjects[turn % 2].saturate(options.phase_length() / 2)?;
+        if unanswered > 0 {
+            record(Row::Note("In turns: unanswered".into()), unanswered as f64);
+        }
+    }
+    Ok(subjects)
+}
+
 impl Subject {
-    fn start(identity: &Identity, options: &Options, sessions: usize) -> Result<Self> {
-        let server = Process::start(Stack::Homing, identity, 1)?;
+    fn start(
+        stack: Stack,
+        identity: &Identity,
+        options: &Options,
+        sessions: usize,
+    ) -> Result<Self> {
+        let server = Process::start(stack, identity, 1)?;
         let threads = options.load_threads;
         let mut load = Load::new(server.address, identity, threads, Duration::ZERO)?;
         for work in [Work::Connect { resume: false }, Work::FirstEcho] {
@@ -67,7 +109,8 @@ impl Subject {
         })
     }
 
-    fn saturate(&mut self, lasts: Duration) -> Result<()> {
+    /// Returns how many echoes went unanswered.
+    fn saturate(&mut self, lasts: Duration) -> Result<usize> {
         let before = self.server.cpu()?;
         let tally = self.load.run(Phase {
             work: Work::Echo,
@@ -75,11 +118,10 @@ impl Subject {
             lasts,
             count: usize::MAX,
         })?;
-        ensure!(tally.unanswered == 0, "some echoes went unanswered");
         self.cpu += self.server.cpu()? - before;
         self.echoes += tally.units;
         self.datagrams += tally.datagrams_to_server;
-        Ok(())
+        Ok(tally.unanswered)
     }
 
     fn micros_an_echo(&self) -> f64 {
