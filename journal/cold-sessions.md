@@ -31,7 +31,7 @@ Shares are of a saturated worker's profile with 50,000 sessions, on Zen 3 unless
 | Loading a session again just before it sends | Sending: 3.2% to 2.1%, for 0.3% more prefetching | Yes |
 | Loading an acknowledged message's buffer as it returns to the pool | About 1% (Zen 5): the next message's copy had waited for it | Yes |
 | Loading a whole turn's sessions at once | 0.5% less prefetching, and 1% more in receiving | No |
-| Prefetching into the second cache only | Nothing on Zen 3, and worse on Zen 5 | No |
+| Prefetching into the second cache only | Tried only with the reload before sending. The prefetches cost no less on Zen 3 | No |
 | mimalloc for every stack, which puts the whole heap in huge pages | With 20,000 sessions: Homing 10.9 (10.5-12.7) to 10.2 (9.1-13.0) µs, quiche 25.8 (23.2-29.5) to 20.8 (18.1-22.2) | No: see below |
 | For moves: prefetching candidates, copies and ID lists, and a copy's bytes inline | The user share of a move did not fall. The stalls moved to the prefetches | No |
 
@@ -45,6 +45,20 @@ rustls gives out keys only in boxes, and a box cannot be asked its type. So our 
 the one call that makes them (`held_keys.rs`). Keys of any other provider stay boxed.
 
 The price: the table keeps its largest size, about 2 kB for each session that the worker once held at one time, and past 1,000 sessions it grows by 2 MB at a time.
+
+## The result
+
+On an idle Zen 3 guest, with `--only growth --seconds 1.5`, three runs of each commit in turn:
+
+| Saturated echo, µs | 5,000 sessions | 50,000 sessions | Growth |
+|---|---|---|---|
+| Before, b03adc4 | 11.2 (10.9-11.4) | 13.2 (12.9-13.7) | 18% (15-22) |
+| After, d7adac5 | 10.8 (10.5-11.0) | 12.4 (11.8-12.4) | 13% (9-17) |
+
+So the code took about 6% off the larger case. The step from 29% to 18% came before this work, from the steadier method or from other changes.
+
+Beside quiche, with 20,000 sessions in separate runs, d7adac5 gave 0.51 (0.50-0.56), and a near copy of it 0.41 (0.37-0.55) twenty minutes before. That shows no
+margin on Zen 3. `--only turns` times the two in turns. On a busy Zen 5 guest it gave 0.37 (0.33-0.39), at c5464a6.
 
 ## What is left
 
