@@ -50,10 +50,6 @@ same beat would gain too; none offers it.
   GRO join the packets of different sessions.
 - s2n-quic resumed none of the load's sessions, though given a ticket key. We did not find out why, and left that cell empty.
 
-## Not tried
-
-io_uring or AF_XDP on the backend, which is what the kernel's share of an upload would need. Decrypting straight into the stream's buffer.
-
 ## Uploads, before and after the last two attempts
 
 On idle machines, ms per MB with GSO, three rounds each: before, 1.97 against quiche's 1.71 and s2n-quic's 3.76; after, 1.60 against quiche's 1.30. So the page
@@ -80,6 +76,50 @@ We had guessed from a Zen 4 machine, where the two libraries are level, that `ri
 
 We had also said that the kernel and the cipher leave no room for half of quiche's upload, without measuring it. `--only floor` now does: a loop that only
 receives, decrypts and checksums took 1.2 ms a megabyte, and 0.55 with GSO, where quiche took 2.6 and 1.7.
+
+## The third round: runs
+
+At b95e9d1 an upload cost 0.8 of quiche's. Callgrind counted 3,700 instructions a packet beside the cipher, the copies and the checksum, spread over
+fifty functions of which none had 5% of the time. Nearly all of that is needed only once for packets that come together.
+
+On the shared machine, times were useless: one binary took 1.2 to 1.9 ms a megabyte. The idle Zen 3 guest drifts too, and quiche took 1.4 to 1.8 within three
+minutes. So settings were compared by *the cost*: all of a profile's samples over those in the cipher's main loop, whose work is fixed. Each cost below is
+the median of six runs with 10,000 sessions, and their standard deviation is 2 to 7%.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Sorting a turn by session, looking each up once, and acting once on packets that only continue a stream. Reading on before acknowledging, while a flush has served under 48 runs | 3,700 instructions to 2,300. Side by side, in ms per MB: 2.40 to 2.08, and with GSO 1.56 to 1.23; in a fleet 1.95 to 1.68, and 1.69 to 1.36. Without GSO, 33 acknowledgements a megabyte to 28 | Yes |
+| Turns of 88 kB instead of 40, so that 64 full datagrams make one | Without GSO the cost fell from 12.0 to 11.1, and the acknowledgements to 23. With GSO 7.0 both ways; in a fleet 2 to 3% less | Yes |
+| Turns of 24 kB; reading 2 GRO runs at a time; ending a streak after 8 packets, to copy from the first cache | 12.3, 11.9 and 12.7 against 12.0. With GSO 7.3, 7.2 and 7.0 against 7.0 | No |
+| Fat LTO and one codegen unit | With GSO 7.0 to 6.55, and in a fleet 7.6 to 7.0. Without, 2 to 4% less. The binary went from 17.2 to 12.5 MB, and its build from 2 minutes to 4 on a busy machine | Yes |
+| Sorting a worker's tunnelled acknowledgements by length, so that GSO joins more of them | Messages for each send: 2.9 to 2.2. The cost: 8.35 against 8.49, and with GSO 7.62 both ways | No: committed, then removed |
+| Checking a run's tunnel MACs from one shared SipHash state | The MAC had 4.8% of a fleet's upload, and this leaves out 12 of its 24 rounds. Not timed by itself | Yes |
+| Taking the header protection off a whole run first, so that no decryption waits for its mask | Not timed by itself | Yes |
+
+We had planned to remember each session's last packet and predict the next, as TCP does. That would help lone packets too, but every other call on a
+session would have to forget the prediction. A run is one call, so nothing can come between its packets. A test gives a session the same packets singly
+and in runs, among losses, copies, key updates and breaches, and demands the same result.
+
+Real interfaces, in a fleet of one balancer and one backend, with 16 of Homing's clients sending 100 to 400 kB, on the shared Zen 5 machine. The
+figures are ms of the backend's CPU per MB, the median (range) of five runs, at b95e9d1 and then at 4a1a65e with fat LTO.
+
+| | Before | After | What else the profile shows |
+|---|---|---|---|
+| `--forward`, to a TCP sink | 1.29 (1.15-1.58) | 1.01 (0.98-1.37) | Writing to TCP |
+| The courier, storing in memory | 2.55 (2.08-3.14) | 2.35 (1.92-3.07), which is within the noise | A fifth is switching to and from the threads that write, once for each 128 kB |
+
+Larger pieces would spare the courier most of those switches, and let each upload hold that much more memory. We left them.
+
+### What was not built
+
+- **io_uring.** Without GSO, about a sixth of the time is `recvmmsg` copying each message's header and address, which multishot receive avoids. But
+  Docker's default seccomp profile refuses io_uring, so it would be a second path.
+- **Not reading ECN.** Its control message is about 3% of a lone server's upload. quiche's loop does without, but RFC 9000 §13.4.1 asks for it. A fleet's
+  worker gets the bits in the tunnel's header.
+- **No copies.** The copy into the stream and the one out of it are 4% each with GSO. `ring` decrypts only within one slice, so the first would go only
+  if streams held on to receive buffers. The second goes with `read_with`, which the benchmark's shared handler does not use. The peers would gain as much.
+- **Larger datagrams.** Homing's client already reaches 1,400 bytes, and the tunnel's header takes 50 of the 72 that a 1,500-byte link has left.
+- **Another cipher library.** On Zen 3 quiche runs the same main loop as `ring`. On Zen 5 it runs an AVX-512 one, which `ring` lacks.
 
 ## Scaling
 
