@@ -1,9 +1,11 @@
 """Planned restarts."""
 
 from collections import defaultdict
+from types import SimpleNamespace as Event
 
 from ..record.plan import DRAIN_SECONDS
 from .endings import end_of
+from .frames import HANDSHAKE
 from .record import NEVER, Record
 from .sessions import Session, each
 from .verdict import Verdict
@@ -11,6 +13,8 @@ from .verdict import Verdict
 # A challenge, the request to move, and a handshake.
 ROUND_TRIPS_TO_MOVE = 4
 FIRST_PHOTO_STREAM = 8
+# For a signal to reach every worker, and a handshake that is under way to leave.
+SIGNALLED = 0.05
 
 
 def draining(record: Record, verdict: Verdict) -> None:
@@ -42,6 +46,50 @@ def draining(record: Record, verdict: Verdict) -> None:
                 for event in events["ended"]:
                     typed = event.reason.startswith(("Application { code: 0,", "Reset"))
                     verdict.require(typed, f"{session} was drained with {event.reason}")
+
+
+def backend_drains(record: Record) -> list[Event]:
+    """The drains of backends that ran this code."""
+    return [
+        fault
+        for fault in record["fault"]
+        if fault.what == "drain"
+        and fault.node not in record.public
+        and not record.runs_release(fault.node, fault.since)
+    ]
+
+
+def greetings(record: Record, fault: Event) -> list[float]:
+    """When the process that drained began its answer to each handshake."""
+    sources = {s for e in record["down"] for kind, s in e.long if kind == HANDSHAKE}
+    return [
+        record.issued[wire]
+        for wire in sources
+        if record.meanings[wire].host == fault.node
+        and record.issued[wire] < record.exit(fault).t
+    ]
+
+
+def no_session_in_a_drain(record: Record, verdict: Verdict) -> None:
+    """Draining: a backend answers no new handshake, even from a balancer that has yet to hear"""
+    for fault in backend_drains(record):
+        last = max([fault.since, *greetings(record, fault)])
+        verdict.in_time(fault.since, last, SIGNALLED, f"shutting {fault.node}")
+
+
+def reports_draining(record: Record, verdict: Verdict) -> None:
+    """Draining: `/ready` says `draining` for as long as any worker serves a session"""
+    for fault in backend_drains(record):
+        gone = record.exit(fault).t
+        said = (e for e in record["status"] if e.node == fault.node)
+        other = (e.t for e in said if e.t > fault.since and e.status != "draining")
+        sessions = (s for s in record.sessions if fault in record.faults(s))
+        served = (p.event.t for s in sessions for p in s.down if p.event.t < gone)
+        changed = next(other, gone)
+        last = max([changed, *served])
+        verdict.in_time(
+            changed, last, SIGNALLED, f"{fault.node}'s last packet after draining"
+        )
 
 
 def next_session_first(record: Record, verdict: Verdict) -> None:
@@ -96,6 +144,8 @@ def attempts(record: Record) -> dict[tuple[int, bytes], list[Session]]:
 
 def stranded(record: Record, session: Session, until: float) -> bool:
     """Whether a NAT rebinding hid the last release's client, which does not ping in a drain."""
+    if session.first("CONNECTION_CLOSE", up=True) < until:
+        return False
     last = max(p.event.sent for p in session.up if p.event.sent < until)
     rebound = (path.t for path in record.paths(session.phone) if path.rebound)
     return record.phones[session.phone].released and any(

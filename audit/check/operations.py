@@ -4,6 +4,7 @@ import time
 from collections import defaultdict
 
 from .record import FROM_PHONES, NEVER, Record, overlaps
+from .routing import no_backend_answers_until
 from .sessions import each
 from .verdict import Verdict
 
@@ -42,7 +43,8 @@ def nodes_stay_up(record: Record, verdict: Verdict) -> None:
         )
     for event in (event for event in record["started"] if not event.old_secret):
         ready = record.next_status(event.node, event.t, ready=True)
-        verdict.in_time(event.t, ready, 3, f"starting {event.node} ({event.disk} disk)")
+        since = no_backend_answers_until(record, event)
+        verdict.in_time(since, ready, 3, f"starting {event.node} ({event.disk} disk)")
 
 
 def bad_settings(record: Record, verdict: Verdict) -> None:

@@ -13,7 +13,7 @@ from . import frames, ids, sessions
 from .sessions import Session, each
 
 FROM_PHONES = ("up", "swallowed")
-FORGED = ("raced", "replayed", "altered")
+FORGED = ("raced", "replayed", "altered", "doubled", "garbled")
 # P3's 8 s, and the time that it takes to begin and end a fault.
 SLOW_LIMIT = 8.3
 # Our client's probe timeout backs off to 2 s, so a fault is felt for this long afterwards.
@@ -137,6 +137,11 @@ class Record:
             ):
                 return fault
         return None
+
+    def runs_release(self, node: str, t: float) -> bool:
+        """Whether a node ran the last release, which made fewer promises, at some time."""
+        starts = [e for e in self["started"] if e.node == node and e.t < t]
+        return self.story == "upgrade" and starts[-1].binary == starts[0].binary
 
     def unwelcome(self, session: Session) -> bool:
         """Whether a forwarded session may have been opened after certificates were demanded."""

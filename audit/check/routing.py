@@ -1,16 +1,28 @@
 """P4: balancers route what they take."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace as Event
+from typing import NamedTuple
 
 from .record import NEVER, Record, overlaps
 from .sessions import Packet, Session, acknowledgements, each
 from .verdict import Verdict
 
-# A balancer looks for a relay after 1.2 s of silence, and has to ask.
-RELAY_SETUP = 1.5
+# For how long a balancer may lose packets, by the way in which its link to the worker broke.
+RELAY_FOUND = {"both": 0.75, "out": 0.75, "in": 1.0}
+RELAY_LEFT = 0.3
+# After this, not even a late machine excuses a loss.
+RELAY_OVERDUE = 1.5
+RETIRED_ID_LASTS = 1.0
 # How far apart two packets can arrive, by different balancers, and still change places.
 OVERTAKING = 0.05
+# Picks packets to judge. The number is the age of the packet's balancer.
+Choice = Callable[[Session, Packet, float], bool]
+
+
+class Search(NamedTuple):
+    cause: Event
+    bound: float
 
 
 def serving_since(record: Record) -> dict[str, list[tuple[float, float]]]:
@@ -44,28 +56,31 @@ def retirements(session: Session) -> dict[bytes, Event]:
     }
 
 
-def seeking_a_relay(record: Record, session: Session, event: Event) -> bool:
-    """Whether a packet's balancer had just lost its link to the owner, or may have lost its relay."""
+def relay_search(record: Record, session: Session, event: Event) -> Search | None:
+    """The search for a relay that a packet may have met at its balancer."""
+    searches = []
     for cut in record.faults(session):
         if cut.what == "sever" and record.public[cut.peer] == event.balancer:
-            starts = [cut.since] + [
-                fault.since
+            searches.append(Search(cut, RELAY_FOUND[cut.ways]))
+            searches += [
+                Search(fault, RELAY_LEFT)
                 for fault in record["fault"]
                 if fault.node in record.public
                 and fault.what in ("kill", "pause", "cut", "vanish")
-                and cut.since < fault.since < cut.t + RELAY_SETUP
+                and cut.since < fault.since < cut.t + RELAY_OVERDUE
             ]
-            if any(-OVERTAKING < event.t - t < RELAY_SETUP for t in starts):
-                return True
-    return False
+    met = (s for s in searches if -OVERTAKING < event.t - s.cause.since < RELAY_OVERDUE)
+    return max(met, key=lambda search: search.cause.began + search.bound, default=None)
 
 
-def overtaken(event: Event, retirement: Event | None, relayed: bool) -> bool:
-    """Whether a packet's ID may have been retired by the time that it reached the owner."""
+def overtaken(
+    event: Event, retirement: Event | None, relayed: bool, lasts: float
+) -> bool:
+    """Whether a packet's ID may have been forgotten by the time that it reached the owner."""
     if retirement is None or retirement is event:
         return False
-    apart = relayed or retirement.balancer != event.balancer
-    return bool(retirement.t < event.t + OVERTAKING * apart)
+    apart = relayed or retirement.balancer != event.balancer or lasts > 0
+    return bool(retirement.t + lasts < event.t + OVERTAKING * apart)
 
 
 def owed_packets(
@@ -75,16 +90,18 @@ def owed_packets(
     whether the owner acknowledged the packet."""
     serving = serving_since(record)
     for session in record.sessions:
+        phone = record.phones[session.phone]
         # An attacked ID's packets may be dropped by the flood guard.
-        if record.phones[session.phone].attacked or not session.down:
+        if phone.attacked or not session.down:
             continue
+        released = record.runs_release(session.owner.host, session.down[0].event.t)
         acknowledged, retired = acknowledgements(session.down), retirements(session)
         faults = record.faults(session)
-        severed = [(f.since, f.t + RELAY_SETUP) for f in faults if f.what == "sever"]
+        severed = [(f.since, f.t + RELAY_OVERDUE) for f in faults if f.what == "sever"]
         failing = [
-            (f.since - 1, NEVER if f.what in ("kill", "vanish") else f.t + 1)
+            (f.since - 1, NEVER if f.what in ("kill", "vanish") else f.t)
             for f in faults
-            if f.what not in ("sever", "drain")
+            if f.what not in ("sever", "drain", "mute")
         ]
         failing += [(record.exit(f).t - 1, NEVER) for f in faults if f.what == "drain"]
         if death := record.death(session):
@@ -104,41 +121,116 @@ def owed_packets(
                 continue
             if packet.number in acknowledged:
                 yield session, packet, min(ages), True
-            elif event.t > (over - 1 if packet.number > last else closed):
+            elif event.t > (
+                over - 1 if packet.number > last or phone.straggles else closed
+            ):
                 verdict.outside["sent in its session's last second"] += 1
             elif overtaken(
                 event,
                 retired.get(packet.destination),
                 overlaps(severed, event.t, event.t),
+                0 if released else RETIRED_ID_LASTS,
             ):
                 verdict.outside["its ID was retired"] += 1
-            elif seeking_a_relay(record, session, event):
-                verdict.outside["its balancer was looking for a relay"] += 1
             else:
                 yield session, packet, min(ages), False
 
 
-def routes(record: Record, verdict: Verdict, oldest: float) -> None:
+def routes(record: Record, verdict: Verdict, chosen: Choice) -> None:
     tunnels = {public: node for node, public in record.public.items()}
     for session, packet, age, arrived in owed_packets(record, verdict):
         event = packet.event
-        if age < oldest:
-            text = f"{event.balancer} lost packet {packet.number} of {session} {record.at(event.t)}"
-            hosts = event.balancer, tunnels[event.balancer], session.owner.host
-            if not arrived and record.overflowed(event.t, event.t, hosts):
-                verdict.excused.append(f"{text}, while a socket on its way overflowed")
-            else:
-                verdict.require(arrived, text)
+        if not chosen(session, packet, age):
+            continue
+        text = f"{event.balancer} lost packet {packet.number} of {session} {record.at(event.t)}"
+        hosts = event.balancer, tunnels[event.balancer], session.owner.host
+        if arrived:
+            verdict.cases += 1
+        elif search := relay_search(record, session, event):
+            what = f"{text}: finding a relay after the {search.cause.what}"
+            verdict.in_time(search.cause.began, event.t, search.bound, what)
+        elif record.overflowed(event.t, event.t, hosts):
+            verdict.excused.append(f"{text}, while a socket on its way overflowed")
+        else:
+            verdict.require(False, text)
 
 
 def any_balancer_routes(record: Record, verdict: Verdict) -> None:
-    """P4: the owner acknowledges every packet that a ready balancer took, relayed if need be"""
-    routes(record, verdict, NEVER)
+    """P4: the owner acknowledges every packet that a ready balancer took, once it has any relay it needs"""
+    routes(record, verdict, lambda session, packet, age: True)
 
 
 def fresh_balancer_routes(record: Record, verdict: Verdict) -> None:
     """P4: the same in a balancer's first second after a restart, or after missing rotations"""
-    routes(record, verdict, 1.0)
+    routes(record, verdict, lambda session, packet, age: age < 1)
+
+
+def meets_search(record: Record, *bounds: float) -> Choice:
+    def chosen(session: Session, packet: Packet, age: float) -> bool:
+        search = relay_search(record, session, packet.event)
+        return search is not None and search.bound in bounds
+
+    return chosen
+
+
+def relay_is_found(record: Record, verdict: Verdict) -> None:
+    """P4: a balancer relays within 750 ms of a cut from the owner, or 1 s of one only towards it"""
+    routes(record, verdict, meets_search(record, *RELAY_FOUND.values()))
+
+
+def failed_relay_is_left(record: Record, verdict: Verdict) -> None:
+    """P4: a balancer whose relay fails has another within 300 ms"""
+    routes(record, verdict, meets_search(record, RELAY_LEFT))
+
+
+def meets_waking(record: Record) -> Choice:
+    return lambda session, packet, age: any(
+        fault.what == "pause" and 0 < packet.event.t - fault.t < 1
+        for fault in record.faults(session)
+    )
+
+
+def waking_loses_nothing(record: Record, verdict: Verdict) -> None:
+    """Pauses: a worker acknowledges every packet of its first second awake"""
+    routes(record, verdict, meets_waking(record))
+
+
+def follows_retirement(record: Record) -> Choice:
+    retired = {k: v for s in record.sessions for k, v in retirements(s).items()}
+    return lambda session, packet, age: (
+        packet.destination in retired and retired[packet.destination].t < packet.event.t
+    )
+
+
+def retired_id_lingers(record: Record, verdict: Verdict) -> None:
+    """IDs: a packet that its ID's retirement overtook by under 1 s is acknowledged"""
+    routes(record, verdict, follows_retirement(record))
+
+
+def no_backend_answers_until(record: Record, start: Event) -> float:
+    """When a balancer's wait for a backend could end, if it had no other balancer to learn from."""
+    ongoing = [f for f in record["fault"] if f.since < start.t <= f.t]
+    killed = {f.node for f in ongoing if f.what == "kill"}
+    killed |= {
+        f.node for f in record["fault"] if f.what == "kill" and abs(f.t - start.t) < 0.2
+    }
+    silent = {f.node: f.t for f in ongoing if f.what in ("pause", "cut")}
+    backends = {event.node for event in record["started"] if not event.public}
+    if start.public and killed >= record.public.keys() and silent.keys() >= backends:
+        return float(min(silent[node] for node in backends))
+    return float(start.t)
+
+
+def unready_without_a_backend(record: Record, verdict: Verdict) -> None:
+    """P4: balancers that all restart are not ready until a backend answers"""
+    for start in record["started"]:
+        if (until := no_backend_answers_until(record, start)) > start.t:
+            ready = record.next_status(start.node, start.t, ready=True)
+            # Lifting a cut takes a moment, and the fault's end is noted after it.
+            verdict.require(
+                ready > until - 0.2,
+                f"{start.node} was ready {record.at(ready)}, with no backend heard",
+            )
 
 
 def isolated_is_unready(record: Record, verdict: Verdict) -> None:

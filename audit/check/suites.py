@@ -13,6 +13,7 @@ from . import (
     photos,
     routing,
     trials,
+    uploads,
 )
 from .verdict import Check
 
@@ -72,6 +73,20 @@ SUITES: dict[str, list[Check]] = {
         endings.back_off_is_capped,
         keys.rotates_by_itself,
     ],
+    "recoveries": [
+        *ALWAYS,
+        routing.any_balancer_routes,
+        routing.fresh_balancer_routes,
+        routing.relay_is_found,
+        routing.failed_relay_is_left,
+        routing.waking_loses_nothing,
+        routing.retired_id_lingers,
+        routing.unready_without_a_backend,
+        drains.draining,
+        drains.no_session_in_a_drain,
+        drains.reports_draining,
+    ],
+    "uploads": [*ALWAYS, uploads.bulk_is_exact, delivery.web_requests],
     "deaths": [
         *ALWAYS,
         endings.dead_process,
@@ -97,6 +112,8 @@ SUITES: dict[str, list[Check]] = {
         *FLOWING,
         routing.fresh_balancer_routes,
         drains.draining,
+        drains.no_session_in_a_drain,
+        drains.reports_draining,
         drains.next_session_first,
         drains.no_photo_restarts,
         delivery.web_requests,

@@ -66,7 +66,9 @@ async def record(story: Story, programs: Programs, full: bool) -> None:
     replays = str(story.replays[full])
     router = Recorder("router", sys.executable, "-m", "audit.record.router", replays)
     binary = programs.released_homing if story.starts_released else programs.homing
-    fleet = Fleet(binary, story.balancers, story.backends, story.overrides)
+    fleet = Fleet(
+        binary, story.balancers, story.backends, story.overrides, story.threads
+    )
     await fleet.create()
     for driver in (f"driver-{each.number}" for each in phones if each.app == "photos"):
         token = await must(binary, "token", "--config", CONFIG, driver)

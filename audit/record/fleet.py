@@ -29,11 +29,16 @@ to = "{plan.WEB_SERVICE[0]}:{plan.WEB_SERVICE[1]}"
 
 class Fleet:
     def __init__(
-        self, binary: str, balancers: int, backends: int, overrides: list[str]
+        self,
+        binary: str,
+        balancers: int,
+        backends: int,
+        overrides: list[str],
+        threads: int,
     ) -> None:
         self.binary = binary
         self.balancers, self.backends = (
-            [Node(binary, role, n + 1, overrides) for n in range(count)]
+            [Node(binary, role, n + 1, overrides, threads) for n in range(count)]
             for role, count in (("balancer", balancers), ("backend", backends))
         )
         self.nodes = self.balancers + self.backends

@@ -8,6 +8,13 @@ from collections.abc import Iterator
 Address = tuple[str, int]
 PORT = 20001
 LONG_HEADER = 0x80
+ID_LENGTH = 17
+
+
+def flip_a_bit(data: bytes, among: range) -> bytes:
+    altered = bytearray(data)
+    altered[random.choice(among)] ^= 1 << random.randrange(8)
+    return bytes(altered)
 
 
 class Forger:
@@ -40,7 +47,5 @@ class Forger:
             if draw > 0.98:
                 phone, data = random.choice(self.handshakes)
             elif draw > 0.85:
-                altered = bytearray(data)
-                altered[random.randint(1, 17)] ^= 1 << random.randrange(8)
-                kind, data = "altered", bytes(altered)
+                kind, data = "altered", flip_a_bit(data, range(1, 1 + ID_LENGTH))
             yield kind, phone, self.fresh_address(), data

@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 
 from . import plan
@@ -31,7 +31,7 @@ class Node:
     process: asyncio.subprocess.Process
 
     def __init__(
-        self, binary: str, role: str, number: int, settings: list[str]
+        self, binary: str, role: str, number: int, settings: list[str], threads: int
     ) -> None:
         balancer = role == "balancer"
         self.role = role
@@ -46,7 +46,7 @@ class Node:
         self.argv += ["--state", str(self.state.resolve())]
         self.argv += ["--admin", "{}:{}".format(*self.admin)]
         self.argv += ["--tunnel", f"{self.name}:{4434 if balancer else 5000}"]
-        self.argv += ["--threads", "2" if number == 1 else "1"]
+        self.argv += ["--threads", str(threads if number == 1 else 1)]
         if balancer:
             self.argv += ["--listen", f"{self.public}:{plan.BALANCER_PORT}"]
 
@@ -89,10 +89,13 @@ class Node:
                 await asyncio.sleep(0.05)
 
     @asynccontextmanager
-    async def fault(self, what: str, peer: str | None = None) -> AsyncIterator[None]:
+    async def fault(self, what: str, *drops: str, **facts: str) -> AsyncIterator[None]:
+        """The firewall `drops` packets from some time between `since` and `began`."""
         since = time.time()
-        yield
-        note("fault", node=self.name, what=what, since=since, peer=peer)
+        async with firewall(*drops) if drops else nullcontext():
+            began = time.time()
+            yield
+        note("fault", node=self.name, what=what, since=since, began=began, **facts)
 
     def isolated(self) -> list[str]:
         return [f"ip saddr {self.name}", f"ip daddr {self.name}"]
@@ -103,8 +106,14 @@ class Node:
             await asyncio.sleep(seconds)
             self.process.send_signal(signal.SIGCONT)
 
+    async def stutter(self) -> None:
+        """Too short to be a fault, but packets pile up and are read in one batch."""
+        self.process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.02)
+        self.process.send_signal(signal.SIGCONT)
+
     async def cut(self, seconds: float) -> None:
-        async with self.fault("cut"), firewall(*self.isolated()):
+        async with self.fault("cut", *self.isolated()):
             await asyncio.sleep(seconds)
 
     async def sever(self, peer: "Node", seconds: float, ways: str = "both") -> None:
@@ -116,13 +125,13 @@ class Node:
             if ways in (way, "both")
         ]
         what = "split" if self.public else "sever"
-        async with self.fault(what, peer.name), firewall(*rules):
+        async with self.fault(what, *rules, peer=peer.name, ways=ways):
             await asyncio.sleep(seconds)
 
     async def mute(self, seconds: float) -> None:
         """Drops its heartbeats and other messages, and lets phones' packets through."""
         rules = [f"{match} {IS_MESSAGE}" for match in self.isolated()]
-        async with self.fault("mute"), firewall(*rules):
+        async with self.fault("mute", *rules):
             await asyncio.sleep(seconds)
 
     async def end(self, how: signal.Signals) -> None:
@@ -139,7 +148,7 @@ class Node:
 
     async def vanish(self, seconds: float, disk: str) -> None:
         """A machine lost in silence: not even ICMP comes back."""
-        async with self.fault("vanish"), firewall(*self.isolated()):
+        async with self.fault("vanish", *self.isolated()):
             await self.end(signal.SIGKILL)
             await asyncio.sleep(seconds)
         await self.start(disk)

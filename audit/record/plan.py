@@ -26,6 +26,8 @@ class Phone:
     forgotten: bool = False  # or forgets it, whenever the phone is quiet
     round_trip: float = 0.0  # or else each network draws its own
     loss: float = 0.0
+    unruly: bool = False  # its packets are bunched, reordered, doubled and garbled
+    straggles: bool = False  # some of its packets arrive long after their successors
     attacked: bool = False  # its packets are raced, replayed and altered
     dark: bool = False  # it loses coverage for a while
     deaf: bool = (
@@ -34,6 +36,8 @@ class Phone:
     heavy: bool = False  # it moves with its congestion window full
     lazy: bool = False  # it reads late, so a close finds unread bytes
     listens: bool = False  # it writes once, and then only acknowledges a slow echo
+    rushes: bool = False  # it dials only while the file `rush` exists
+    bulk: int = 0  # the most bytes in one photo or message, if that is not the usual
     released: bool = False  # it runs the last release of Homing's client
     lifetime: float = 1e6  # seconds after which it opens another session
     interval: float = 0.1  # seconds between messages, for Homing's client

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from . import plan
-from .forger import Forger
+from .forger import ID_LENGTH, LONG_HEADER, Forger, flip_a_bit
 from .notes import note, note_lateness
 
 Address = tuple[str, int]
@@ -28,6 +28,9 @@ SO_TIMESTAMP = 29
 BACKLOG = 0.1
 NAT_MEMORY = 0.8
 NAT_PORTS = (20001, 20002)
+# A radio hands over its packets in bunches, this far apart.
+BUNCH = 0.005
+STRAGGLE = 0.7
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
 
@@ -128,12 +131,31 @@ class Router:
         if inner[0].startswith(plan.DEAD_NETWORK) or self.drops(phone):
             note("swallowed", outer=text(path.outer), data=data.hex(), **facts)
             return
-        self.loop.call_later(
-            path.round_trip / 2, self.to_fleet, "up", path.outer, data, facts
-        )
+        due = self.loop.time() + path.round_trip / 2
+        if phone.straggles and not data[0] & LONG_HEADER and random.random() < 0.1:
+            due += STRAGGLE
+        if phone.unruly and not data[0] & LONG_HEADER:
+            due = self.disorder(path, data, due)
+        self.loop.call_at(due, self.to_fleet, "up", path.outer, data, facts)
         if phone.attacked and self.attack:
             source = self.forger.race(phone.number, (path.outer[0], NAT_PORTS[1]), data)
             self.to_fleet("raced", source, data, {"phone": phone.number})
+
+    def disorder(self, path: Mapping, data: bytes, due: float) -> float:
+        """Sends any copies of an unruly phone's packet, and says when the packet itself is due."""
+        # The remainder keeps a bunch in order.
+        due += BUNCH - due % BUNCH * 0.99
+        draw, facts = random.random(), {"phone": path.phone.number}
+        if draw < 0.02:
+            due += random.choice([1e-5, BUNCH, 8 * BUNCH])
+        elif draw < 0.04:
+            again = due + random.choice([1e-7, BUNCH, 40 * BUNCH])
+            self.loop.call_at(again, self.to_fleet, "doubled", path.outer, data, facts)
+        elif draw < 0.05:
+            garbled = flip_a_bit(data, range(1 + ID_LENGTH, len(data)))
+            self.loop.call_at(due, self.to_fleet, "garbled", path.outer, garbled, facts)
+            due += 1e-7
+        return due
 
     def to_fleet(
         self, kind: str, source: Address, data: bytes, facts: dict[str, Any]

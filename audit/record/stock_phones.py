@@ -59,9 +59,15 @@ class StockPhone:
     def note(self, kind: str, **fields: object) -> None:
         note(kind, phone=self.plan.number, **fields)
 
+    def payload(self, usual: int) -> bytes:
+        return random.randbytes(random.randrange(1, max(usual, self.plan.bulk)))
+
     async def run(self, key_log: TextIO) -> None:
         app = getattr(self, self.plan.app)
         while not self.stopping.is_set():
+            if self.plan.rushes and not Path("rush").exists():
+                await asyncio.sleep(random.uniform(0, 0.1))
+                continue
             link = Link(self.plan, ALPN[self.plan.app], key_log)
             with suppress(TimeoutError, Broken, GoneAway):
                 await asyncio.wait_for(link.confirmed.wait(), 2)
@@ -105,7 +111,7 @@ class StockPhone:
                 await self.stopping.wait()
             if self.stopping.is_set() or time.time() > until:
                 break
-            message = random.randbytes(random.randrange(1, 100))
+            message = self.payload(100)
         self.note("finished", stream=stream)
         link.write(0, b"", finish=True)
 
@@ -115,7 +121,7 @@ class StockPhone:
         serial = next(self.serials)
         files = [f"sent/{self.driver}-{serial}{suffix}" for suffix in ("", "-other")]
         for file in files:
-            Path(file).write_bytes(random.randbytes(random.randrange(1, 30_000)))
+            Path(file).write_bytes(self.payload(30_000))
         self.uploads = [(f"../Café %2F/{serial}", files[n]) for n in (0, 0, 1)]
         early = random.randint(1, min(serial, 3))
         file = f"sent/{self.driver}-{early}" + random.choice(["", "-other"])
@@ -164,7 +170,7 @@ class StockPhone:
         assert link.http
         while not self.stopping.is_set() and link.reason is None:
             path = f"/{self.plan.number}/{next(self.serials)}"
-            body = random.randbytes(random.randrange(1, 8000))
+            body = self.payload(8000)
             stream = link.quic.get_next_available_stream_id()
             headers = [
                 (b":method", b"POST"),

@@ -1,21 +1,35 @@
 """Faults in routing, validation and handovers."""
 
-from collections.abc import Callable
 from types import SimpleNamespace as Event
 
 from .. import addresses, handover, routing
 from ..frames import Frame
 from ..record import Record
-from ..sessions import each
+from ..sessions import Packet, Session, each
 from ..verdict import Verdict
 from .tools import caught_by, delay, to_forger
 
 
-def lose(record: Record, chosen: Callable[[Event, float], bool]) -> None:
-    """Has the first packet that is chosen, by its balancer's age too, go unacknowledged."""
+def lose(record: Record, chosen: routing.Choice) -> None:
+    """Has a chosen packet go unacknowledged: the first that no exemption would cover."""
+
+    def judged(session: Session, packet: Packet) -> bool:
+        t = packet.event.t
+        search = routing.relay_search(record, session, packet.event)
+        retirement = routing.retirements(session).get(packet.destination)
+        return (
+            t < session.up[-1].event.t - 2
+            and (not search or t > search.cause.began + search.bound)
+            and not routing.overtaken(
+                packet.event, retirement, True, routing.RETIRED_ID_LASTS
+            )
+        )
+
     owed = routing.owed_packets(record, Verdict(record))
     session, lost = next(
-        (s, p) for s, p, age, arrived in owed if arrived and chosen(p.event, age)
+        (s, p)
+        for s, p, age, arrived in owed
+        if arrived and chosen(s, p, age) and judged(s, p)
     )
     for _, frame in each(session.down, "ACK"):
         frame.acknowledged = [
@@ -31,12 +45,12 @@ def lose(record: Record, chosen: Callable[[Event, float], bool]) -> None:
 
 @caught_by(routing.any_balancer_routes)
 def one_packet_misrouted(record: Record) -> None:
-    lose(record, lambda event, age: True)
+    lose(record, lambda session, packet, age: True)
 
 
 @caught_by(routing.fresh_balancer_routes)
 def ready_before_it_can_route(record: Record) -> None:
-    lose(record, lambda event, age: age < 1)
+    lose(record, lambda session, packet, age: age < 1)
 
 
 @caught_by(routing.isolated_is_unready)
@@ -57,9 +71,9 @@ def healthy_balancer_loses_a_packet_beside_a_broken_link(record: Record) -> None
     cut = next(fault for fault in record["fault"] if fault.what == "sever")
     lose(
         record,
-        lambda event, _: (
-            0 < event.t - cut.since < routing.RELAY_SETUP
-            and event.balancer != record.public[cut.peer]
+        lambda session, packet, age: (
+            0 < packet.event.t - cut.since < routing.RELAY_FOUND["both"]
+            and packet.event.balancer != record.public[cut.peer]
         ),
     )
 
@@ -69,6 +83,33 @@ def session_is_black_holed(record: Record) -> None:
     for session in record.sessions:
         for _, frame in each(session.down[len(session.down) // 2 :], "ACK"):
             frame.acknowledged.clear()
+
+
+@caught_by(routing.relay_is_found)
+def relay_is_found_late(record: Record) -> None:
+    lose(record, routing.meets_search(record, *routing.RELAY_FOUND.values()))
+
+
+@caught_by(routing.failed_relay_is_left)
+def failed_relay_is_kept(record: Record) -> None:
+    lose(record, routing.meets_search(record, routing.RELAY_LEFT))
+
+
+@caught_by(routing.waking_loses_nothing)
+def backlog_drops_a_new_packet(record: Record) -> None:
+    lose(record, routing.meets_waking(record))
+
+
+@caught_by(routing.retired_id_lingers)
+def retired_id_is_forgotten_at_once(record: Record) -> None:
+    lose(record, routing.follows_retirement(record))
+
+
+@caught_by(routing.unready_without_a_backend)
+def balancers_trust_their_disks(record: Record) -> None:
+    waits = routing.no_backend_answers_until
+    start = next(e for e in record["started"] if waits(record, e) > e.t)
+    record["status"].insert(0, Event(t=start.t + 0.6, node=start.node, status="ready"))
 
 
 @caught_by(addresses.no_amplifier)

@@ -1,6 +1,6 @@
 """Faults in what nodes store and report."""
 
-from .. import operations, photos
+from .. import operations, photos, uploads
 from ..record import Record
 from .tools import caught_by, delay
 
@@ -39,6 +39,13 @@ def kill_loses_the_end_of_a_photo(record: Record) -> None:
     record.stored[photos.stored_name(last)] = record.stored[photos.stored_name(last)][
         :-1
     ]
+
+
+@caught_by(uploads.bulk_is_exact)
+def two_packets_change_places(record: Record) -> None:
+    name = photos.stored_name(next(uploads.hard_uploads(record)))
+    photo = record.stored[name]
+    record.stored[name] = photo[1000:2000] + photo[:1000] + photo[2000:]
 
 
 @caught_by(photos.nothing_left_over)

@@ -1,7 +1,10 @@
 """Faults in what sessions deliver, and in how they end."""
 
+from dataclasses import replace
+from itertools import pairwise
 from types import SimpleNamespace as Event
 
+from ...record.forger import flip_a_bit
 from .. import delivery, drains, endings
 from ..frames import Frame
 from ..record import Record
@@ -155,11 +158,65 @@ def closed_before_the_next_is_open(record: Record) -> None:
             session.down.append(Packet(Event(t=fault.since + 0.01), 0, b"", [close]))
 
 
+def send_again(record: Record, released: bool) -> None:
+    """Repeats the photos of a session that its phone closed in a drain."""
+    first = next(
+        session
+        for session, *_ in drains.attempts(record).values()
+        if record.phones[session.phone].released == released
+        and (fault := record.death(session))
+        and fault.what == "drain"
+        and session.first("CONNECTION_CLOSE", up=True) < record.exit(fault).t
+    )
+    record.sessions.append(replace(first))
+    # The NAT rebinds when the session is over, which excuses nothing.
+    over = first.up[-1].event.sent
+    record["path"].append(Event(t=over + 0.001, phone=first.phone, rebound=True))
+
+
 @caught_by(drains.no_photo_restarts)
 def photo_sent_again_after_a_drain(record: Record) -> None:
-    first, *_ = next(iter(drains.attempts(record).values()))
-    last = [session for session in record.sessions if session.phone == first.phone]
-    max(last, key=lambda session: session.up[0].event.t).up += first.up
+    send_again(record, released=False)
+
+
+@caught_by(drains.no_photo_restarts)
+def released_client_sends_a_photo_again(record: Record) -> None:
+    send_again(record, released=True)
+
+
+@caught_by(drains.no_session_in_a_drain)
+def session_is_taken_in_a_drain(record: Record) -> None:
+    fault = drains.backend_drains(record)[0]
+    last = max(drains.greetings(record, fault))
+    wire = next(wire for wire, t in record.issued.items() if t == last)
+    record.issued[wire] = fault.since + 0.06
+
+
+@caught_by(drains.reports_draining)
+def first_idle_worker_speaks_for_all(record: Record) -> None:
+    for fault in drains.backend_drains(record):
+        stopped = Event(t=fault.since + 0.08, node=fault.node, status="stopped")
+        record["status"].insert(0, stopped)
+
+
+@caught_by(endings.slow_is_not_dead, "recoveries")
+def two_silences_count_as_one(record: Record) -> None:
+    session, first = next(
+        (session, first)
+        for session in record.echoes
+        for first, second in pairwise(record.faults(session))
+        if first.what == second.what in ("pause", "cut")
+        and second.since - first.t < 0.5
+        and second.t - first.since > 10
+    )
+    reset = Event(t=first.since + 10, reason="Reset")
+    record.streams[session.stream]["ended"].append(reset)
+
+
+@caught_by(delivery.exactly_once, "uploads")
+def garbled_copy_is_delivered(record: Record) -> None:
+    event = max(record["served"], key=lambda event: len(event.data))
+    event.data = flip_a_bit(event.data, range(len(event.data)))
 
 
 @caught_by(endings.back_off_is_capped)

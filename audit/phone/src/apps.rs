@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Phone, now, stopping};
 
-fn random_bytes(length: usize) -> Vec<u8> {
+pub fn random_bytes(length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     fastrand::fill(&mut bytes);
     bytes
@@ -70,7 +70,7 @@ async fn write(phone: &Phone, session: &Session, stream: &str, mut send: SendStr
         if over() {
             break;
         }
-        message = random_bytes(fastrand::usize(1..100));
+        message = phone.payload(100);
     }
     if send.finish().is_ok() {
         phone.note("finished", json!({"stream": stream}));
@@ -110,7 +110,7 @@ pub async fn photos(phone: &Phone) -> Result<()> {
             format!("parcel-{serial}"),
             format!("sent/{driver}-{serial}"),
         );
-        let photo = random_bytes(fastrand::usize(1..60_000));
+        let photo = phone.payload(60_000);
         std::fs::write(&file, &photo)?;
         let mut event = json!({"driver": driver, "delivery": delivery, "file": file});
         match courier.upload(delivery.parse()?, photo).await {

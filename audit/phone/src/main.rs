@@ -25,6 +25,7 @@ struct Plan {
     moves: String,
     lazy: bool,
     listens: bool,
+    bulk: usize,
     released: bool,
     lifetime: f64,
     interval: f64,
@@ -37,6 +38,11 @@ struct Phone {
 }
 
 impl Phone {
+    /// A photo or a message of under `usual` bytes, unless the plan asks for larger ones.
+    fn payload(&self, usual: usize) -> Vec<u8> {
+        apps::random_bytes(fastrand::usize(1..usual.max(self.plan.bulk)))
+    }
+
     fn note(&self, kind: &str, mut event: Value) {
         event["phone"] = self.plan.number.into();
         note(kind, event);

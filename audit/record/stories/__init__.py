@@ -1,10 +1,12 @@
 """Each story has a fleet, a cast of phones and a series of faults of its own."""
 
-from . import deaths, faults, keys, partitions, upgrade
+from . import deaths, faults, keys, partitions, recoveries, upgrade, uploads
 
 STORIES = {
     "faults": faults.STORY,
     "partitions": partitions.STORY,
+    "recoveries": recoveries.STORY,
+    "uploads": uploads.STORY,
     "deaths": deaths.STORY,
     "keys": keys.STORY,
     "upgrade": upgrade.STORY,

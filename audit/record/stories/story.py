@@ -32,6 +32,7 @@ class Story:
     backends: int
     replays: tuple[int, int] = (100, 100)  # a second, in a short run and in a full one
     overrides: list[str] = field(default_factory=list)
+    threads: int = 2  # on the first node of each role; the others have one
     starts_released: bool = False
 
 
