@@ -82,6 +82,7 @@ SUITES: dict[str, list[Check]] = {
         routing.waking_loses_nothing,
         routing.retired_id_lingers,
         routing.unready_without_a_backend,
+        keys.rotation,
         drains.draining,
         drains.no_session_in_a_drain,
         drains.reports_draining,

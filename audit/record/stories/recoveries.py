@@ -65,9 +65,6 @@ async def silent_twice(fleet: Fleet) -> None:
 
 async def balancers_restart_alone(fleet: Fleet) -> None:
     """Only the backends know the epoch, which is too far from that on the disks to guess."""
-    for _ in range(8):
-        await fleet.repeat("keys rotate", 30)
-        await asyncio.sleep(0.5)
 
     async def restart() -> None:
         await asyncio.sleep(0.5)
@@ -100,8 +97,12 @@ async def drain_unheard(fleet: Fleet) -> None:
 
 
 async def play(stage: Stage) -> None:
-    stage.tell_router(attack=True)
     shutil.copytree("state", "old-state")
+    # Before any fault or replay, each of which can make a rotation wait.
+    for _ in range(8):
+        await asyncio.sleep(0.5)
+        await stage.fleet.repeat("keys rotate", 30)
+    stage.tell_router(attack=True)
     episodes = [
         links_break,
         relays_fail,
