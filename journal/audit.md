@@ -12,7 +12,7 @@ allowances, each added after a failure, were wider than the promises.
 | Several stories, side by side | Each has the fleet and the phones that provoke its faults. A short run stays near 100 s | It wants 12 cores to keep time |
 | Draw every fault at random | Finds the unforeseen | A minute of real time holds four faults of 14 s. The deterministic simulator does this far better |
 
-The choice is six stories. Planted faults show only that a check reads the record. The better evidence is that the new
+The choice is several stories: six at first, now eight. Planted faults show only that a check reads the record. The better evidence is that the new
 stories fail on the first release, wherever it was known to be wrong, and pass since the fixes.
 
 ## What the new stories found
@@ -47,3 +47,26 @@ stories fail on the first release, wherever it was known to be wrong, and pass s
 | e9b7f47 | A phone moved in mid-handshake. The session that it left held a key and the old secret for 180 s | As the manual allows, and still so. That phone now waits for its first session |
 | e9b7f47 | A packet that arrived 4 ms after its session's close counted as lost | The check was wrong |
 | e804100 | The first release's client missed two receipts in drains | Its fix is in the client, so those are counted apart |
+
+## Following the manual as it tightened
+
+The plant `photo_sent_again_after_a_drain` was missed once. It had landed on the last release's client, and showed a hole: any
+rebinding between a session's last packet and the backend's exit excused a repeat, even if the phone had closed the session
+long before. The exemption now needs a session that the phone left open. Each client has a plant, with such a rebinding.
+
+The old stories could not time a relay: a phone sent 10 packets a second, and no relay ever failed. `recoveries` does both. Run once on
+18dfe5d, from before the fixes, it failed six of its seven new checks:
+
+| Check | On 18dfe5d |
+|---|---|
+| `relay_is_found` | 29 packets lost after the bound |
+| `failed_relay_is_left` | 35 |
+| `retired_id_lingers` | 20 of 132 overtaken packets lost |
+| `unready_without_a_backend` | All three balancers were ready |
+| `no_session_in_a_drain` | A handshake was answered 462 ms into the drain |
+| `reports_draining` | A worker served for 3.1 s after `/ready` had stopped saying `draining` |
+| `waking_loses_nothing` | Passed: these phones do not fill a socket. So a pass says little about that fix |
+
+No session ended there either, so the two silences also say little about theirs: the phones' own packets find a gap of 30 ms.
+
+`recoveries` first rotated its keys after the silences, and waited a minute for rotations that the manual says must wait. It now rotates first.
