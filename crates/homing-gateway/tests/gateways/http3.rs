@@ -12,6 +12,7 @@ use quinn::crypto::rustls::QuicClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::clock::StillClock;
 use crate::rig::{Rig, contents, flood, soon};
 
 type Stream = RequestStream<h3_quinn::BidiStream<Bytes>, Bytes>;
@@ -24,16 +25,11 @@ struct Browser {
 
 impl Browser {
     async fn start() -> Self {
-        Self::with_response_timeout(Duration::from_secs(60)).await
+        let serve = |service, session| HttpGateway::new(service).serve(session);
+        Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
 
-    async fn with_response_timeout(timeout: Duration) -> Self {
-        let rig = Rig::start(HTTP3_ALPN, move |service, session| {
-            HttpGateway::new(service)
-                .with_response_timeout(timeout)
-                .serve(session)
-        })
-        .await;
+    async fn connect(rig: Rig) -> Self {
         let config = quinn::ClientConfig::new(Arc::new(
             QuicClientConfig::try_from(rig.config.tls.clone()).unwrap(),
         ));
@@ -240,11 +236,21 @@ async fn a_service_that_hangs_up_or_is_dead_gives_a_502() {
 
 #[tokio::test]
 async fn a_silent_service_gives_a_504_but_a_slow_upload_does_not() {
-    let mut browser = Browser::with_response_timeout(Duration::from_millis(250)).await;
+    const TIMEOUT: Duration = Duration::from_millis(250);
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        let gateway = HttpGateway::new(service).with_response_timeout(TIMEOUT);
+        runtime.spawn(gateway.serve(session));
+        async {}
+    };
+    let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
     let mut upload = browser.begin("POST", &[], &["one"]).await;
     let mut service = browser.rig.accept().await;
+    read_until(&mut service, "one").await;
     for _ in 0..2 {
         let (mut stream, _silent, _) = browser.get(&[]).await;
+        clock.advance(TIMEOUT + Duration::from_millis(10)).await;
         assert_eq!(response(&mut stream).await.unwrap().status(), 504);
     }
     service

@@ -1,5 +1,6 @@
 //! The gateways over real sessions on loopback, in front of services that the tests play.
 
+mod clock;
 mod http3;
 mod http3_garbage;
 mod rig;
