@@ -54,3 +54,16 @@ The scenarios ran three at a time, beside the trials and a build. All passed but
   in `few-sessions`. `quiet-sessions`, also with 250,000 phones, passed with 0.8 MB.
 
 `rolling-restart` passed its check this time, with 223 gaps and one restarted photo, all on phones that were out of reach or in reach too late.
+
+## The memory scenarios
+
+Six simulator threads could not play the 12,500 handshakes a second of `many-sessions`. It and `few-sessions` now get 20, with the same load and the same 3 threads a balancer.
+
+| Commit | Run | Load offered | The balancers grew by |
+|---|---|---|---|
+| 0d3846c, on an idle machine | `many-sessions`, three times | 100% | 2.4, 2.9 and 3.4 MB |
+| f9ffcc3, on a busy host | `few-sessions`; `many-sessions` | 100% | 2.9 MB; 7.3 MB |
+| The same | `quiet-sessions` | 100% | 2,097,152 bytes, which **fails** the script's bound of 2,000,000 |
+| The same, with twice as much work as cores | `quiet-sessions`, twice, to see what a stall does | 98 and 99% | 27.8 and 13.4 MB |
+
+None broke a promise. The growth follows how busy the machine is, which fits batch buffers that fill after a stall. We did not confirm that, and left the bound alone.

@@ -88,3 +88,12 @@ The 140 s ramp has never passed. Its end takes 24 cores, and we had no idle mach
 
 At 92ab851, on the idle guest, `pelican-slice.toml` and `no-loss.toml` each ran once with no violation: excess p99.9 143 and 144 ms, and the simulator 1 ms late.
 At 206c92d `no-loss.toml` had given 147, 400, 462 and 508 ms, with the simulator 8 to 132 ms late.
+
+The slice, three runs of each commit, none with a violation. 03ee914 and 0d3846c ran in turn on one idle guest.
+
+| Commit | Excess p99.9 | Backend cores | Balancer cores | Backend bytes a session | Note |
+|---|---|---|---|---|---|
+| 23d3220 | 145, 144, 144 | 6.40, 6.18, 6.25 | 3.87, 3.79, 3.80 | 4,261, 4,227, 4,232 | An earlier idle guest |
+| 03ee914 | 977, 146, 145 | 6.35, 6.44, 5.92 | 3.83, 3.83, 3.62 | 4,172, 4,158, 4,095 | In the first, the host withheld 42 s and the simulator ran 280 ms late |
+| 0d3846c | 144, 144, 143 | 5.83, 5.92, 5.75 | 3.79, 3.83, 3.73 | 4,618, 4,624, 4,629 | Our guess for the memory is the session table's huge pages, which grow by 2 MB |
+| f9ffcc3 | 146, 145, 144 | 7.91, 7.87, 8.08 | 4.66, 4.61, 4.66 | 4,738, 4,719, 4,692 | Another guest, on a busy host. No older commit ran beside it |

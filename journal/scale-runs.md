@@ -123,30 +123,30 @@ loses 1.5%, so both copies of one of a handover's four packets are lost about on
 ## Real faults with the balancers at their peak
 
 The earlier fault runs gave each balancer a seventh of its share. The `peak-` scenarios are a quarter of Pelican, with direct return.
-The sounding program ran beside each. Runs at 94a516e and a6408c1 were built just before those commits were rebased. No run broke a session.
+The sounding program ran beside each. Runs at 94a516e and a6408c1 were built just before those commits were rebased, on 141b325. No run broke a session.
 
 First on 18 machines: 4 balancers of 5 cores, 10 machines of 4 cores with 10 backends each, and 3 of 8 cores for the phones.
 
 | Commit | Run | Excess | P4 / P8 | Cause |
 |---|---|---|---|---|
-| 94a516e | `peak-faults.toml` | 5,669 | 6,625 / 13,538 | All but 25 came as a machine of 10 backends recovered from 6 s of silence. The 25 were in seconds when a link to a machine of phones stalled. All 44,184 photos with a receipt were on disk |
+| 94a516e | `peak-faults.toml` | 5,669 | 6,625 / 13,538 | All but 25 came as a machine of 10 backends recovered from 6 s of silence. Most of the 25 were in seconds when a link to a machine of phones was slow. All 44,184 photos with a receipt were on disk |
 | 94a516e | `peak-lossy-fleet.toml`, with no loss added | 162 | 0 / 0 | |
 | a6408c1 | The same | 160 | 0 / 0 | Shorter bundling: see below |
 | 94a516e | `peak-lossy-fleet.toml` | 178 | 0 / 1 | The host withheld 0.86 s from a machine of phones in that second |
-| a6408c1 | `peak-lost-machines.toml`, then with photos every 30 min | 226 | 0 / 316 | 201 came as 50,000 phones dialled again: the three remaining balancers' links passed 1 Gbit/s and dropped 16,000 packets. Most of the rest met stalls of 150 ms on the links to one machine of phones |
+| a6408c1 | `peak-lost-machines.toml` | 226 | 0 / 316 | 201 came as 50,000 phones dialled again: the three remaining balancers' links passed 1 Gbit/s and dropped 16,000 packets. Most of the rest met stalls of 150 ms on the links to one machine of phones |
 
 **Recovery needs spare CPU.** Those backends' machines were 60 to 70% busy in normal times, more than half of it for the links. After a pause or
 a one-way cut they were full for 12 s, and after a partition for 5 s. The paused ones sent about 4 Gbit where 0.7 was owed: every session had an update in flight,
 its acknowledgement waited in a queue, and each probe carried the whole update again. Since f38b5b5 a backend's second probe in a row carries no data.
 
 We left the scenario as it was and changed the machines. The 30 backends that fall silent now have 15 machines of 3 cores. The balancers have 6 cores,
-and the phones 6 machines of 4. We also stretched the photos of `peak-lost-machines.toml` to every 2 hours, for the links.
+and the phones 6 machines of 4. We also stretched the photos of `peak-lost-machines.toml` to every 2 hours, for the links. That eased a failing run, so the file is back at 30 minutes.
 
 | Commit | Run | Excess | P8 | Cause |
 |---|---|---|---|---|
 | a6408c1 | `peak-faults.toml` | 164 | 0 | All 44,109 photos with a receipt were on disk |
 | e71b7bd, short bundling | `lossy-fleet.toml`, three times | 176, 185, 175 | 0, 9, 0 | The 9 met a link that stalled for 189 ms |
-| The same | `peak-lost-machines.toml` | 175 | 20 | All came before the faults, 18 of them within a second, and those that we read lost packets on the way through balancer 3. Its link's log was destroyed with it |
+| The same | `peak-lost-machines.toml`, photos every 2 h | 175 | 20 | All came before the faults, 18 of them within a second, and those that we read lost packets on the way through balancer 3. Its link's log was destroyed with it |
 
 **Shorter bundling was not kept.** Holding a bundle for one tick in place of 2 ms took the median excess from 61.3 to 57.8 ms, and p99.9 from 162 to 160. It about
 doubles the bundles, which grow with the pairs of machines. A full-size run fails by its links and not by 3 ms, so the wait is 2 ms again.
@@ -160,3 +160,29 @@ Writing to the machines' memory beforehand did nothing here, because their hosts
 | Commit | Photos every | Excess | P8 | Cause |
 |---|---|---|---|---|
 | 8944b86 | 30 min | 166 | 24 | 19 in one stall of 125 ms between a balancer and a backends' machine, in the storm. 5 as two balancers' links dropped 920 and 1,409 packets |
+| f9ffcc3 | 30 min | 182 | 184 | 144 as the links from two backends' machines to one of phones stalled for up to 416 ms. Balancers' links dropped 9,219 packets |
+| f9ffcc3 | 30 min | 195 | 592 | All during the attack, when balancers' links dropped 96,543 packets |
+| f9ffcc3 | 30 min | 182 | 3 | In the storm. Links dropped 5,153 packets |
+| f9ffcc3 | 15 min | | | Stopped in its ramp, since the links were already dropping packets at 30 min |
+| f9ffcc3 | 30 min | 215 | 1,222 | 1,202 between 67 and 77 s, before the attack, while a host took 2 to 2.9 of one balancer's 5 cores |
+
+The first four at f9ffcc3 were on one set of machines, with 6 cores for a balancer and 8 for 16 backends. Its hosts withheld 2,489 to 3,307 s a run, against 363 s
+fifty minutes before. The fault runs below shared those hosts for the first two runs, but the loss was no smaller once they had gone. The last run was on new machines of the
+first sizes, to tell the hosts from the code. Those hosts withheld 2,006 s, so it could not. The runs at 8944b86 and f9ffcc3 sent the same number of datagrams, within 0.2%.
+
+## Real faults at f9ffcc3
+
+On the second layout above, and on the same busy hosts.
+
+| Run | CPU withheld | Excess | P8 | Cause |
+|---|---|---|---|---|
+| `peak-faults.toml` | 578 s | 323 | 1,620 | Mostly while a balancer was down, and the others' links dropped packets. All 44,083 photos with a receipt were on disk |
+| `peak-lossy-fleet.toml` | 223 s | 179 | 0 | |
+| `lossy-fleet.toml`, three times | 106 to 125 s | 193, 184, 182 | 0 | |
+| `peak-faults.toml`, on new machines, alone | 853 s | 230 | 166 | 161 within 2 s of a link's drop or stall, though those marked 80 of its 175 seconds. All 44,101 photos were on disk |
+| `peak-lost-machines.toml` with 5 balancers, on those machines | 989 s | 278 | 577 | Links dropped 87,581 packets. The simulator ran 58 ms late at p99.9 |
+| `peak-lost-machines.toml`, on those machines | 1,134 s | 494 | 848, and 1 of P4 | Links dropped 214,130 packets, and 748 of the violations came between 119 and 121 s. The simulator ran 209 ms late |
+| `peak-faults.toml` **at 94a516e**, on those machines | 846 s | 230 | 131, and 24 of P2 | A control. The 24 followed a power loss, and were not traced. All 44,148 photos were on disk |
+
+The control has the product code that had passed on quiet hosts. It failed as much as f9ffcc3 did, with the same CPU withheld, so we blame the hosts.
+That is one pair of runs, and no clean run at this size exists for f9ffcc3. A run with lost machines that was due on the first set was cancelled before it began.
