@@ -67,3 +67,15 @@ Six simulator threads could not play the 12,500 handshakes a second of `many-ses
 | The same, with twice as much work as cores | `quiet-sessions`, twice, to see what a stall does | 98 and 99% | 27.8 and 13.4 MB |
 
 None broke a promise. The growth follows how busy the machine is, which fits batch buffers that fill after a stall. We did not confirm that, and left the bound alone.
+
+## Every row at f9ffcc3
+
+The scenarios ran one at a time, at first beside a cold build and the audit. Ten of twelve passed. The other two ran while the machine was over 90% busy, and its host
+withheld 34 and 39 s of CPU time. The simulator itself marked both as void, so each was run once more on a quiet machine.
+
+| Scenario | Starved | Quiet |
+|---|---|---|
+| `balancer-restarts` | 93% of its load offered, and the simulator up to 1.3 s late. One P8 violation, 3.8 s in and before any fault; p99.9 222 ms | No violation; 144 ms |
+| `third-vanishes` | The simulator 42 ms late at p99.9. No violation; p99.9 208 ms | No violation; 143 ms |
+
+`quiet-sessions` passed in this series, with 0.5 MB.
