@@ -63,7 +63,7 @@ For a default that is right on any card we weighed four designs, and built the l
 
 Eight threads over one, at 100 bytes, with eight separate balancers in brackets: never pinned 5.2 (6.4) and 5.2 (6.5); always pinned 7.3 (7.6) and 6.5 (6.8).
 The first rule unpinned after 100 ms of uneven load. It made 6.8 (6.9) in a run where it stayed pinned, and 5.6 (6.7) in one where it twice let go
-of an even load; three more runs made 6.0 to 6.3. It now waits half a second.
+of an even load; three more runs made 6.0 to 6.3. It now waits half a second, and made 6.2 to 6.7 (6.6 to 7.1) in six runs.
 
 We looked for something else that threads share, and found little. Against separate balancers, the kernel's search for the core's socket
 takes 0.6 points more of the profile, and no other function over 0.2 (0.5 at 1,200 bytes, for the copy in `sendmmsg`).
@@ -163,6 +163,9 @@ In 150 turns on a quieter machine the chosen design saved 50 ns at both sizes. T
 Assembly would save 3 to 5 more, which is no reason to write a cipher by hand. LLVM's source-order scheduler takes 20 rounds from 845 instructions to 760, for 1 to 5 ns.
 
 The last row bounds what any cheaper MAC could give: 10 to 65 ns. So we left the wire format alone.
+
+The whole benchmark cannot see the gain when fed: 4.1 and 3.7 times nftables over six runs, against 3.9 and 3.7 before. Looped on one thread, XDP made
+3.1 and 2.8 million at the two sizes, against 2.8 and 2.4 on another day.
 
 ### On a quiet machine
 
