@@ -70,3 +70,10 @@ The old stories could not time a relay: a phone sent 10 packets a second, and no
 No session ended there either, so the two silences also say little about theirs: the phones' own packets find a gap of 30 ms.
 
 `recoveries` first rotated its keys after the silences, and waited a minute for rotations that the manual says must wait. It now rotates first.
+
+## The full runs at f9ffcc3
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| `racing_stalls_nothing` was `VOID` | Nodes and recorders ran late 8,279 times on a crowded machine | `faults` was repeated on a quiet one: late 39 times, and none of 18,904 echoes excused |
+| In that repeat, the old secret was not retired in 40 s | The story killed a balancer at 6.843 s, and a phone's close went there at 6.883 s. The backend pinged the session until its idle timeout | The story is wrong, and is still so. It could keep phones from closing around that kill, or wait 180 s when a close was lost |
