@@ -115,7 +115,7 @@ impl ReceivedLog {
             // One packet waits in the hope of riding on a reply.
             Some(_) if self.unacked == 1 => ACK_DELAY,
             // Below a timer's step, waiting would only stall the sender.
-            Some(rtt) if rtt >= 4000 => rtt / 3,
+            Some(rtt) if rtt >= 4000 => ACK_DELAY.min(rtt / 3),
             _ => 0,
         };
         self.ack_due = self.ack_due.min(now.after(delay));

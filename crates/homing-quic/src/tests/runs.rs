@@ -131,3 +131,23 @@ fn datagrams_under_different_ids_are_no_run() {
     let dropped = world.server.listener.stats().dropped;
     assert_eq!(dropped[DropReason::UnknownId as usize], 1);
 }
+
+#[test]
+fn a_run_is_acknowledged_within_the_advertised_delay() {
+    let mut world = Setup::new(300).connect();
+    world.server.echoes = false;
+    world.run(2000);
+    let mut packets = [0, 1000, 2000].map(|offset| {
+        let frame = stream_frame(4, offset, 1000, false);
+        world.phone.session.forge(world.now, &frame)
+    });
+    let (remote, mut run) = (world.address(0), packets.each_mut().map(Vec::as_mut_slice));
+    assert!(world.server.receive_together(world.now, remote, &mut run));
+    world.server.sent.clear();
+    let waited = (0..=200).find(|millis| {
+        let now = world.now.after(millis * 1000);
+        world.server.run(now, &mut world.network);
+        !world.server.sent.is_empty()
+    });
+    assert!(waited.is_some_and(|millis| millis <= 25), "{waited:?} ms");
+}
