@@ -74,7 +74,8 @@ impl<I: IdIssuer> Listener<I> {
             _ => None,
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
-            return lobby.enter(route, ecn, datagram).map(|()| None);
+            let is_proven = matches!(token, Token::Valid(_));
+            return lobby.enter(route, ecn, is_proven, datagram).map(|()| None);
         }
         let keys = initial_keys(&header.destination, Side::Server);
         open(
@@ -117,6 +118,7 @@ impl<I: IdIssuer> Listener<I> {
         });
         let Some(mut session) = session else {
             source.release(serial);
+            source.forget(serial);
             return Err(DropReason::NotAccepting);
         };
         if let Some(observer) = self
@@ -128,7 +130,7 @@ impl<I: IdIssuer> Listener<I> {
         }
         self.handshakes.insert(name, key);
         match retry {
-            Some(_) => self.proven_handshakes.add(origin),
+            Some(_) => self.proven_handshakes.add(origin, 1),
             None => self.unproven += 1,
         }
         self.slots
@@ -143,6 +145,11 @@ impl<I: IdIssuer> Listener<I> {
         slots
             .filter(|slot| !slot.held)
             .map(|slot| &mut slot.session)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn lists_no_id(&self) -> bool {
+        self.directory.is_empty()
     }
 
     pub(super) fn reply(&mut self, route: Route, datagram: Vec<u8>) {

@@ -69,6 +69,11 @@ impl<I: IdIssuer> Directory<I> {
         self.blocks.remove(&block);
     }
 
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.held.is_empty()
+    }
+
     /// `first` is the session's first block, which stays listed for as long as the session lives:
     /// some clients honour the handshake's reset token even after they have retired its ID.
     pub fn for_session(&mut self, key: u32, first: Option<Serial>) -> SessionDirectory<'_, I> {

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Listener;
+use super::shares::{Origin, Shares, is_spent};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{DropReason, Ecn, IdIssuer, Route, Time};
 
@@ -20,9 +21,18 @@ const LONGEST_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Lobby {
-    waiting: VecDeque<(Route, Ecn, Box<[u8]>)>,
+    waiting: VecDeque<Waiting>,
     bytes: usize,
+    /// Bytes, by the address that their Retry token proves.
+    proven: Shares,
     next_turn: Time,
+}
+
+struct Waiting {
+    route: Route,
+    ecn: Ecn,
+    proven: Option<Origin>,
+    datagram: Box<[u8]>,
 }
 
 impl Lobby {
@@ -31,13 +41,40 @@ impl Lobby {
         self.bytes / MIN_DATAGRAM
     }
 
-    pub fn enter(&mut self, route: Route, ecn: Ecn, datagram: &[u8]) -> Result<(), DropReason> {
-        if self.bytes + datagram.len() > MAX_WAITING_BYTES {
+    pub fn enter(
+        &mut self,
+        route: Route,
+        ecn: Ecn,
+        is_proven: bool,
+        datagram: &[u8],
+    ) -> Result<(), DropReason> {
+        let proven = is_proven.then(|| route.remote.into());
+        let held = proven.map_or(0, |origin| self.proven.held(origin));
+        if self.bytes + datagram.len() > MAX_WAITING_BYTES
+            || is_spent(held, self.bytes, MAX_WAITING_BYTES)
+        {
             return Err(DropReason::Overloaded);
         }
         self.bytes += datagram.len();
-        self.waiting.push_back((route, ecn, datagram.into()));
+        if let Some(origin) = proven {
+            self.proven.add(origin, datagram.len());
+        }
+        self.waiting.push_back(Waiting {
+            route,
+            ecn,
+            proven,
+            datagram: datagram.into(),
+        });
         Ok(())
+    }
+
+    fn leave(&mut self) -> Option<Waiting> {
+        let next = self.waiting.pop_front()?;
+        self.bytes -= next.datagram.len();
+        if let Some(origin) = next.proven {
+            self.proven.remove(origin, next.datagram.len());
+        }
+        Some(next)
     }
 }
 
@@ -56,10 +93,8 @@ impl<I: IdIssuer> Listener<I> {
         };
         if caught_up || now >= lobby.next_turn {
             lobby.next_turn = now + LONGEST_GAP;
-            let count = lobby.waiting.len().min(A_TURN);
-            for (route, ecn, mut datagram) in lobby.waiting.drain(..count) {
-                lobby.bytes -= datagram.len();
-                if let Err(reason) = self.deliver(now, route, ecn, &mut datagram) {
+            for mut next in std::iter::from_fn(|| lobby.leave()).take(A_TURN) {
+                if let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram) {
                     self.stats.dropped[reason as usize] += 1;
                 }
             }

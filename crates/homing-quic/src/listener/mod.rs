@@ -365,7 +365,7 @@ impl<I: IdIssuer> Listener<I> {
         self.stats.new_addresses += u64::from(slot.session.take_address_claims());
         if slot.handshake.is_some() && slot.session.is_confirmed() {
             slot.held = true;
-            self.sessions.add(slot.origin);
+            self.sessions.add(slot.origin, 1);
             self.stats.sessions += 1;
             self.stats.sessions_started += 1;
             self.end_handshake(key);
@@ -440,7 +440,7 @@ impl<I: IdIssuer> Listener<I> {
             self.directory.forget(first);
             if slot.handshake.is_none() {
                 self.stats.sessions -= 1;
-                self.sessions.remove(slot.origin);
+                self.sessions.remove(slot.origin, 1);
             }
             self.end_handshake(key);
         }
@@ -453,7 +453,7 @@ impl<I: IdIssuer> Listener<I> {
         if let Some((name, proven)) = self.slots[key as usize].handshake.take().as_deref() {
             self.handshakes.remove(name);
             if *proven {
-                self.proven_handshakes.remove(name.1.into());
+                self.proven_handshakes.remove(name.1.into(), 1);
             } else {
                 self.unproven -= 1;
             }

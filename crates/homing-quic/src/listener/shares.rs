@@ -1,4 +1,4 @@
-//! Keeps one address from taking all of a worker's handshakes or sessions.
+//! Keeps one address from taking all of a worker's lobby, handshakes or sessions.
 //!
 //! A carrier's NAT puts thousands of phones behind one address, so there is no fixed limit. An
 //! address may hold a multiple of what is still free (Choudhury and Hahne's dynamic threshold), which
@@ -24,22 +24,22 @@ impl From<SocketAddr> for Origin {
     }
 }
 
-/// How many of one thing each origin holds. Clients choose the keys, so the hash is a keyed one.
+/// How much of one thing each origin holds. Clients choose the keys, so the hash is a keyed one.
 #[derive(Default)]
-pub(super) struct Shares(HashMap<Origin, u32>);
+pub(super) struct Shares(HashMap<Origin, usize>);
 
 impl Shares {
     pub fn held(&self, origin: Origin) -> usize {
-        self.0.get(&origin).map_or(0, |&held| held as usize)
+        self.0.get(&origin).copied().unwrap_or(0)
     }
 
-    pub fn add(&mut self, origin: Origin) {
-        *self.0.entry(origin).or_default() += 1;
+    pub fn add(&mut self, origin: Origin, amount: usize) {
+        *self.0.entry(origin).or_default() += amount;
     }
 
-    pub fn remove(&mut self, origin: Origin) {
+    pub fn remove(&mut self, origin: Origin, amount: usize) {
         match self.0.get_mut(&origin) {
-            Some(held @ 2..) => *held -= 1,
+            Some(held) if *held > amount => *held -= amount,
             _ => drop(self.0.remove(&origin)),
         }
     }

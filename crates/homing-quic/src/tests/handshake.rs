@@ -279,3 +279,15 @@ fn a_session_outlasts_two_minutes_without_coverage_from_the_moment_it_is_announc
     world.phone.open();
     assert!(world.echo(32) < 2500);
 }
+
+#[test]
+fn a_handshake_that_cannot_start_leaves_no_id_listed() {
+    let mut setup = Setup::new(20);
+    // RFC 9001 §4.6.1 allows only two values, and rustls refuses any other.
+    std::sync::Arc::make_mut(&mut setup.server.tls).max_early_data_size = 1;
+    let mut world = setup.dial();
+    world.run(100);
+    let listener = &world.server.listener;
+    assert!(listener.stats().dropped[DropReason::NotAccepting as usize] > 0);
+    assert!(listener.lists_no_id());
+}

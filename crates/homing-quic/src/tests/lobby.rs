@@ -71,3 +71,36 @@ fn a_phone_connects_to_a_busy_worker_through_a_flood_of_forged_first_packets() {
     }
     assert!(world.phone.session.is_established());
 }
+
+/// The first datagram of a phone at `remote` that has answered a Retry.
+fn proven_initial(world: &mut World, remote: std::net::SocketAddr) -> Vec<u8> {
+    let (now, config) = (world.now, Setup::new(20).client_config());
+    let mut phone = Connection::connect(now, &config, 0, [3; 32]).unwrap();
+    let (mut buffer, listener) = ([0; MAX_DATAGRAM], &mut world.server.listener);
+    let Transmit { route, len } = phone.poll_transmit(now, &mut buffer).unwrap();
+    let from = Route { remote, local: 0 };
+    listener.receive(now, from, Ecn::NotEct, &mut buffer[..len]);
+    let len = listener.poll_transmit(now, &mut buffer).unwrap().len;
+    (phone.receive(now, route, Ecn::NotEct, &mut buffer[..len])).unwrap();
+    let len = phone.poll_transmit(now, &mut buffer).unwrap().len;
+    buffer[..len].to_vec()
+}
+
+#[test]
+fn one_address_cannot_fill_the_lobby() {
+    let mut setup = Setup::new(20);
+    setup.server.retry_above = 0;
+    let mut world = setup.dial();
+    world.server.listener.put_sessions_first();
+    let [greedy, other] = [9, 10].map(|host| ([198, 51, 100, host], 4000).into());
+    let [mut junk, mut honest] = [greedy, other].map(|it| proven_initial(&mut world, it));
+    *junk.last_mut().unwrap() ^= 1;
+    let mut receive = |remote, datagram: &mut [u8]| {
+        let (route, listener) = (Route { remote, local: 0 }, &mut world.server.listener);
+        listener.receive(world.now, route, Ecn::NotEct, datagram)
+    };
+    for _ in 0..3000 {
+        receive(greedy, &mut junk);
+    }
+    assert_eq!(receive(other, &mut honest), Received::Handled);
+}
