@@ -32,7 +32,7 @@ fn play(length: Duration, id_pool: u32) -> (Results, [usize; 2]) {
             scenario,
             &Settings {
                 transport,
-                trace: false,
+                ..Settings::default()
             },
         )
         .unwrap();

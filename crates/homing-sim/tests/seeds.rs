@@ -69,7 +69,7 @@ fn a_seed_replays_exactly() {
     // Stored results hold a fingerprint of every ID, and every delay to three figures.
     let run = |seed| {
         let simulation = Simulation::new(
-            Arc::new(scenario(&scenario_text(seed))),
+            Arc::new(scenario(&scenario_text(seed, false))),
             &Settings::default(),
         );
         postcard::to_stdvec(&simulation.unwrap().run().unwrap().0).unwrap()

@@ -47,6 +47,9 @@ pub struct Args {
     /// The first of their seeds
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["file", "seed"])]
     first: u32,
+    /// Draw two to four more fleet faults, and no attack or burst
+    #[arg(long, conflicts_with = "file")]
+    dense: bool,
     /// Threads that run them [default: one for each core]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -76,6 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let settings = Settings {
         transport,
         trace: args.trace.is_some(),
+        dense: args.dense,
     };
     let (title, scenario) = match (&args.file, args.seed) {
         (Some(file), seed) => {
@@ -87,12 +91,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             )
         }
         (None, Some(seed)) if args.show => {
-            print!("{}", scenario_text(seed));
+            print!("{}", scenario_text(seed, args.dense));
             return Ok(ExitCode::SUCCESS);
         }
         (None, Some(seed)) => (
             format!("Seed {seed}"),
-            Scenario::parse("the seed's scenario", &scenario_text(seed))?,
+            Scenario::parse("the seed's scenario", &scenario_text(seed, args.dense))?,
         ),
         (None, None) => return run_many(&args, &settings),
     };
@@ -120,6 +124,9 @@ pub fn play(scenario: &Scenario) -> anyhow::Result<Report> {
 pub fn replay_command(seed: u64, settings: &Settings) -> String {
     let (used, usual) = (&settings.transport, TransportConfig::default());
     let mut command = format!("homing sim seeds --seed {seed}");
+    if settings.dense {
+        command += " --dense";
+    }
     if used.id_pool != usual.id_pool {
         command += &format!(" --id-pool {}", used.id_pool);
     }

@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-/// The scenario file of one seed.
-pub fn scenario_text(seed: u64) -> String {
+/// The scenario file of one seed. A `dense` one has more fleet faults, in place of attacks and bursts.
+pub fn scenario_text(seed: u64, dense: bool) -> String {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut draw = Draw {
         text: String::new(),
@@ -27,7 +27,7 @@ pub fn scenario_text(seed: u64) -> String {
         draw.balancers = draw.balancers.max(2);
         draw.backends = draw.backends.max(2);
     }
-    draw.scenario(seed);
+    draw.scenario(seed, dense);
     if compound {
         draw.compound_fault();
     }
@@ -47,7 +47,7 @@ struct Draw {
 }
 
 impl Draw {
-    fn scenario(&mut self, seed: u64) {
+    fn scenario(&mut self, seed: u64, dense: bool) {
         self.millis("duration", self.duration_ms);
         self.word("settle", "400s");
         self.set("seed", seed);
@@ -65,11 +65,15 @@ impl Draw {
         for _ in 0..self.below(3) {
             if self.chance(0.6) {
                 self.storm()
-            } else {
+            } else if !dense {
                 self.burst()
             }
         }
-        (0..self.below(3)).for_each(|_| self.attack());
+        if dense {
+            (0..2 + self.below(3)).for_each(|_| self.fault());
+        } else {
+            (0..self.below(3)).for_each(|_| self.attack());
+        }
         if self.chance(0.6) {
             (0..=self.below(3)).for_each(|_| self.fault());
         }

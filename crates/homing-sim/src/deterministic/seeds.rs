@@ -86,7 +86,8 @@ pub(super) fn failure(results: &Results) -> Option<String> {
 }
 
 fn run_seed(seed: u64, settings: &Settings) -> anyhow::Result<Results> {
-    let scenario = Scenario::parse("the seed's scenario", &scenario_text(seed))?;
+    let text = scenario_text(seed, settings.dense);
+    let scenario = Scenario::parse("the seed's scenario", &text)?;
     let (mut results, _) = Simulation::new(Arc::new(scenario), settings)?.run()?;
     results.keep_only_used_ids();
     Ok(results)

@@ -31,6 +31,8 @@ pub struct Settings {
     pub transport: TransportConfig,
     /// Print what happens in the fleet to standard error.
     pub trace: bool,
+    /// Seeds draw dense scenarios.
+    pub dense: bool,
 }
 
 /// A scenario in progress.
