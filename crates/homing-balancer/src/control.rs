@@ -117,7 +117,7 @@ impl Control {
         if !Arc::ptr_eq(&self.shared.view.lock(), view) {
             let earlier = std::mem::replace(&mut *self.shared.view.lock(), view.clone());
             self.shared.announce_change();
-            if view.has_deaths_since(&earlier) {
+            if view.has_deaths_since(&earlier) || view.has_new_keys_since(&earlier) {
                 self.shared.wake_all();
             }
             if let Some(xdp) = &self.shared.xdp {

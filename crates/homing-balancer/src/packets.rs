@@ -143,6 +143,22 @@ impl PacketThread {
                 let envelope = to_phone(&self.public, reset.client, reset.public, 0);
                 self.to_phones.push(envelope, &[&reset.bytes]);
             }
+            self.forwarder
+                .retry_held(now, |action, buffer| match action {
+                    Action::ToFleet { to } => self.to_fleet.push(Envelope::to(to), &[buffer]),
+                    Action::ToPhone {
+                        client,
+                        public,
+                        ecn,
+                        len,
+                    } => {
+                        tally.resets.add(1);
+                        let envelope = to_phone(&self.public, client, public, ecn);
+                        self.to_phones
+                            .push(envelope, &[&buffer[HEADER_LEN..][..len]]);
+                    }
+                    Action::Drop(_) | Action::Control => {}
+                });
             self.flush(tally);
         }
     }

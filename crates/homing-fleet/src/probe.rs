@@ -2,6 +2,8 @@
 //!
 //! A balancer may forward for a worker and still be unable to say so to the one that is about to
 //! judge it. So a probe needs only the packet path of each node on its way, and no state there.
+//!
+//! A worker that nobody answers sends the same one way, through one balancer to another.
 
 use std::net::SocketAddr;
 
@@ -17,7 +19,7 @@ pub(crate) struct Probe {
     passed: u8,
     /// Its sender's clock. A probe that returns shows that the worker has run since then.
     pub stamp: Stamp,
-    /// Its sender, the nodes between, and the worker.
+    /// Its sender, the nodes between, and the node that it is for.
     pub path: Vec<SocketAddr>,
 }
 
@@ -27,6 +29,8 @@ pub(crate) enum Hop {
     To(SocketAddr),
     /// It has come back to its sender.
     Home,
+    /// It ends at a balancer, so it is a worker's sign of life.
+    End { sender: SocketAddr, stamp: Stamp },
 }
 
 impl Probe {
@@ -66,7 +70,8 @@ impl Probe {
             usize::from(probe.passed) + 1,
         );
         if reached == turn && own != Some(probe.path[turn]) {
-            return None;
+            let (sender, stamp) = (probe.path[0], probe.stamp);
+            return own.is_none().then_some(Hop::End { sender, stamp });
         }
         let next = turn.checked_sub(turn.abs_diff(reached + 1))?;
         datagram[HEADER_LEN] = probe.passed.checked_add(1)?;

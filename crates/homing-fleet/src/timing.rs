@@ -49,6 +49,10 @@ pub const SILENT_VERDICT: Duration = Duration::from_secs(10);
 /// A worker that has had no answer for this long may have been declared dead meanwhile.
 pub const MAYBE_CONDEMNED: Duration = Duration::from_secs(9);
 
+/// From a worker's last heartbeat until other balancers have been told to hold its keys: it is no
+/// longer heard, an inquiry comes round, and a heartbeat follows.
+pub const HOLD_SPREADS: Duration = Duration::from_millis(2500);
+
 /// How long a silent balancer's address is remembered, and a death at the least.
 pub const MEMORY: Duration = Duration::from_secs(600);
 

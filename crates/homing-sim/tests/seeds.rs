@@ -51,14 +51,19 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 
 #[test]
 fn seeds_that_once_found_faults_pass() {
-    let settings = Settings::default();
     let seeds = [
         336, 4087, 4604, 6449, 7248, 8182, 8245, 27562, 30005, 34591, 41570, 42569, 48577, 53576,
         68877, 91345, 211230, 62061, 308149, 484938, 499938, 35181, 19210, 199292, 13235, 30744,
         74923, 2199091, 1084669, 1142910, 4122700, 4186031, 4146823, 7036147, 4239538, 4241666,
-        88689, 1139783, 4182343, 6229571, 3061953, 6197433, 7092680, 6094866, 6040647,
+        88689, 1139783, 4182343, 6229571, 3061953, 6197433, 7092680, 6094866, 6040647, 20304441,
     ];
-    for seed in seeds {
+    let dense = [44787, 51552, 58303, 145597, 184901];
+    let all = seeds.map(|seed| (seed, false)).into_iter();
+    for (seed, dense) in all.chain(dense.map(|seed| (seed, true))) {
+        let settings = Settings {
+            dense,
+            ..Settings::default()
+        };
         let failures = sweep(seed..seed + 1, 1, &settings, |_, _| {}).failures;
         assert_eq!(failures, [], "{}", replay_command(seed, &settings));
     }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use homing_quic::{LATE_RESET_LEN, SMALL_DATAGRAM, Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{Owner, Route, route};
+use homing_route::{ID_LEN, Owner, Route, route};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::View;
 use super::guard::Guard;
+use super::held::Held;
 use super::recent::{Packet, Recent};
 use super::view::Reach;
+use crate::message::Stamp;
 use crate::probe::{Hop, Probe};
 
 /// Of each kind, between two calls of `take_sightings`.
@@ -84,6 +86,10 @@ pub struct Sightings {
     pub(super) heard: FxHashSet<SocketAddr>,
     /// Owners that were neither heard nor known dead.
     pub(super) strangers: FxHashSet<Owner>,
+    /// Workers whose signs of life came by way of another balancer, and the last stamp on those.
+    pub(super) signs: FxHashMap<SocketAddr, Stamp>,
+    /// An ID that no key opened.
+    pub(super) unopened: Option<[u8; ID_LEN]>,
 }
 
 /// The answer to a packet that was forwarded just before its owner was declared dead.
@@ -106,6 +112,9 @@ pub struct Forwarder {
     /// Since `poll_late_reset` was last called.
     new_doubts: bool,
     new_deaths: bool,
+    held: Held,
+    /// Since `retry_held` was last called.
+    new_keys: bool,
     sightings: Sightings,
     rng: ChaCha12Rng,
 }
@@ -121,6 +130,8 @@ impl Forwarder {
             doubted: Recent::new(),
             new_doubts: false,
             new_deaths: false,
+            held: Held::default(),
+            new_keys: false,
             sightings: Sightings::default(),
             rng,
         }
@@ -130,11 +141,30 @@ impl Forwarder {
         &self.view
     }
 
-    /// Drain [`Forwarder::poll_late_reset`] next.
+    /// Drain [`Forwarder::poll_late_reset`] next, and call [`Forwarder::retry_held`].
     pub fn set_view(&mut self, view: Arc<View>) {
         self.new_doubts |= view.has_doubts_since(&self.view);
         self.new_deaths |= view.has_deaths_since(&self.view);
+        self.new_keys |= view.has_new_keys_since(&self.view);
         self.view = view;
+    }
+
+    /// Decides again on the packets lately dropped as [`DropReason::InvalidId`] that new keys open.
+    /// `act` gets each decision and its buffer.
+    pub fn retry_held(&mut self, now: Time, mut act: impl FnMut(Action, &[u8])) {
+        if !std::mem::take(&mut self.new_keys) {
+            return;
+        }
+        let view = &*self.view;
+        let opened = self.held.take(now, |packet| {
+            let routed = route(&packet.buffer[HEADER_LEN..], &view.keys.ids, &view.range);
+            matches!(routed, Route::Owner { .. })
+        });
+        for mut packet in opened {
+            packet.header.epoch = self.view.epoch();
+            let action = self.forward(now, packet.header, packet.relayed, &mut packet.buffer);
+            act(action, &packet.buffer);
+        }
     }
 
     pub fn poll_late_reset(&mut self, now: Time) -> Option<LateReset> {
@@ -174,8 +204,12 @@ impl Forwarder {
             epoch,
             heard,
             strangers,
+            signs,
+            unopened,
         } = &self.sightings;
-        let news = *epoch > self.view.epoch() || !heard.is_empty() || !strangers.is_empty();
+        let news = *epoch > self.view.epoch()
+            || unopened.is_some()
+            || !(heard.is_empty() && strangers.is_empty() && signs.is_empty());
         news.then(|| std::mem::take(&mut self.sightings))
     }
 
@@ -211,6 +245,12 @@ impl Forwarder {
             Kind::Probe => match Probe::pass_on(&self.view.keys, None, buffer) {
                 Some(Hop::To(to)) => Action::ToFleet { to },
                 Some(Hop::Home) => Action::Control,
+                Some(Hop::End { sender, stamp }) => {
+                    if self.sightings.signs.len() < MAX_SIGHTINGS {
+                        self.sightings.signs.insert(sender, stamp);
+                    }
+                    Action::Drop(DropReason::SignOfLife)
+                }
                 None => Action::Drop(DropReason::Malformed),
             },
             Kind::Relayed => {
@@ -254,6 +294,11 @@ impl Forwarder {
             Route::Owner { wire_id, .. } => wire_id,
             Route::New { first_id } => first_id,
             Route::Drop(homing_route::DropReason::InvalidId) => {
+                if self.held.keep(now, header, relayed, buffer)
+                    && let [..0x80, rest @ ..] = packet
+                {
+                    self.sightings.unopened = rest.first_chunk().copied();
+                }
                 return Action::Drop(DropReason::InvalidId);
             }
             Route::Drop(_) => return Action::Drop(DropReason::Malformed),

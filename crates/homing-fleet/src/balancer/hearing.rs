@@ -14,7 +14,7 @@ use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, PAGE};
 use crate::node::Contact;
 use crate::probe::Probe;
-use crate::timing::{CLOSED_INQUIRY, OVERDUE, SUSPECT_AFTER, UNANSWERED, before};
+use crate::timing::{CLOSED_INQUIRY, OVERDUE, SILENT_VERDICT, SUSPECT_AFTER, UNANSWERED, before};
 use crate::{Cause, Event, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of a whole page.
@@ -56,6 +56,15 @@ impl Balancer {
         for address in sightings.heard {
             self.heard_from(now, address);
         }
+        for (address, stamp) in sightings.signs {
+            let worker = self.config.range.compress(address);
+            if let Some(member) = worker.and_then(|it| self.members.by_address.get_mut(&it)) {
+                member.hear_sign(stamp);
+            }
+        }
+        if let Some(id) = sightings.unopened {
+            self.look_for_epoch(now, &id);
+        }
         for owner in sightings.strangers {
             if self.members.note_stranger(now, owner) {
                 self.history.fleet_ran = true;
@@ -69,8 +78,12 @@ impl Balancer {
         let Some(worker) = self.config.range.compress(address) else {
             return;
         };
-        // After a pause, the packet may have lain in the socket for any time.
+        // After a pause, the packet may have lain in the socket for any time. It does show that a
+        // silence which began before the pause has ended.
         if now - self.last_tick > LONGEST_TICK || now - self.woke < LONGEST_TICK {
+            if let Some(member) = self.members.by_address.get_mut(&worker) {
+                member.break_silence();
+            }
             return;
         }
         let seen = before(now, SIGHTING_LAG);
@@ -187,12 +200,15 @@ impl Balancer {
             return;
         };
         let same_run = peer.contact.stamp.run == contact.stamp.run;
-        peer.report.take_if(|_| !same_run);
+        let earlier = peer.contact.heard.zip(peer.report.take_if(|_| !same_run));
         peer.hear(contact);
         match &message.body {
             Body::Beat(beat) => {
                 if peer.report.replace(beat.report).is_none() {
                     self.tell_recent_deaths(now, sender);
+                }
+                if beat.report.state == State::Stopped {
+                    self.hold_lost_peers_keys(now, now, beat.report);
                 }
                 self.node.epoch.merge(now, beat.report.epoch, &beat.news);
                 self.knows_epoch |= beat.report.state.has_caught_up();
@@ -208,6 +224,9 @@ impl Balancer {
             Body::Inquiry(suspects) => self.testify(now, sender, suspects),
             Body::Testimony(findings) => self.weigh(now, sender, findings),
             _ => self.beat_peer(now, sender, true),
+        }
+        if let Some((heard, report)) = earlier.filter(|(heard, _)| now - *heard < SILENT_VERDICT) {
+            self.hold_lost_peers_keys(now, heard, report);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::Owner;
 
+use crate::message::Stamp;
 use crate::node::Contact;
 use crate::timing::{SUSPECT_AFTER, UNANSWERED};
 use crate::{Report, Role, SecretUse, Secrets, State};
@@ -38,6 +39,8 @@ pub(super) struct Member {
     /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then
     /// settle no doubt, since packets sent straight to it would be lost.
     pub deaf: Option<Time>,
+    /// The stamp on its last sign of life that came by way of another balancer.
+    last_sign: Stamp,
     pub doubt: Option<Doubt>,
 }
 
@@ -116,6 +119,25 @@ impl Member {
         let news = !self.is_heard();
         (self.heard, self.doubt) = (self.heard.max(Some(at)), None);
         news
+    }
+
+    /// It has run at some time since the last tick, though it may be out of reach now.
+    pub fn break_silence(&mut self) {
+        let counts = self.doubt.iter_mut().flat_map(|it| it.silence.values_mut());
+        counts.for_each(|silence| *silence = Duration::ZERO);
+    }
+
+    /// A sign counts once, and only if it is later than all else that has come from that process.
+    pub fn hear_sign(&mut self, stamp: Stamp) {
+        let is_later =
+            |last: Stamp| last.run == 0 || last.run == stamp.run && last.micros < stamp.micros;
+        if self.last_sign.run != self.contact.stamp.run && self.contact.heard.is_some() {
+            self.last_sign = self.contact.stamp;
+        }
+        if is_later(self.contact.stamp) && is_later(self.last_sign) {
+            self.last_sign = stamp;
+            self.break_silence();
+        }
     }
 
     /// Its doubt, opened if there was none.

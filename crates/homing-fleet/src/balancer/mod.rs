@@ -5,7 +5,9 @@ mod detour;
 mod forwarder;
 mod guard;
 mod hearing;
+mod held;
 mod inquiry;
+mod lost_epoch;
 mod members;
 mod peers;
 mod placement;
@@ -76,6 +78,8 @@ pub struct Balancer {
     heard_anyone: Option<Time>,
     /// It has had the epoch from a worker, or from a balancer that had caught up.
     knows_epoch: bool,
+    /// How many more IDs it may try under far later keys.
+    searches_left: u8,
     last_tick: Time,
     /// When it last ran again after a pause.
     woke: Time,
@@ -110,6 +114,7 @@ impl Balancer {
         Ok(Self {
             view: Arc::new(View::new(node.keys.clone(), config.range, &members)),
             history: History::new(node.is_veteran()),
+            searches_left: lost_epoch::searches_allowed(&config.range),
             config,
             node,
             members,
@@ -180,6 +185,7 @@ impl Balancer {
             }
             self.last_tick = now;
             self.census = self.members.census(&self.node.keys.secrets);
+            self.stop_looking_if_epoch_is_known();
             self.update_state(now);
             self.hold_keys_of_the_unknown();
             if now >= self.next_beat {

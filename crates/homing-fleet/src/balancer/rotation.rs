@@ -6,6 +6,7 @@ use homing_quic::Time;
 
 use super::Balancer;
 use crate::epoch::{oldest_routable, whole_secs};
+use crate::timing::HOLD_SPREADS;
 use crate::{Event, Report, Role, Wait};
 
 /// What a balancer can tell of the time before it started.
@@ -104,15 +105,23 @@ impl Balancer {
         }
     }
 
-    /// A balancer that has gone silent may still serve workers that this one has never heard of.
     pub(super) fn hold_silent_peers_keys(&mut self, now: Time) {
         let silent = (self.peers.iter()).filter(|(_, it)| !it.is_heard(now) && !it.has_left());
-        for report in silent.filter_map(|(_, it)| it.report).collect::<Vec<_>>() {
-            let known = self.members.by_address.values();
-            let known = known.filter(|member| member.report.is_some()).count();
-            if matches!(report.role, Role::Balancer { workers } if workers as usize > known) {
-                self.hold_key(now, Some(report));
-            }
+        let last = silent.filter_map(|(_, it)| it.contact.heard.zip(it.report));
+        for (heard, report) in last.collect::<Vec<_>>() {
+            self.hold_lost_peers_keys(now, heard, report);
+        }
+    }
+
+    /// A balancer that was last `heard` then may have known of workers that this one does not: if it
+    /// heard more, or if one fell silent just before this one started.
+    pub(super) fn hold_lost_peers_keys(&mut self, now: Time, heard: Time, report: Report) {
+        let known = self.members.by_address.values();
+        let known = known.filter(|member| member.report.is_some()).count();
+        let heard_more =
+            matches!(report.role, Role::Balancer { workers } if workers as usize > known);
+        if heard_more || heard - self.started < HOLD_SPREADS {
+            self.hold_key(now, Some(report));
         }
     }
 

@@ -26,6 +26,8 @@ struct Footing {
     now: Time,
     /// For how much of the time since the last tick it was running.
     ran: Duration,
+    /// The rest of that time.
+    paused: Duration,
     is_fit: bool,
     reached_anyone: Option<Time>,
     reached_witnesses: Option<Time>,
@@ -73,6 +75,7 @@ impl Balancer {
         let footing = Footing {
             now,
             ran: LONGEST_TICK.min(now - self.last_tick),
+            paused: (now - self.last_tick).saturating_sub(LONGEST_TICK),
             is_fit: self.is_fit_to_judge(now),
             reached_anyone: self.reached_anyone(now),
             reached_witnesses: self.reached_witnesses(now),
@@ -241,14 +244,15 @@ impl Balancer {
 
 impl Doubt {
     /// Out of touch, the count runs back: it began before the balancer knew that it was the one
-    /// cut off.
+    /// cut off. So it does in a pause, when a full socket may have lost the worker's signs of life.
     fn age(&mut self, footing: Footing) {
         for silence in self.silence.values_mut() {
             *silence = if footing.is_fit {
                 *silence + footing.ran
             } else {
                 silence.saturating_sub(footing.ran)
-            };
+            }
+            .saturating_sub(footing.paused);
         }
     }
 

@@ -83,6 +83,11 @@ impl View {
         self.deaths_ever != earlier.deaths_ever
     }
 
+    /// Whether such a forwarder may hold packets that it can now route.
+    pub fn has_new_keys_since(&self, earlier: &Self) -> bool {
+        !Arc::ptr_eq(&self.keys, &earlier.keys)
+    }
+
     /// Whether a worker that `earlier` could reach is out of reach in this view.
     pub(super) fn has_doubts_since(&self, earlier: &Self) -> bool {
         (earlier.reach.keys()).any(|worker| !self.reach.contains_key(worker))

@@ -11,6 +11,7 @@ use homing_route::tunnel::{Header, Kind};
 
 use super::Worker;
 use crate::State;
+use crate::probe::Probe;
 use crate::timing::{BEACON, BEAT, SUSPECT_AFTER};
 
 impl Worker {
@@ -19,11 +20,17 @@ impl Worker {
     }
 
     /// One balancer at a time, however many there are: the one that hears it tells the others.
+    /// It may be unable to, so it also gets a sign to pass on to one of them.
     pub(super) fn send_beacon(&mut self, now: Time) {
         let at_stake = self.listener.stats().sessions > 0 && self.state() != State::Stopped;
         self.next_beacon = now + if at_stake { BEACON } else { BEAT };
-        if at_stake && let Some(balancer) = self.links.next_in_turn() {
+        if at_stake && let Some((balancer, other)) = self.links.next_in_turn() {
             self.show_life(balancer);
+            if let Some(other) = other {
+                let path = vec![self.node.address, balancer, other];
+                let sign = Probe::new(self.node.stamp(now), path).seal(&self.node.keys);
+                self.node.queue(balancer, sign);
+            }
         }
     }
 

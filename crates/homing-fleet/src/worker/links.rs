@@ -27,6 +27,8 @@ pub(super) struct Links {
     usable: Vec<u16>,
     /// The link that `next_in_turn` last gave.
     turn: u16,
+    /// How many times it has been through them all.
+    rounds: usize,
 }
 
 pub(super) struct Link {
@@ -113,13 +115,17 @@ impl Links {
         known.take(2).map(|link| link.address).collect()
     }
 
-    /// Each balancer that has ever answered, in turn.
-    pub fn next_in_turn(&mut self) -> Option<SocketAddr> {
+    /// Each balancer that has ever answered, in turn, and with it another. Every pair comes up.
+    pub fn next_in_turn(&mut self) -> Option<(SocketAddr, Option<SocketAddr>)> {
         let later = self.known().filter(|(index, _)| *index > self.turn);
         let (index, link) = (later.chain(self.known())).find(|(_, link)| link.report.is_some())?;
         let address = link.address;
+        self.rounds += usize::from(index <= self.turn);
         self.turn = index;
-        Some(address)
+        let later = self.known().filter(|(other, _)| *other > index);
+        let mut others = later.chain(self.known().filter(|(other, _)| *other < index));
+        let other = others.nth(self.rounds % (self.by_address.len() - 1).max(1));
+        Some((address, other.map(|(_, link)| link.address)))
     }
 
     fn known(&self) -> impl Iterator<Item = (u16, &Link)> {

@@ -174,7 +174,7 @@ impl Worker {
             Kind::Probe => {
                 match Probe::pass_on(&self.node.keys, Some(self.node.address), datagram) {
                     Some(Hop::To(to)) => self.node.queue(to, datagram.to_vec()),
-                    Some(Hop::Home) | None => self.stats.malformed += 1,
+                    Some(Hop::Home | Hop::End { .. }) | None => self.stats.malformed += 1,
                 }
             }
             Kind::ToPhone | Kind::Relayed => self.stats.malformed += 1,

@@ -1,6 +1,8 @@
 //! Nothing that happens to a balancer ends a session.
 
+use homing_fleet::balancer::DropReason;
 use homing_fleet::{Action, State, Wait};
+use homing_route::tunnel::HEADER_LEN;
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
 
@@ -103,6 +105,85 @@ fn a_balancer_that_wakes_many_rotations_behind_routes_as_soon_as_it_knows() {
     // One step to read its socket, and one for its timers.
     rig.run(ms(10));
     assert_routes_to_owners(&mut rig, 0);
+}
+
+#[test]
+fn a_balancer_that_reads_packets_before_it_learns_the_epoch_routes_them_when_it_does() {
+    for (wait, routed) in [(ms(1000), true), (ms(1005), false)] {
+        let mut rig = Rig::busy(2, 3, 12);
+        rig.balancers[0].life = Life::Paused;
+        (0..16).for_each(|_| rig.rotate(1));
+        let phone = &rig.phones[0];
+        let (from, packet) = (phone.address(0), phone.last_sent.clone());
+        let owner = worker(phone.owner.unwrap());
+        assert_eq!(
+            rig.arrive(0, from, &packet),
+            Action::Drop(DropReason::InvalidId)
+        );
+        let view = rig.balancers[1].core.view().clone();
+        let (forwarder, mut retried) = (&mut rig.balancers[0].forwarder, Vec::new());
+        forwarder.set_view(view);
+        forwarder.retry_held(rig.now + wait, |action, buffer| {
+            retried.push((action, buffer[HEADER_LEN..].to_vec()))
+        });
+        let expected = routed.then_some((Action::ToFleet { to: owner }, packet));
+        assert_eq!(retried, Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_balancer_holds_few_of_the_packets_that_it_cannot_open() {
+    let mut rig = Rig::busy(2, 1, 1);
+    rig.balancers[0].life = Life::Paused;
+    (0..16).for_each(|_| rig.rotate(1));
+    let (from, mut packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+    packet.resize(1200, 0);
+    for copy in 0..10_000u32 {
+        packet[1196..].copy_from_slice(&copy.to_be_bytes());
+        rig.arrive(0, from, &packet);
+    }
+    let (view, mut bytes) = (rig.balancers[1].core.view().clone(), 0);
+    let forwarder = &mut rig.balancers[0].forwarder;
+    forwarder.set_view(view);
+    forwarder.retry_held(rig.now, |_, buffer| bytes += buffer.len());
+    assert!((100 << 10..=128 << 10).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_fleet_that_has_lost_every_disk_learns_its_epoch_from_phones_and_resets_them() {
+    let mut rig = Rig::busy(2, 2, 6);
+    (0..30).for_each(|_| rig.rotate(0));
+    for index in 0..2 {
+        rig.start_balancer(index, Disk::Empty);
+        rig.start_worker(index, Disk::Empty);
+    }
+    rig.until(secs(3), "every phone is reset", |rig| {
+        (rig.phones.iter()).all(|phone| phone.session.close_reason().is_some())
+    });
+    rig.run(secs(1));
+    assert!(rig.balancers.iter().all(|it| it.core.report().epoch == 30));
+    rig.connect(2);
+}
+
+#[test]
+fn balancers_that_restart_in_quick_turn_keep_the_keys_of_a_worker_that_has_just_gone_silent() {
+    for gap in (100..1500).step_by(200) {
+        let mut rig = Rig::busy(2, 3, 12);
+        (0..6).for_each(|_| rig.rotate(0));
+        // Its sessions stay in epoch 6 while the others move on.
+        rig.workers[0].life = Life::Paused;
+        rig.run(ms(100));
+        rig.start_balancer(0, Disk::Kept);
+        rig.run(ms(gap));
+        rig.start_balancer(1, Disk::Kept);
+        rig.phones.iter_mut().for_each(|phone| phone.every = None);
+        for _ in 0..28 {
+            let _ = rig.balancers[0].core.rotate(rig.now);
+            rig.run(ms(250));
+        }
+        let epoch = rig.balancers[0].core.report().epoch;
+        assert!(epoch <= 12, "{gap} ms: epoch {epoch}");
+    }
 }
 
 #[test]

@@ -57,6 +57,52 @@ fn a_balancer_cut_from_a_worker_and_from_every_other_balancer_resets_nothing() {
     }
 }
 
+/// Worker 0 is cut from balancer 0, and no other balancer exchanges heartbeats.
+fn behind_mute_balancers(sent: &Datagram) -> bool {
+    let with_the_judge = (0..8).any(|index| is_between(sent, balancer(0), worker(index)));
+    is_blind_spot(sent) || sent.is_control() && !with_the_judge
+}
+
+#[test]
+fn a_short_gap_between_two_silences_counts_though_only_mute_balancers_see_it() {
+    for (balancers, gap) in [(2, ms(10)), (3, ms(30)), (4, ms(60))] {
+        for phase in 0..8 {
+            let mut rig = Rig::busy(balancers, 8, 40);
+            rig.phones_of(0);
+            rig.phones.iter_mut().for_each(|phone| phone.every = None);
+            for _ in 0..3 {
+                rig.lose = Box::new(|sent| behind_mute_balancers(sent) || touches(sent, worker(0)));
+                rig.run(secs(7) + ms(55) * phase);
+                rig.lose = Box::new(behind_mute_balancers);
+                rig.run(gap);
+            }
+            assert!(
+                rig.deaths().is_empty(),
+                "{balancers} balancers, phase {phase}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_replayed_sign_of_life_puts_off_no_verdict() {
+    let mut rig = Rig::busy(2, 8, 40);
+    rig.lose = Box::new(behind_mute_balancers);
+    rig.run(secs(3));
+    rig.tape = Some(Vec::new());
+    rig.run(ms(100));
+    let mut tape = rig.tape.take().unwrap();
+    tape.retain(|sent| sent.from == worker(0) && sent.bytes[1] >> 2 == Kind::Probe as u8);
+    assert!(tape.len() >= 10);
+    rig.run(ms(200));
+    rig.workers[0].life = Life::Vanished;
+    for sent in tape.iter().cycle().take(110) {
+        rig.send(worker(0), sent.to, sent.bytes.clone());
+        rig.run(ms(100));
+    }
+    assert!(rig.deaths().contains(&worker(0)));
+}
+
 #[test]
 fn a_firewall_that_refuses_only_what_a_balancer_sends_kills_nobody() {
     for phase in 0..5 {

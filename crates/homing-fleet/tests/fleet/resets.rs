@@ -174,6 +174,28 @@ fn five_milliseconds_between_two_silences_keep_them_apart() {
 }
 
 #[test]
+fn a_gap_between_two_silences_counts_though_the_only_balancer_is_paused_through_it() {
+    for (pause, socket_is_full) in [(ms(500), false), (secs(8), false), (secs(8), true)] {
+        let mut rig = Rig::busy(1, 3, 12);
+        rig.cut_off([worker(0)]);
+        rig.run(secs(7));
+        rig.balancers[0].life = Life::Paused;
+        if !socket_is_full {
+            rig.heal();
+        }
+        rig.run(ms(100));
+        rig.cut_off([worker(0)]);
+        rig.run(pause - ms(100));
+        rig.balancers[0].life = Life::Running;
+        rig.run(secs(7));
+        assert_eq!(rig.deaths(), BTreeSet::new(), "{pause:?}");
+        rig.until(secs(5), "a true death is still found", |rig| {
+            !rig.deaths().is_empty()
+        });
+    }
+}
+
+#[test]
 fn an_unanswered_worker_sends_200_signs_a_second_and_only_if_it_has_sessions() {
     for (balancers, phones, expected) in [(2, 1, 200), (8, 1, 200), (2, 0, 0)] {
         let mut rig = Rig::busy(balancers, 1, phones);

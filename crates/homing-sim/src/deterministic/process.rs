@@ -18,6 +18,8 @@ pub(super) enum Output {
     Saw(SocketAddr),
     Stored(Vec<u8>),
     Logged(Event),
+    /// A balancer decided again on a packet that it had dropped. This is the packet as it leaves.
+    Retried(Action, Vec<u8>),
 }
 
 pub(super) enum Process {
@@ -118,6 +120,9 @@ impl BalancerProcess {
             while let Some(reset) = forwarder.poll_late_reset(now) {
                 out.push(Output::ToPhone(reset.client, reset.bytes.into()));
             }
+            forwarder.retry_held(now, |action, buffer| {
+                out.push(Output::Retried(action, buffer.to_vec()))
+            });
         }
         while let Some((to, datagram)) = control.poll_transmit() {
             out.push(Output::ToNode(to, datagram));

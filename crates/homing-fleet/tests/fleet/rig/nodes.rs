@@ -200,8 +200,9 @@ impl Rig {
         if node.core.next_timeout() <= self.now {
             node.core.handle_timeout(self.now);
         }
-        self.inside.extend(node.socket.drain(..));
+        let backlog = std::mem::take(&mut node.socket);
         self.flush_balancer(index);
+        backlog.into_iter().for_each(|it| self.deliver(it));
     }
 
     fn flush_balancer(&mut self, index: usize) {
@@ -216,6 +217,10 @@ impl Rig {
             self.outside
                 .push_back((self.now + super::RTT / 2, datagram));
         }
+        let mut retried = Vec::new();
+        forwarder.retry_held(self.now, |action, bytes| {
+            retried.push((action, bytes.to_vec()))
+        });
         shell.files.extend(shell.core.take_stored());
         let from = balancer(index);
         self.events.extend(std::iter::from_fn(|| {
@@ -223,6 +228,9 @@ impl Rig {
         }));
         while let Some((to, bytes)) = shell.core.poll_transmit() {
             self.inside.push_back(Datagram { from, to, bytes });
+        }
+        for (action, bytes) in retried {
+            self.act(index, action, bytes);
         }
     }
 

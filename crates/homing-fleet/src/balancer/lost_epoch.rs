@@ -1,0 +1,57 @@
+//! Learning the epoch from phones' IDs, when every node that answers has lost it with its disk.
+
+use homing_quic::Time;
+use homing_route::{BackendRange, ID_LEN, LABELS, label_of};
+
+use super::Balancer;
+use crate::State;
+
+/// Eleven years of daily rotations. A search tries one key in seven, in about a millisecond.
+const EPOCHS_AHEAD: u32 = 4096;
+
+/// Junk must not keep a balancer busy, nor have many chances to pass for an ID.
+const SEARCHES: u8 = 16;
+
+/// With this many addresses and ports, junk passes one of a balancer's searches once in 400,000
+/// starts. With a /16 and 256 ports it is once in 10^8.
+const WIDEST_RANGE: u64 = 1 << 32;
+
+/// How many searches a balancer may make after it starts.
+pub(super) fn searches_allowed(range: &BackendRange) -> u8 {
+    let bits = if range.network().is_ipv6() { 128 } else { 32 };
+    let workers = (range.ports().len() as u64) << (bits - range.prefix_len());
+    if workers <= WIDEST_RANGE { SEARCHES } else { 0 }
+}
+
+impl Balancer {
+    /// Takes an ID that no key opened.
+    pub(super) fn look_for_epoch(&mut self, now: Time, id: &[u8; ID_LEN]) {
+        let (epoch, label) = (self.node.epoch.number(), id[0] >> 5);
+        if self.searches_left == 0
+            || now - self.started > self.config.phone_memory
+            || u32::from(label) >= LABELS
+        {
+            return;
+        }
+        self.searches_left -= 1;
+        let secrets = &self.node.keys.secrets;
+        let opens = |epoch: &u32| {
+            std::iter::once(&secrets.old)
+                .chain(&secrets.new)
+                .filter_map(|secret| secret.id_key(*epoch).decode(id))
+                .any(|id| self.config.range.contains(id.owner.worker))
+        };
+        let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD);
+        if let Some(found) = ahead.filter(|it| label_of(*it) == label).find(opens) {
+            self.node.raise_epoch(now, found);
+            self.history.fleet_ran = true;
+        }
+    }
+
+    /// Sessions that are there before this balancer has caught up show that the fleet has its epoch.
+    pub(super) fn stop_looking_if_epoch_is_known(&mut self) {
+        if self.state() == State::Starting && self.census.oldest_epoch.is_some() {
+            self.searches_left = 0;
+        }
+    }
+}
