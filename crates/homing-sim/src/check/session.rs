@@ -53,7 +53,7 @@ pub(super) struct Session {
     pub last_failed_balancer: Option<Duration>,
     /// Since its first packet of any kind to a dead owner, and since the first that asks a failed
     /// owner for an answer. A loss that excuses the one may not excuse the other.
-    orphaned: [Option<Orphaned>; 2],
+    orphaned: [Option<Box<Orphaned>>; 2],
     last_answer: Option<Duration>,
     reach: Reach,
     /// How many packets a healthy fleet has not answered, and when the last of them came.
@@ -61,11 +61,38 @@ pub(super) struct Session {
 }
 
 /// A wait for a close.
-#[derive(Clone, Copy)]
 struct Orphaned {
     since: Duration,
     longest_rtt: Duration,
     first_loss: Option<Duration>,
+    /// Each balancer that the router gave its packets to, if any, and when it first did.
+    takers: Vec<(Duration, Option<u32>)>,
+    /// Its only questions so far rode on a path response, as copies of what it had asked before.
+    only_copies: bool,
+}
+
+/// What a phone's packet calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Asks {
+    Nothing,
+    /// It is a path response, with copies of earlier questions.
+    Again,
+    Answer,
+}
+
+impl Orphaned {
+    /// Whether a balancer that took one of its packets by `deadline` failed, or none took one.
+    fn met_failed_balancer(&self, faults: &FaultLog, deadline: Duration) -> bool {
+        let mut takers = self.takers.iter().filter(|(at, _)| *at <= deadline);
+        takers.any(|(_, taker)| taker.is_none_or(|it| failed(it, faults, self.since, deadline)))
+    }
+}
+
+/// Whether a fault kept packets through this balancer, or their replies, from passing.
+fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
+    // Replies avoid a balancer that has only just come back, and may go through any other.
+    let lately = from.saturating_sub(REPLIES_RETURN);
+    faults.hit(Node::Balancer(balancer), lately, until) && faults.hit_a_balancer(from, until)
 }
 
 impl Session {
@@ -87,15 +114,15 @@ impl Session {
             shallow_pool,
             last_loss: None,
             last_failed_balancer: None,
-            orphaned: [None; 2],
+            orphaned: [None, None],
             last_answer: None,
             reach: Reach::new(at),
             ignored: None,
         }
     }
 
-    /// The phone sent a packet. It `asks` if the packet calls for an answer.
-    pub fn sent(&mut self, at: Duration, asks: bool, faults: &FaultLog) {
+    /// The phone sent a packet.
+    pub fn sent(&mut self, at: Duration, asks: Asks, faults: &FaultLog) {
         let Some(owner) = self.owner else { return };
         for span in faults.during(Node::Backend(owner), self.opened, at) {
             // An answer since a death has ended came from the next process, which is its owner.
@@ -103,24 +130,39 @@ impl Session {
             let silent = matches!(span.fault, Fault::Paused | Fault::Cut) && span.until > at;
             // An owner that was still alive shows it only to a packet that asks.
             let surely_dead = dead && at >= span.from + faults.slack;
-            let begins = [surely_dead, asks && (dead || silent)];
+            let begins = [surely_dead, asks != Asks::Nothing && (dead || silent)];
             for (wait, _) in self.orphaned.iter_mut().zip(begins).filter(|it| it.1) {
-                wait.get_or_insert(Orphaned {
-                    since: at,
-                    longest_rtt: Duration::ZERO,
-                    first_loss: None,
+                let wait = wait.get_or_insert_with(|| {
+                    Box::new(Orphaned {
+                        since: at,
+                        longest_rtt: Duration::ZERO,
+                        first_loss: None,
+                        takers: Vec::new(),
+                        only_copies: true,
+                    })
                 });
+                wait.only_copies &= asks == Asks::Again;
             }
         }
     }
 
-    /// A packet that it sent at `sent` came to the router.
-    pub fn packet_arrived(&mut self, at: Duration, sent: Duration) {
+    /// A packet that left the fleet at `sent` reached the phone. If it crossed the copies and answers
+    /// them, the phone awaits nothing. If it does not, the phone asks again and a new wait begins.
+    pub fn heard(&mut self, at: Duration, sent: Duration) {
+        self.last_heard = at;
+        self.orphaned[1].take_if(|asked| asked.only_copies && sent <= asked.since);
+    }
+
+    /// A packet that it sent at `sent` came to the router, which gave it to `balancer`.
+    pub fn packet_arrived(&mut self, at: Duration, sent: Duration, balancer: Option<u32>) {
         self.transit.0 = at.saturating_sub(sent);
         self.reach.show(at, sent);
         let rtt = self.rtt();
         for wait in self.orphaned.iter_mut().flatten() {
             wait.longest_rtt = wait.longest_rtt.max(rtt);
+            if sent >= wait.since && wait.takers.iter().all(|taker| taker.1 != balancer) {
+                wait.takers.push((at, balancer));
+            }
         }
     }
 
@@ -163,7 +205,7 @@ impl Session {
         if self.last_answer.replace(at).is_none() {
             self.opened = at;
         }
-        (self.orphaned, self.ignored) = ([None; 2], None);
+        (self.orphaned, self.ignored) = ([None, None], None);
     }
 
     /// The phone's address, or its path, has gone.
@@ -214,12 +256,8 @@ impl Session {
 
     /// Whether its packets met a failed balancer since `from`.
     pub fn met_failed_balancer(&self, faults: &FaultLog, from: Duration, at: Duration) -> bool {
-        // Replies avoid a balancer that has only just come back, and may go through any other.
-        let lately = from.saturating_sub(REPLIES_RETURN);
-        let own_was_hit = self
-            .balancer
-            .is_some_and(|number| faults.hit(Node::Balancer(number), lately, at));
-        self.last_failed_balancer >= Some(from) || (own_was_hit && faults.hit_a_balancer(from, at))
+        self.last_failed_balancer >= Some(from)
+            || self.balancer.is_some_and(|it| failed(it, faults, from, at))
     }
 
     pub fn judge_end(
@@ -275,7 +313,7 @@ impl Session {
                 Millis(at.saturating_sub(since))
             )
         };
-        let [unasked, asked] = self.orphaned;
+        let [unasked, asked] = self.orphaned.each_ref().map(Option::as_deref);
         let orphaned = [unasked.filter(|it| self.was_dead(it.since, faults)), asked];
         let first = orphaned.iter().flatten().map(|wait| wait.since).min();
         if let Some(since) = first.filter(|_| closed) {
@@ -298,7 +336,7 @@ impl Session {
             let (wait, limit) = ((*wait)?, self.close_limit((*wait)?, asked, faults)?);
             let deadline = at.min(wait.since + limit);
             let excused = wait.first_loss.is_some_and(|lost| lost <= deadline)
-                || self.met_failed_balancer(faults, wait.since, deadline);
+                || wait.met_failed_balancer(faults, deadline);
             (!excused).then_some((wait.since, limit))
         });
         if let Some((since, limit)) = binding.min_by_key(|(since, limit)| *since + *limit)
@@ -320,7 +358,7 @@ impl Session {
 
     /// How long P2 lets this wait last, if it sets a limit. Only a phone that has `asked` for an
     /// answer is one that is sending.
-    fn close_limit(&self, wait: Orphaned, asked: bool, faults: &FaultLog) -> Option<Duration> {
+    fn close_limit(&self, wait: &Orphaned, asked: bool, faults: &FaultLog) -> Option<Duration> {
         let (owner, since) = (Node::Backend(self.owner?), wait.since);
         let after_death = wait.longest_rtt.max(self.rtt()) + CLOSE_AFTER_DEATH;
         let dead = faults

@@ -7,6 +7,7 @@ use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Connection, ConnectionId, Direction};
 
 use super::ids::is_long_header;
+use super::session::Asks;
 use super::{Judge, Loss, Node, Note, Origin, Promise, SessionId};
 
 /// A datagram at least this long holds more than acknowledgements, so it need not be decrypted to
@@ -100,6 +101,7 @@ impl Judge {
                 }
             }
         }
+        let responds = answers.iter().any(Option::is_some);
         let answered = session
             .challenges
             .iter()
@@ -118,7 +120,12 @@ impl Judge {
         if let Some(handover) = handover {
             handover.phone_sent(&note);
         }
-        session.sent(at, note.elicits, &self.faults);
+        let asks = match (note.elicits, responds) {
+            (false, _) => Asks::Nothing,
+            (true, true) => Asks::Again,
+            (true, false) => Asks::Answer,
+        };
+        session.sent(at, asks, &self.faults);
         note
     }
 
@@ -166,7 +173,7 @@ impl Judge {
         if forged {
             return;
         }
-        session.packet_arrived(at, note.sent);
+        session.packet_arrived(at, note.sent, balancer);
         if session.balancer != balancer
             && session
                 .balancer
@@ -292,7 +299,7 @@ impl Judge {
             return;
         };
         session.transit.1 = at.saturating_sub(note.sent);
-        session.last_heard = at;
+        session.heard(at, note.sent);
         // A standby path that answers does not make the paths that the phone moves to less silent.
         if handover.is_none_or(|handover| handover.reached_phone(at, &note)) {
             session.silent_moves = 0;

@@ -78,6 +78,50 @@ fn p2_counts_from_a_bare_acknowledgement_only_once_a_late_death_is_certain() {
 }
 
 #[test]
+fn p2_is_excused_only_by_a_balancer_that_took_a_packet_before_the_deadline() {
+    // Balancer 0 takes the acknowledgement. The phone's next packet goes to balancer 1, and is reset.
+    let close = |killed, killed_after: u64| {
+        let mut run = Run::new();
+        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(ACK);
+        run.wait(killed_after)
+            .begin(Node::Balancer(killed), Fault::Dead);
+        run.balancer = 1;
+        run.wait(20_000).send(PING).end(Ending::Reset).broken()
+    };
+    assert_eq!(close(0, 100), []);
+    assert_eq!(close(0, 1100), [Promise::P2]);
+    assert_eq!(close(1, 100), [Promise::P2]);
+    assert_eq!(close(2, 100), [Promise::P2]);
+}
+
+#[test]
+fn p2_sets_no_limit_for_a_copy_on_a_response_once_an_answer_has_crossed_it() {
+    let silence = |frames: &[&[u8]], crossed: bool, asks_again: bool| {
+        let (mut run, answer) = (Run::new(), [&[0x40], ACK].concat());
+        let note = run.judge.left_fleet(run.now, HOME, &answer, &Clear);
+        run.wait(1).begin(OWNER, Fault::Cut).send(&frames.concat());
+        if crossed {
+            run.judge.reached_phone(run.now, &answer, note, &Clear);
+        }
+        if asks_again {
+            run.send(PROBE);
+        }
+        run.wait(16_000).broken()
+    };
+    assert_eq!(silence(&[RESPONSE, PROBE], true, false), []);
+    assert_eq!(silence(&[RESPONSE, PROBE], false, false), [Promise::P2]);
+    assert_eq!(silence(&[RESPONSE, PROBE], true, true), [Promise::P2]);
+    assert_eq!(silence(&[PROBE], true, false), [Promise::P2]);
+
+    // A reset is no such answer.
+    let mut run = Run::new();
+    run.begin(OWNER, Fault::Cut)
+        .send(&[RESPONSE, PROBE].concat());
+    run.wait(16_000).deliver(HOME, &[0; 21]).end(Ending::Reset);
+    assert_eq!(run.broken(), [Promise::P2]);
+}
+
+#[test]
 fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
     let orphan = |fault, backends_hit, other_balancer| {
         let mut run = Run::new();
@@ -284,6 +328,7 @@ fn p5_catches_an_id_that_two_machines_saw() {
             path: 0,
             id,
             address: HOME,
+            balancer: 0,
         };
         run.judge.add_phone(0, 0);
         results.merge(run.send(PING).results());

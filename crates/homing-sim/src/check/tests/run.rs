@@ -52,6 +52,8 @@ pub struct Run {
     pub path: u32,
     pub id: u8,
     pub address: SocketAddrV4,
+    /// The one that the router gives its packets to.
+    pub balancer: u32,
 }
 
 impl Run {
@@ -62,6 +64,7 @@ impl Run {
             path: 0,
             id: 0,
             address: HOME,
+            balancer: 0,
         };
         run.judge.add_phone(7, 0);
         let handshake = [0xc0; 1200];
@@ -93,7 +96,7 @@ impl Run {
         self.judge.reached_fleet(
             self.now,
             self.address,
-            Some(0),
+            Some(self.balancer),
             datagram.len(),
             Origin::Phone(note),
         );
