@@ -26,7 +26,7 @@ pub(crate) enum Input {
         bytes: Vec<u8>,
     },
     PortClosed(SocketAddr),
-    Sightings(Sightings),
+    Sightings(Box<Sightings>),
     Reload {
         secrets: Box<Secrets>,
         seeds: Vec<SocketAddr>,
@@ -75,7 +75,7 @@ impl Control {
                 match input {
                     Input::Datagram { from, bytes } => self.core.handle_datagram(now, from, &bytes),
                     Input::PortClosed(address) => self.core.port_closed(now, address),
-                    Input::Sightings(sightings) => self.core.absorb(now, sightings),
+                    Input::Sightings(sightings) => self.core.absorb(now, *sightings),
                     Input::Reload { secrets, seeds } => {
                         self.core.set_secrets(now, *secrets);
                         self.core.set_seeds(now, seeds);

@@ -138,9 +138,12 @@ impl Balancer {
             threads: Vec::new(),
         };
         for index in 0..threads {
-            let forwarder = Forwarder::new(core.view().clone(), seed()?);
-            let thread = PacketThread::new(index, shared.clone(), forwarder, inputs.clone());
-            balancer.spawn(format!("packets-{index}"), move || thread.run())?;
+            let (view, seed) = (core.view().clone(), seed()?);
+            let (shared, inputs) = (shared.clone(), inputs.clone());
+            // Each fills its own memory, which one thread would take too long to do for all.
+            balancer.spawn(format!("packets-{index}"), move || {
+                PacketThread::new(index, shared, Forwarder::new(view, seed), inputs).run()
+            })?;
         }
         let control = Control::new(core, shared, state_file, pinning);
         balancer.spawn("control".into(), move || control.run(&queue))?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use homing_fleet::{Action, Forwarder, Time};
 use homing_route::tunnel::HEADER_LEN;
-use homing_udp::{Envelope, RecvBatch, SendBatch, Socket};
+use homing_udp::{Envelope, RecvBatch, Room, SendBatch, Sent, Socket};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -25,6 +25,19 @@ const RECV_SLOTS: usize = 64;
 const MAX_BURST: usize = 8192;
 const MAX_BURST_BYTES: usize = 2 << 20;
 
+/// A thread takes the memory for its longest burst at the start, so that neither a stall nor a
+/// crowd makes it grow. Few of the datagrams for phones share a run, so less is gained by waiting.
+const TO_FLEET: Room = Room {
+    bytes: MAX_BURST_BYTES,
+    datagrams: 2 * MAX_BURST,
+    runs: 4096,
+};
+const TO_PHONES: Room = Room {
+    bytes: MAX_BURST_BYTES / 2,
+    datagrams: MAX_BURST / 2,
+    runs: 1024,
+};
+
 /// Under a crowd, a turn that finds less than this much is followed by a sleep while more
 /// gathers. The limit keeps what gathers within the smallest socket buffer.
 const GATHER_BELOW_BYTES: usize = 96 << 10;
@@ -36,14 +49,20 @@ pub(crate) struct PacketThread {
     shared: Arc<Shared>,
     generation: u64,
     pinned: bool,
-    public: Arc<Socket>,
-    tunnel: Arc<Socket>,
+    public: Outlet,
+    tunnel: Outlet,
     forwarder: Forwarder,
     control: SyncSender<Input>,
     crowd: Crowd,
     received: RecvBatch,
-    to_fleet: SendBatch,
-    to_phones: SendBatch,
+}
+
+/// A socket, and what is waiting to leave by it.
+struct Outlet {
+    socket: Arc<Socket>,
+    batch: SendBatch,
+    /// Since the last flush.
+    sent: Sent,
 }
 
 impl PacketThread {
@@ -64,14 +83,12 @@ impl PacketThread {
             generation: 0,
             pinned: false,
             shared,
-            public,
-            tunnel,
+            public: Outlet::new(public, TO_PHONES),
+            tunnel: Outlet::new(tunnel, TO_FLEET),
             forwarder,
             control,
             crowd: Crowd::default(),
-            received: RecvBatch::new(RECV_SLOTS),
-            to_fleet: SendBatch::new(),
-            to_phones: SendBatch::new(),
+            received: RecvBatch::resident(RECV_SLOTS),
         }
     }
 
@@ -82,8 +99,8 @@ impl PacketThread {
         let mut sightings_due = None;
         while !shared.is_stopped() {
             let mut waiting = [
-                PollFd::new(&*self.public, PollFlags::IN),
-                PollFd::new(&*self.tunnel, PollFlags::IN),
+                PollFd::new(&*self.public.socket, PollFlags::IN),
+                PollFd::new(&*self.tunnel.socket, PollFlags::IN),
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
             match poll(&mut waiting, sightings_due.and(Some(&timeout))) {
@@ -114,7 +131,7 @@ impl PacketThread {
                 sightings_due = None;
                 if let Some(sightings) = self.forwarder.take_sightings() {
                     // What is lost to a full queue will be seen again.
-                    let _ = self.control.try_send(Input::Sightings(sightings));
+                    let _ = self.control.try_send(Input::Sightings(sightings.into()));
                 }
             }
             let gather = self.crowd.gather(now);
@@ -131,8 +148,8 @@ impl PacketThread {
             self.generation = generation;
             self.forwarder.set_view(self.shared.view.lock().clone());
             let public = self.shared.sockets.lock().public.sockets[self.index].clone();
-            let is_new = !Arc::ptr_eq(&self.public, &public);
-            self.public = public;
+            let is_new = !Arc::ptr_eq(&self.public.socket, &public);
+            self.public.socket = public;
             let pinned = self.shared.is_pinned();
             if pinned != self.pinned || (pinned && is_new) {
                 self.set_pinned(pinned);
@@ -140,12 +157,12 @@ impl PacketThread {
             let now = self.shared.now();
             while let Some(reset) = self.forwarder.poll_late_reset(now) {
                 tally.resets.add(1);
-                let envelope = to_phone(&self.public, reset.client, reset.public, 0);
-                self.to_phones.push(envelope, &[&reset.bytes]);
+                self.public
+                    .push_to_phone(reset.client, reset.public, 0, &reset.bytes);
             }
             self.forwarder
                 .retry_held(now, |action, buffer| match action {
-                    Action::ToFleet { to } => self.to_fleet.push(Envelope::to(to), &[buffer]),
+                    Action::ToFleet { to } => self.tunnel.batch().push(Envelope::to(to), &[buffer]),
                     Action::ToPhone {
                         client,
                         public,
@@ -153,9 +170,12 @@ impl PacketThread {
                         len,
                     } => {
                         tally.resets.add(1);
-                        let envelope = to_phone(&self.public, client, public, ecn);
-                        self.to_phones
-                            .push(envelope, &[&buffer[HEADER_LEN..][..len]]);
+                        self.public.push_to_phone(
+                            client,
+                            public,
+                            ecn,
+                            &buffer[HEADER_LEN..][..len],
+                        );
                     }
                     Action::Drop(_) | Action::Control => {}
                 });
@@ -167,7 +187,7 @@ impl PacketThread {
         self.pinned = pinned;
         let (pinned_as, cores) = (pinned.then_some(self.index), &self.shared.cores);
         // A core may have been taken from the process, which is no reason to stop forwarding.
-        if let Err(error) = cores.steer(pinned_as, [&self.public, &self.tunnel]) {
+        if let Err(error) = cores.steer(pinned_as, [&self.public.socket, &self.tunnel.socket]) {
             tracing::warn!("cannot move packet thread {}: {error}", self.index);
         }
     }
@@ -175,12 +195,12 @@ impl PacketThread {
     /// Returns how many bytes it took, as does `read_tunnel`.
     fn read_public(&mut self, now: Time, tally: &Tally) -> usize {
         let mut burst = Burst::default();
-        while burst.take(&self.public, &mut self.received) {
+        while burst.take(&self.public.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 self.crowd.note(datagram.from);
                 let len = HEADER_LEN + datagram.bytes.len();
-                let buffer = self.to_fleet.space(len);
+                let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);
                 match self.forwarder.phone_packet(
                     now,
@@ -189,7 +209,7 @@ impl PacketThread {
                     datagram.ecn,
                     buffer,
                 ) {
-                    Action::ToFleet { to } => self.to_fleet.commit(Envelope::to(to), len),
+                    Action::ToFleet { to } => self.tunnel.batch.commit(Envelope::to(to), len),
                     Action::ToPhone {
                         client,
                         public,
@@ -197,9 +217,12 @@ impl PacketThread {
                         len,
                     } => {
                         tally.resets.add(1);
-                        let envelope = to_phone(&self.public, client, public, ecn);
-                        self.to_phones
-                            .push(envelope, &[&buffer[HEADER_LEN..][..len]]);
+                        self.public.push_to_phone(
+                            client,
+                            public,
+                            ecn,
+                            &buffer[HEADER_LEN..][..len],
+                        );
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
                     Action::Control => {}
@@ -211,7 +234,7 @@ impl PacketThread {
 
     fn read_tunnel(&mut self, now: Time, tally: &Tally) -> usize {
         let mut burst = Burst::default();
-        while burst.take(&self.tunnel, &mut self.received) {
+        while burst.take(&self.tunnel.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 match self
@@ -225,13 +248,17 @@ impl PacketThread {
                         len,
                     } => {
                         self.crowd.note(client);
-                        let envelope = to_phone(&self.public, client, public, ecn);
-                        self.to_phones
-                            .push(envelope, &[&datagram.bytes[HEADER_LEN..][..len]]);
+                        self.public.push_to_phone(
+                            client,
+                            public,
+                            ecn,
+                            &datagram.bytes[HEADER_LEN..][..len],
+                        );
                     }
-                    Action::ToFleet { to } => {
-                        self.to_fleet.push(Envelope::to(to), &[datagram.bytes])
-                    }
+                    Action::ToFleet { to } => self
+                        .tunnel
+                        .batch()
+                        .push(Envelope::to(to), &[datagram.bytes]),
                     Action::Control => {
                         let input = Input::Datagram {
                             from: datagram.from,
@@ -249,12 +276,12 @@ impl PacketThread {
     }
 
     fn flush(&mut self, tally: &Tally) {
-        tally.to_fleet.add(self.tunnel.send(&mut self.to_fleet));
-        tally.to_phone.add(self.public.send(&mut self.to_phones));
+        tally.to_fleet.add(self.tunnel.flush());
+        tally.to_phone.add(self.public.flush());
     }
 
     fn report_closed_ports(&mut self) {
-        let reports = std::iter::from_fn(|| self.tunnel.take_closed_port());
+        let reports = std::iter::from_fn(|| self.tunnel.socket.take_closed_port());
         let mut closed: Vec<_> = reports.take(MAX_BURST).collect();
         closed.sort_unstable();
         closed.dedup();
@@ -285,16 +312,34 @@ impl Burst {
     }
 }
 
-/// A socket on one address sends from that; a wildcard socket, from the one that the phone used.
-fn to_phone(socket: &Socket, client: SocketAddr, public: SocketAddr, ecn: u8) -> Envelope {
-    let from = socket
-        .local_addr()
-        .ip()
-        .is_unspecified()
-        .then_some(public.ip());
-    Envelope {
-        to: client,
-        from,
-        ecn,
+impl Outlet {
+    fn new(socket: Arc<Socket>, room: Room) -> Self {
+        Self {
+            socket,
+            batch: SendBatch::with_room(room),
+            sent: Sent::default(),
+        }
+    }
+
+    /// The batch, with room for one more datagram.
+    #[inline]
+    fn batch(&mut self) -> &mut SendBatch {
+        if self.batch.is_full() {
+            self.sent += self.socket.send(&mut self.batch);
+        }
+        &mut self.batch
+    }
+
+    /// A socket on one address sends from that; a wildcard socket, from the one that the phone used.
+    #[inline]
+    fn push_to_phone(&mut self, to: SocketAddr, public: SocketAddr, ecn: u8, datagram: &[u8]) {
+        let is_wildcard = self.socket.local_addr().ip().is_unspecified();
+        let from = is_wildcard.then_some(public.ip());
+        self.batch().push(Envelope { to, from, ecn }, &[datagram]);
+    }
+
+    fn flush(&mut self) -> Sent {
+        self.sent += self.socket.send(&mut self.batch);
+        std::mem::take(&mut self.sent)
     }
 }

@@ -11,5 +11,5 @@ mod socket;
 mod sys;
 
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
-pub use send::{Envelope, SendBatch, Sent};
+pub use send::{Envelope, Room, SendBatch, Sent};
 pub use socket::{Options, Socket};

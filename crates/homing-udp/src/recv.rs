@@ -77,6 +77,13 @@ impl RecvBatch {
         }
     }
 
+    /// The same, with all its memory taken now.
+    pub fn resident(slots: usize) -> Self {
+        let mut batch = Self::new(slots);
+        batch.bytes.fill(1);
+        batch
+    }
+
     /// Whether the last call used every slot. If not, it emptied the socket.
     pub fn is_full(&self) -> bool {
         self.filled == self.slots.len()

@@ -16,6 +16,14 @@ const MAX_RUN_BYTES: usize = 65_000;
 
 const OPEN_RUN_BITS: u32 = 12;
 
+/// The longest that UDP carries, and room for a header before it.
+const MAX_DATAGRAM: usize = 66_000;
+
+const NO_PART: libc::iovec = libc::iovec {
+    iov_base: ptr::null_mut(),
+    iov_len: 0,
+};
+
 /// Everything about a datagram but its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Envelope {
@@ -55,6 +63,7 @@ impl AddAssign for Sent {
 /// Datagrams waiting for [`Socket::send`]. Those for one destination leave in the order given.
 /// The batch grows as needed, so the caller bounds it by sending.
 pub struct SendBatch {
+    room: Room,
     bytes: Vec<u8>,
     used: usize,
     datagrams: Vec<Queued>,
@@ -66,6 +75,16 @@ pub struct SendBatch {
     messages: Vec<libc::mmsghdr>,
 }
 
+/// How much a batch holds before it [is full](SendBatch::is_full).
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub bytes: usize,
+    pub datagrams: usize,
+    /// Datagrams for one destination share a run, if they are of one length.
+    pub runs: usize,
+}
+
+#[derive(Clone)]
 struct Queued {
     bytes: Range<usize>,
     /// The next datagram in the same run.
@@ -89,6 +108,11 @@ unsafe impl Send for SendBatch {}
 impl Default for SendBatch {
     fn default() -> Self {
         Self {
+            room: Room {
+                bytes: usize::MAX,
+                datagrams: usize::MAX,
+                runs: usize::MAX,
+            },
             bytes: Vec::new(),
             used: 0,
             datagrams: Vec::new(),
@@ -104,6 +128,37 @@ impl Default for SendBatch {
 impl SendBatch {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// A batch that takes all its memory now, and no more if it is sent whenever it
+    /// [is full](Self::is_full).
+    pub fn with_room(room: Room) -> Self {
+        let nowhere = Envelope::to((Ipv4Addr::UNSPECIFIED, 0).into());
+        let (mut name, queued) = (
+            Name::EMPTY,
+            Queued {
+                bytes: 0..1,
+                next: 0,
+            },
+        );
+        Self {
+            room,
+            bytes: vec![1; room.bytes + MAX_DATAGRAM],
+            datagrams: resident(queued, room.datagrams),
+            runs: resident(Run::single(nowhere, 0, 0), room.runs),
+            parts: resident(NO_PART, room.datagrams),
+            headers: vec![(Name::EMPTY, Control::EMPTY); room.runs],
+            messages: resident(sys::message(&mut name, &mut [], &mut []), room.runs),
+            ..Self::default()
+        }
+    }
+
+    /// Whether one more datagram might not fit in its [`Room`].
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.used > self.room.bytes
+            || self.datagrams.len() >= self.room.datagrams
+            || self.runs.len() >= self.room.runs
     }
 
     /// How many datagrams are waiting.
@@ -180,13 +235,7 @@ impl SendBatch {
         }
         self.messages.clear();
         self.parts.clear();
-        self.parts.resize(
-            self.datagrams.len(),
-            libc::iovec {
-                iov_base: ptr::null_mut(),
-                iov_len: 0,
-            },
-        );
+        self.parts.resize(self.datagrams.len(), NO_PART);
         let mut free_parts = &mut self.parts[..];
         for (run, (name, control)) in runs.iter().zip(&mut self.headers) {
             // Neighbours in memory make one part, which the kernel copies faster.
@@ -348,6 +397,13 @@ fn retries_for(error: &io::Error) -> u32 {
         Some(libc::EAGAIN) => 0,
         _ => 1,
     }
+}
+
+/// An empty vector whose memory has been written to.
+fn resident<T: Clone>(filler: T, capacity: usize) -> Vec<T> {
+    let mut items = std::hint::black_box(vec![filler; capacity]);
+    items.clear();
+    items
 }
 
 fn bucket(to: SocketAddr) -> usize {

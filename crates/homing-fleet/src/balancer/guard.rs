@@ -106,8 +106,9 @@ impl Guard {
             key,
             salt: rng.next_u64(),
             ids: vec![Watch::default(); IDS].into(),
-            homes: vec![0; HOMES].into(),
-            recent: vec![0; RECENT].into(),
+            // Not zeros, so that the memory is resident from the start.
+            homes: vec![u16::MAX; HOMES].into(),
+            recent: vec![u32::MAX; RECENT].into(),
             packets: Vec::new(),
             sources: Vec::new(),
         }
