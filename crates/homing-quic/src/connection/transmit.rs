@@ -142,7 +142,9 @@ impl Connection {
         if !self.confirmed {
             self.drop_initial_keys_if_done();
         }
-        probe.repeated |= self.gate.take_urgent();
+        // A bare acknowledgement must not use up the copy that a greeting's repeat may need.
+        let is_awaited = !self.confirmed || plan.small || plan.bulk || plan.ping;
+        probe.repeated |= is_awaited && self.gate.take_urgent();
         let repeat = self.repeat_last(repeated || probe.repeated, &probe);
         self.gate.pass(
             now,

@@ -280,3 +280,31 @@ fn no_single_loss_delays_a_draining_sessions_successor_or_its_greeting() {
         assert_eq!(near.peek(stream), Ok(&b"welcome"[..]), "{lose_after}");
     }
 }
+
+#[test]
+fn a_successor_that_loses_its_greeting_sends_the_repeat_twice_though_it_has_acknowledged_meanwhile()
+{
+    let mut world = World::new(0);
+    world.connected(Duration::from_secs(1));
+    world.run(Duration::from_secs(1));
+    let old = world.listener.session_mut(world.accepted[0]).unwrap();
+    old.ask_to_move();
+    let new = world.connected(Duration::from_secs(1));
+    // Its acknowledgements pass, and its greeting does not.
+    world.run(Duration::from_millis(50));
+    let (now, near) = (world.now, world.dialer.session_mut(new).unwrap());
+    let stream = near.open(Dir::Bidi).unwrap();
+    near.write(stream, &[0; 100]).unwrap();
+    let mut copies = Vec::new();
+    for millis in 0..200 {
+        let (now, mut buffer) = (now + STEP * millis, [0; MAX_DATAGRAM]);
+        near.handle_timeout(now);
+        while let Some(sent) = near.poll_transmit(now, &mut buffer) {
+            copies.extend((sent.len > 100).then_some(millis));
+        }
+    }
+    assert!(
+        copies.len() >= 4 && copies[3] - copies[2] == 2,
+        "{copies:?}"
+    );
+}

@@ -8,8 +8,8 @@ const MAX_WAITING: usize = 16;
 /// How many packets make the first flight of a move, and how soon they must follow it.
 const FIRST_FLIGHT: u8 = 3;
 const FIRST_FLIGHT_WINDOW: u64 = 50_000;
-/// The datagrams that either end needs for a resumed handshake and a greeting, and one to spare.
-const URGENT_START: u8 = 4;
+/// The datagrams that either end needs for a resumed handshake and a greeting, and two to spare.
+const URGENT_START: u8 = 5;
 
 /// No datagram of only acknowledgements and path responses from Homing's client is longer.
 pub const SMALL_DATAGRAM: usize = 224;
