@@ -59,7 +59,10 @@ impl Epoch {
             return false;
         }
         (self.number, self.age, self.aged_at) = (number, Duration::ZERO, now);
-        self.holds = self.holds.split_off(&oldest_routable(number));
+        // Phones that hold a key which is gone may hold the later ones too.
+        for (epoch, until) in std::mem::take(&mut self.holds) {
+            self.hold(epoch, until);
+        }
         true
     }
 
@@ -114,4 +117,17 @@ pub(crate) fn whole_secs(duration: Duration) -> u32 {
 
 pub(crate) fn whole_millis(duration: Duration) -> u32 {
     duration.as_millis().try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hold_passes_to_the_oldest_key_left_when_the_epoch_turns_out_to_be_later() {
+        let (mut epoch, wait) = (Epoch::new(Time::ZERO, 6, 0), Duration::from_secs(200));
+        epoch.hold(0, Time::ZERO + wait);
+        epoch.raise(Time::ZERO, 9);
+        assert_eq!(epoch.held_for(Time::ZERO, 3), Some(wait));
+    }
 }

@@ -57,7 +57,7 @@ fn seeds_that_once_found_faults_pass() {
         74923, 2199091, 1084669, 1142910, 4122700, 4186031, 4146823, 7036147, 4239538, 4241666,
         88689, 1139783, 4182343, 6229571, 3061953, 6197433, 7092680, 6094866, 6040647, 20304441,
     ];
-    let dense = [44787, 51552, 58303, 145597, 184901];
+    let dense = [44787, 51552, 58303, 145597, 184901, 316527, 425947, 689063];
     let all = seeds.map(|seed| (seed, false)).into_iter();
     for (seed, dense) in all.chain(dense.map(|seed| (seed, true))) {
         let settings = Settings {

@@ -90,7 +90,12 @@ impl Balancer {
         (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
         let member = self.members.by_address.entry(worker).or_default();
         self.history.fleet_ran |= member.contact.heard.is_none();
-        if !member.is_deaf(now) && member.port_closed().is_none_or(|closed| closed < seen) {
+        // A worker's last packets are collected after its goodbye.
+        let has_left = member.report.is_none() && member.contact.heard >= Some(seen);
+        if !has_left
+            && !member.is_deaf(now)
+            && member.port_closed().is_none_or(|closed| closed < seen)
+        {
             self.changed |= member.hear(seen);
         }
     }
@@ -109,18 +114,8 @@ impl Balancer {
             return;
         }
         (self.heard_anyone, self.knows_epoch) = (Some(now), true);
-        if let Some(incarnation) = member
-            .incarnation()
-            .filter(|_| run_before != message.stamp.run)
-        {
-            self.declare_dead(
-                now,
-                Owner {
-                    worker,
-                    incarnation,
-                },
-                Cause::Replaced,
-            );
+        if run_before != message.stamp.run {
+            self.declare_process_dead(now, worker, Cause::Replaced);
         }
         let member = self.members.by_address.entry(worker).or_default();
         let echoed = Time::from_micros(message.echo.micros);
@@ -171,7 +166,7 @@ impl Balancer {
             self.bury_predecessors(now, owner);
         }
         let member = self.members.by_address.entry(worker).or_default();
-        let before = member.report.replace(report);
+        let before = member.take_report(report);
         // Two empty balancers can make each other ready before any worker has found them.
         self.history.fleet_ran |=
             before.is_none() && beat.veteran && (report.epoch > 0 || report.sessions > 0);
@@ -180,7 +175,7 @@ impl Balancer {
                 .is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
-            return self.declare_dead(now, owner, Cause::Goodbye);
+            return self.declare_process_dead(now, worker, Cause::Goodbye);
         }
         let balancers = self.gossip(report.state == State::Starting);
         self.beat_worker(now, worker, |beat| beat.balancers = balancers);

@@ -115,6 +115,10 @@ impl Balancer {
                 Finding::Heard { millis_ago, .. } => {
                     let ago = Duration::from_millis(millis_ago.into());
                     self.heard_elsewhere(now, worker, Some(witness), ago);
+                    let member = self.members.by_address.get_mut(&worker);
+                    if let Some(doubt) = member.and_then(|member| member.doubt.as_mut()) {
+                        doubt.testified = Some(now);
+                    }
                 }
             }
         }

@@ -5,6 +5,7 @@ use homing_route::{BackendRange, ID_LEN, LABELS, label_of};
 
 use super::Balancer;
 use crate::State;
+use crate::timing::CATCH_UP;
 
 /// Eleven years of daily rotations. A search tries one key in seven, in about a millisecond.
 const EPOCHS_AHEAD: u32 = 4096;
@@ -27,8 +28,9 @@ impl Balancer {
     /// Takes an ID that no key opened.
     pub(super) fn look_for_epoch(&mut self, now: Time, id: &[u8; ID_LEN]) {
         let (epoch, label) = (self.node.epoch.number(), id[0] >> 5);
+        // A false find would drop every live key, so it first listens for a node that knows better.
         if self.searches_left == 0
-            || now - self.started > self.config.phone_memory
+            || !(CATCH_UP..self.config.phone_memory).contains(&(now - self.started))
             || u32::from(label) >= LABELS
         {
             return;
@@ -50,7 +52,8 @@ impl Balancer {
 
     /// Sessions that are there before this balancer has caught up show that the fleet has its epoch.
     pub(super) fn stop_looking_if_epoch_is_known(&mut self) {
-        if self.state() == State::Starting && self.census.oldest_epoch.is_some() {
+        let mut reports = self.members.by_address.values().filter_map(|it| it.report);
+        if self.state() == State::Starting && reports.any(|report| report.sessions > 0) {
             self.searches_left = 0;
         }
     }

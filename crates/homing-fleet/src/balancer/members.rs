@@ -1,6 +1,6 @@
 //! What a balancer knows of the workers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const MAX_MEMBERS: usize = 1 << 17;
 
 /// Earlier lives of one worker that can be in doubt together.
 const MAX_DOUBTED: usize = 16;
+/// Any before these are found when a phone uses their IDs.
+const MAX_FORMER: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -34,6 +36,8 @@ pub(super) struct Member {
     pub contact: Contact,
     /// `None` before its first heartbeat, and after its death.
     pub report: Option<Report>,
+    /// Its process's earlier incarnations, whose sessions it may have kept. They end with it.
+    pub former: VecDeque<u32>,
     /// Its last sign of life, by heartbeat or tunnel.
     pub heard: Option<Time>,
     /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then
@@ -58,7 +62,9 @@ pub(super) struct Doubt {
     pub asked: [Option<Time>; 2],
     /// A balancer that hears it, and when that one last did.
     pub relay: Option<(SocketAddr, Time)>,
-    /// That balancer's heartbeats arrive, and tell which keys the worker uses.
+    /// When another balancer last said that it hears it. Probes pass even through one that does not.
+    pub testified: Option<Time>,
+    /// That was lately, and the relay's heartbeats arrive, so the keys that it uses are told of.
     pub spoken_for: bool,
     /// The nodes through which a probe last reached it.
     pub detour: Option<Vec<SocketAddr>>,
@@ -89,6 +95,27 @@ impl Member {
             Role::Worker { incarnation, .. } => Some(incarnation),
             Role::Balancer { .. } => None,
         }
+    }
+
+    /// Those of its process that it is known to have had, the present one last.
+    pub fn incarnations(&self) -> Vec<u32> {
+        self.former
+            .iter()
+            .copied()
+            .chain(self.incarnation())
+            .collect()
+    }
+
+    /// Gives the report that this one replaces.
+    pub fn take_report(&mut self, report: Report) -> Option<Report> {
+        let (earlier, before) = (self.incarnation(), self.report.replace(report));
+        if earlier != self.incarnation() {
+            self.former.extend(earlier);
+            if self.former.len() > MAX_FORMER {
+                self.former.pop_front();
+            }
+        }
+        before
     }
 
     /// Packets can go straight to it.
@@ -145,16 +172,14 @@ impl Member {
         let silence = self
             .heard
             .map_or(Duration::ZERO, |heard| SUSPECT_AFTER.min(now - heard));
-        let incarnation = self.incarnation();
+        let known = self.incarnations();
         self.doubt.get_or_insert_with(|| Doubt {
-            silence: incarnation
-                .map(|known| (known, silence))
-                .into_iter()
-                .collect(),
+            silence: known.into_iter().map(|it| (it, silence)).collect(),
             port_closed: None,
             overdue: None,
             asked: [None; 2],
             relay: None,
+            testified: None,
             spoken_for: false,
             detour: None,
             tried: 0,

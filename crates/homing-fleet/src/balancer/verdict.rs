@@ -6,7 +6,7 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::Owner;
 
-use super::members::Doubt;
+use super::members::{Doubt, Member};
 use super::{Balancer, LONGEST_TICK, TICK};
 use crate::message::{Body, Finding, PAGE};
 use crate::timing::{
@@ -105,7 +105,8 @@ impl Balancer {
                 .take_if(|(_, heard)| now - *heard >= SUSPECT_AFTER);
             self.changed |= lapsed.is_some();
             let relay = doubt.relay.and_then(|(relay, _)| self.peers.get(relay));
-            doubt.spoken_for = relay.is_some_and(|relay| relay.is_heard(now));
+            doubt.spoken_for = relay.is_some_and(|relay| relay.is_heard(now))
+                && doubt.testified.is_some_and(|at| now - at < SUSPECT_AFTER);
             for (&incarnation, &silence) in &doubt.silence {
                 let owner = Owner {
                     worker,
@@ -187,6 +188,20 @@ impl Balancer {
         }
     }
 
+    pub(super) fn declare_process_dead(&mut self, now: Time, worker: SocketAddrV4, cause: Cause) {
+        let member = self.members.by_address.get(&worker);
+        for incarnation in member.map(Member::incarnations).unwrap_or_default() {
+            self.declare_dead(
+                now,
+                Owner {
+                    worker,
+                    incarnation,
+                },
+                cause,
+            );
+        }
+    }
+
     pub(super) fn declare_dead(&mut self, now: Time, owner: Owner, cause: Cause) {
         if self.members.deaths.insert(owner, now).is_some() {
             return;
@@ -208,6 +223,7 @@ impl Balancer {
         if let Some(doubt) = &mut member.doubt {
             doubt.silence.remove(&owner.incarnation);
         }
+        member.former.retain(|it| *it != owner.incarnation);
         let present = member.incarnation() == Some(owner.incarnation);
         let report = member.report.take_if(|_| present);
         let settled = member.doubt.take_if(|doubt| doubt.silence.is_empty());

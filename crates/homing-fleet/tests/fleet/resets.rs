@@ -196,6 +196,28 @@ fn a_gap_between_two_silences_counts_though_the_only_balancer_is_paused_through_
 }
 
 #[test]
+fn a_death_covers_the_incarnation_that_a_worker_left_after_a_long_silence() {
+    for stops in [false, true] {
+        let mut rig = Rig::busy(1, 2, 6);
+        rig.phones_of(0);
+        rig.phones.iter_mut().for_each(|phone| phone.every = None);
+        rig.cut_off([balancer(0)]);
+        rig.run(secs(12));
+        rig.heal();
+        rig.run(secs(2));
+        assert!(rig.deaths().is_empty());
+        if stops {
+            rig.workers[0].core.drain(rig.now, ms(100));
+        } else {
+            rig.workers[0].life = Life::Killed;
+        }
+        rig.run(ms(1200));
+        let died = |(_, event): &&(_, _)| matches!(event, homing_fleet::Event::Died { .. });
+        assert_eq!(rig.events.iter().filter(died).count(), 2);
+    }
+}
+
+#[test]
 fn an_unanswered_worker_sends_200_signs_a_second_and_only_if_it_has_sessions() {
     for (balancers, phones, expected) in [(2, 1, 200), (8, 1, 200), (2, 0, 0)] {
         let mut rig = Rig::busy(balancers, 1, phones);
