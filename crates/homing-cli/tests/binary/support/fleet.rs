@@ -1,5 +1,6 @@
 //! Runs `homing up` and acts on its nodes through what `fleet.json` says of them.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -79,14 +80,14 @@ pub struct Fleet {
 }
 
 struct Processes {
-    children: Vec<Child>,
+    children: RefCell<Vec<Child>>,
     dir: TempDir,
 }
 
 impl Fleet {
     pub async fn up(args: &[&str]) -> Self {
         let mut processes = Processes {
-            children: Vec::new(),
+            children: RefCell::default(),
             dir: TempDir::new().unwrap(),
         };
         let dir = processes.dir.path().to_owned();
@@ -100,7 +101,7 @@ impl Fleet {
         let path = dir.join("fleet.json");
         until("fleet.json", async || {
             assert_eq!(
-                processes.children[0].try_wait().unwrap(),
+                processes.children.get_mut()[0].try_wait().unwrap(),
                 None,
                 "`up` exited"
             );
@@ -131,14 +132,20 @@ impl Fleet {
 
     pub async fn kill(&self, node: &Node) {
         node.signal(Signal::SIGKILL);
-        until("the node's death", async || !node.is_running()).await;
+        until("the node's death", async || {
+            // One that was started again lingers until it is waited for.
+            let mut children = self.processes.children.borrow_mut();
+            children.iter_mut().for_each(|child| drop(child.try_wait()));
+            !node.is_running()
+        })
+        .await;
     }
 
     /// Gives the new process's ID.
     pub fn spawn(&mut self, node: &Node) -> i32 {
         self.processes
             .spawn(Command::new(&node.argv[0]).args(&node.argv[1..]));
-        self.processes.children.last().unwrap().id() as i32
+        self.processes.children.get_mut().last().unwrap().id() as i32
     }
 
     pub async fn start_again(&mut self, node: &Node) {
@@ -177,7 +184,7 @@ impl Fleet {
     }
 
     pub fn up_process(&mut self) -> &mut Child {
-        &mut self.processes.children[0]
+        &mut self.processes.children.get_mut()[0]
     }
 }
 
@@ -198,7 +205,7 @@ impl Processes {
             .open(path)
             .unwrap();
         command.stdout(log.try_clone().unwrap()).stderr(log);
-        self.children.push(command.spawn().unwrap());
+        self.children.get_mut().push(command.spawn().unwrap());
     }
 
     fn log(&self) -> String {
@@ -211,7 +218,7 @@ impl Drop for Processes {
         if std::thread::panicking() {
             eprintln!("the fleet's log:\n{}", self.log());
         }
-        for child in &mut self.children {
+        for child in self.children.get_mut() {
             let _ = child.kill();
             let _ = child.wait();
         }

@@ -9,7 +9,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::UdpSocket;
 
-use super::{ONE_OF_EACH, flips, keys, range, receive, secrets, tunnel};
+use super::load::{self, Load, Traffic};
+use super::{flips, keys, range, receive, secrets, tunnel};
 use crate::support::fleet::Node;
 use crate::support::{Fleet, Role, stock, until, within};
 
@@ -25,10 +26,9 @@ struct Recorder {
 }
 
 impl Recorder {
-    /// Takes the place of the fleet's backend, and returns once the balancer hears it.
+    /// Takes the place of a dead backend, and returns once the balancer hears it.
     async fn join(fleet: &Fleet, balancer: &Node, backend: &Node) -> Self {
-        fleet.kill(backend).await;
-        until("the verdict", async || fleet.log().contains("is gone")).await;
+        let others = balancer.metric(HEARD).await;
         let chain = CertificateDer::from_pem_file(fleet.dir().join("server.pem")).unwrap();
         let key = PrivateKeyDer::from_pem_file(fleet.dir().join("server.key")).unwrap();
         let server = homing::tls::server_config(vec![chain], key, stock::ALPN).unwrap();
@@ -41,7 +41,7 @@ impl Recorder {
             received: Vec::new(),
         };
         within("some heartbeats", async {
-            while recorder.received.len() < 5 || balancer.metric(HEARD).await == 0.0 {
+            while recorder.received.len() < 5 || balancer.metric(HEARD).await == others {
                 recorder.turn().await;
             }
         })
@@ -122,7 +122,18 @@ async fn assert_refused(node: &Node, datagrams: impl Iterator<Item = Vec<u8>>) -
 
 #[tokio::test]
 async fn a_tunnel_packet_with_a_wrong_mac_has_no_effect() {
-    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+    send_wrong_macs(Traffic::None).await;
+}
+
+#[tokio::test]
+#[ignore = "is timed: run scenarios/fleet/run"]
+async fn wrong_macs_under_load() {
+    send_wrong_macs(Traffic::Standard).await;
+}
+
+async fn send_wrong_macs(traffic: Traffic) {
+    let fleet = load::fleet(1, 1, 1).await;
+    let load = Load::start(&fleet, traffic, 1).await;
     let [balancer, backend] = &fleet.manifest.nodes[..] else {
         unreachable!()
     };
@@ -150,8 +161,10 @@ async fn a_tunnel_packet_with_a_wrong_mac_has_no_effect() {
         }
     }
     assert!(phone.try_recv(&mut [0; 100]).is_err());
-    assert_eq!(backend.metric("homing_received_packets_total").await, 0.0);
-    assert_eq!(balancer.metric("homing_forwarded_packets_total").await, 0.0);
+    if traffic == Traffic::None {
+        assert_eq!(backend.metric("homing_received_packets_total").await, 0.0);
+        assert_eq!(balancer.metric("homing_forwarded_packets_total").await, 0.0);
+    }
     assert!(!fleet.log().contains("key epoch"));
     println!("{count} tunnel packets with a wrong MAC had no effect");
 
@@ -159,15 +172,35 @@ async fn a_tunnel_packet_with_a_wrong_mac_has_no_effect() {
     phone.send_to(&true_one, tunnel(balancer)).await.unwrap();
     assert_eq!(receive(&phone).await, payload);
     until("the epoch", async || fleet.log().contains("key epoch 3")).await;
+    load.assert_unharmed().await;
 }
 
 #[tokio::test]
 async fn a_heartbeat_that_is_altered_or_replayed_revives_nothing_and_kills_nothing() {
-    let mut fleet = Fleet::echoing(ONE_OF_EACH).await;
+    replay_heartbeats(Traffic::None).await;
+}
+
+#[tokio::test]
+#[ignore = "is timed: run scenarios/fleet/run"]
+async fn replayed_heartbeats_under_load() {
+    replay_heartbeats(Traffic::Standard).await;
+}
+
+async fn replay_heartbeats(traffic: Traffic) {
+    // The load has a backend of its own.
+    let others = u8::from(traffic == Traffic::Standard);
+    let mut fleet = load::fleet(1, 1 + others, 1).await;
     let (balancer, backend) = (
         &fleet.nodes(Role::Balancer)[0],
         &fleet.nodes(Role::Backend)[0],
     );
+    let is_unheard = async || balancer.metric(HEARD).await == f64::from(others);
+    fleet.kill(backend).await;
+    until("the verdict", async || {
+        fleet.log().contains("is gone") && is_unheard().await
+    })
+    .await;
+    let load = Load::start(&fleet, traffic, 1).await;
     let mut recorder = Recorder::join(&fleet, balancer, backend).await;
     let deaths = |fleet: &Fleet| fleet.log().matches("is gone").count();
 
@@ -183,7 +216,7 @@ async fn a_heartbeat_that_is_altered_or_replayed_revives_nothing_and_kills_nothi
     socket.send_to(&goodbye, tunnel(balancer)).await.unwrap();
     drop(socket);
     until("its death", async || {
-        deaths(&fleet) == 2 && balancer.metric(HEARD).await == 0.0
+        deaths(&fleet) == 2 && is_unheard().await
     })
     .await;
 
@@ -199,7 +232,7 @@ async fn a_heartbeat_that_is_altered_or_replayed_revives_nothing_and_kills_nothi
     };
     for _ in 0..35 {
         replay(&sent, balancer).await;
-        assert_eq!(balancer.metric(HEARD).await, 0.0);
+        assert!(is_unheard().await);
     }
 
     fleet.start_again(backend).await;
@@ -212,4 +245,5 @@ async fn a_heartbeat_that_is_altered_or_replayed_revives_nothing_and_kills_nothi
     }
     assert_eq!(deaths(&fleet), 2);
     println!("{altered} altered goodbyes and {replays} replayed heartbeats had no effect");
+    load.assert_unharmed().await;
 }

@@ -1,17 +1,19 @@
 //! What an ID draws from real nodes, when it is misdirected, altered, made up or retired.
 
 use std::net::{SocketAddr, SocketAddrV4};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use homing_fleet::View;
 use homing_route::tunnel::{Header, Kind};
 use homing_route::{ID_LEN, Id, LABELS, MIN_SHORT_LEN, Owner};
+use homing_sim::check::Node::Backend;
 use homing_udp::{Envelope, Options, SendBatch, Socket};
 use tokio::net::UdpSocket;
 
+use super::load::{self, Load, Traffic};
 use super::phone::Phone;
-use super::{INVALID_ID, ONE_OF_EACH, flips, keys, mint, packet, receive, secrets, tunnel};
-use crate::support::{Conditions, Fleet, Nat, Role, any_port, stock, until};
+use super::{INVALID_ID, flips, keys, mint, packet, receive, secrets, tunnel};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, stock, until, within};
 
 const FORWARDED: &str = "homing_forwarded_packets_total{to=\"backend\"}";
 
@@ -66,8 +68,21 @@ impl Sender<'_> {
 
 #[tokio::test]
 async fn no_reply_holds_a_live_token_wherever_its_id_goes_and_whatever_bit_flips() {
-    let mut fleet =
-        Fleet::echoing(&["--balancers", "1", "--backends", "3", "--threads", "2"]).await;
+    misdirect_live_ids(Traffic::None).await;
+}
+
+#[tokio::test]
+#[ignore = "is timed: run scenarios/fleet/run"]
+async fn misdirected_live_ids_under_load() {
+    misdirect_live_ids(Traffic::Standard).await;
+}
+
+async fn misdirect_live_ids(traffic: Traffic) {
+    let mut fleet = load::fleet(1, 3, 2).await;
+    if traffic == Traffic::Standard {
+        load::number_backends(&mut fleet).await;
+    }
+    let load = Load::start(&fleet, traffic, 3).await;
     let (phone, keys) = (Phone::connect(&fleet).await, keys(&fleet, secrets(&fleet)));
     let decode = |id: &[u8; ID_LEN]| keys.id_keys().decode(id, keys.range()).unwrap().id;
     let owner = decode(&phone.ids[&1].0).owner;
@@ -104,8 +119,10 @@ async fn no_reply_holds_a_live_token_wherever_its_id_goes_and_whatever_bit_flips
         }
         sender.try_all(None, owner.worker, &packets).await;
         for index in (0..3).filter(|index| *index != own && life == 0) {
+            load.killing(Backend(index as u32));
             fleet.kill(&backends[index]).await;
             fleet.start_again(&backends[index]).await;
+            load.is_back(Backend(index as u32));
         }
     }
     let holds_a_token = |reply: &Vec<u8>| {
@@ -119,6 +136,8 @@ async fn no_reply_holds_a_live_token_wherever_its_id_goes_and_whatever_bit_flips
         phone.ids.len(),
         sender.replies.len()
     );
+
+    load.assert_unharmed().await;
 
     // Once the owner is dead, the same ID does draw its token.
     fleet.kill(&backends[own]).await;
@@ -135,17 +154,17 @@ async fn no_reply_holds_a_live_token_wherever_its_id_goes_and_whatever_bit_flips
 
 #[tokio::test]
 async fn a_million_random_ids_do_not_route() {
-    send_random_ids(1_000_000).await;
+    send_random_ids(1_000_000, Traffic::None).await;
 }
 
 #[tokio::test]
 #[ignore = "takes minutes: run scenarios/fleet/run"]
 async fn a_billion_random_ids_do_not_route() {
-    send_random_ids(1_000_000_000).await;
+    send_random_ids(1_000_000_000, Traffic::Standard).await;
 }
 
-async fn send_random_ids(count: u64) {
-    let mut fleet = Fleet::echoing(ONE_OF_EACH).await;
+async fn send_random_ids(count: u64, traffic: Traffic) {
+    let mut fleet = load::fleet(1, 1, 1).await;
     let (mut balancer, backend) = (
         fleet.nodes(Role::Balancer).remove(0),
         &fleet.nodes(Role::Backend)[0],
@@ -165,14 +184,16 @@ async fn send_random_ids(count: u64) {
     ]);
     fleet.start_again(&balancer).await;
 
+    let load = Load::start(&fleet, traffic, 1).await;
+    // No more are under way than the balancer's socket holds, so each must be counted as invalid.
+    let batches = if traffic == Traffic::Standard { 32 } else { 1 };
+
     let socket = Socket::bind(any_port(), Options::default()).unwrap();
     let (mut batch, mut rng) = (SendBatch::new(), fastrand::Rng::with_seed(count));
     let (to, began) = (Envelope::to(fleet.manifest.public), Instant::now());
     let mut sent = 0;
-    // What the balancer's socket has no room for is sent afresh, and does not count.
-    while (balancer.metric(INVALID_ID).await as u64) < count {
-        assert!(sent < 50 * count, "the balancer takes almost nothing");
-        for _ in 0..64 {
+    while sent < count {
+        for _ in 0..batches {
             for _ in 0..1024 {
                 let packet = batch.space(MIN_SHORT_LEN);
                 // Any other first byte would be refused before the cipher.
@@ -182,15 +203,21 @@ async fn send_random_ids(count: u64) {
             }
             sent += socket.send(&mut batch).datagrams;
         }
+        within("each to be dropped", async {
+            while balancer.metric(INVALID_ID).await as u64 != sent {}
+        })
+        .await;
     }
-    assert_eq!(balancer.metric(FORWARDED).await, 0.0);
     assert_eq!(balancer.metric("homing_resets_total").await, 0.0);
-    assert_eq!(backend.metric("homing_received_packets_total").await, 0.0);
+    if traffic == Traffic::None {
+        assert_eq!(balancer.metric(FORWARDED).await, 0.0);
+        assert_eq!(backend.metric("homing_received_packets_total").await, 0.0);
+    }
     println!(
-        "{} random IDs of {sent} sent were read and dropped in {:.0?}; none routed",
-        balancer.metric(INVALID_ID).await,
+        "{sent} random IDs were read and dropped in {:.0?}; none routed",
         began.elapsed()
     );
+    load.assert_unharmed().await;
 
     // An ID under the fleet's key does route.
     let owner = Owner {
@@ -198,17 +225,31 @@ async fn send_random_ids(count: u64) {
         incarnation: 0,
     };
     let id = mint(&keys(&fleet, secrets(&fleet)), &Id { owner, counter: 0 });
-    until("a true ID", async || {
-        batch.push(to, &[&packet(&id)]);
-        socket.send(&mut batch);
-        balancer.metric(FORWARDED).await > 0.0
-    })
-    .await;
+    let phone = super::socket().await;
+    phone
+        .send_to(&packet(&id), fleet.manifest.public)
+        .await
+        .unwrap();
+    assert!(
+        receive(&phone).await.len() < packet(&id).len(),
+        "its worker resets it"
+    );
 }
 
 #[tokio::test]
 async fn a_session_outlives_twenty_rotations_and_a_new_secret_and_its_old_ids_do_not() {
-    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+    retire_keys(Traffic::None).await;
+}
+
+#[tokio::test]
+#[ignore = "is timed: run scenarios/fleet/run"]
+async fn twenty_rotations_and_a_new_secret_under_load() {
+    retire_keys(Traffic::Standard).await;
+}
+
+async fn retire_keys(traffic: Traffic) {
+    let fleet = load::fleet(1, 1, 1).await;
+    let load = Load::start(&fleet, traffic, 1).await;
     let balancer = &fleet.nodes(Role::Balancer)[0];
     let nat = Nat::start(fleet.manifest.public, Conditions::default()).await;
     let session = stock::session_at(&stock::endpoint(&fleet), nat.address).await;
@@ -232,6 +273,10 @@ async fn a_session_outlives_twenty_rotations_and_a_new_secret_and_its_old_ids_do
     let succeeds = async |command| fleet.homing(&["keys", command]).await.status.success();
     assert!(succeeds("new-secret").await);
     fleet.reload("reloaded").await;
+    if traffic == Traffic::Standard {
+        // A worker moves 50 sessions a second to the new secret.
+        tokio::time::sleep(Duration::from_secs(100)).await;
+    }
     until("the old secret's end", async || {
         succeeds("retire-secret").await
     })
@@ -244,6 +289,7 @@ async fn a_session_outlives_twenty_rotations_and_a_new_secret_and_its_old_ids_do
     .await;
     stock::echo(&session, 1000).await;
     assert_dropped(&under_the_first_secret, 1.0).await;
+    load.assert_unharmed().await;
 }
 
 pub async fn rotate(fleet: &Fleet) {

@@ -1,8 +1,10 @@
 //! Real nodes under forged IDs, replayed heartbeats and repeated restarts. `scenarios/fleet/run`
-//! runs the full sizes.
+//! runs the full sizes, beside the standard load.
 
 mod heartbeats;
 mod ids;
+mod load;
+mod memory;
 mod phone;
 mod restarts;
 
@@ -16,7 +18,6 @@ use tokio::net::UdpSocket;
 use crate::support::fleet::Node;
 use crate::support::{Fleet, any_port};
 
-const ONE_OF_EACH: &[&str] = &["--balancers", "1", "--backends", "1", "--threads", "1"];
 const INVALID_ID: &str = "homing_dropped_packets_total{reason=\"invalid_id\"}";
 
 fn tunnel(node: &Node) -> SocketAddr {

@@ -9,33 +9,43 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use tokio::process::Command;
 
-use super::ONE_OF_EACH;
+use super::load::{self, ANY_BALANCER, Load, Traffic};
 use super::phone::Phone;
 use crate::support::fleet::Node;
-use crate::support::{Fleet, Role, stock, until};
+use crate::support::{Fleet, Role, stock, until, within};
 
 /// Debian's `libfaketime`. The loader fills in `$LIB`.
 const FAKETIME: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
 #[tokio::test]
 async fn ten_restarts_from_one_disk_repeat_no_id_or_token() {
-    restart(10, false).await;
+    restart(10, false, Traffic::None).await;
 }
 
 #[tokio::test]
 #[ignore = "needs libfaketime: run scenarios/fleet/run"]
 async fn a_thousand_restarts_from_one_disk_with_a_frozen_clock_repeat_no_id_or_token() {
-    restart(1000, true).await;
+    restart(1000, true, Traffic::Standard).await;
 }
 
-async fn restart(times: usize, frozen: bool) {
-    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+async fn restart(times: usize, frozen: bool, traffic: Traffic) {
+    let fleet = load::fleet(1, 2, 1).await;
     let backend = &fleet.nodes(Role::Backend)[0];
     let state = state_of(&fleet, backend);
     until("the state file", async || !files(&state).is_empty()).await;
     fleet.kill(backend).await;
     let old_disk = files(&state);
     assert!(!old_disk.is_empty());
+    until("the verdict", async || fleet.log().contains("is gone")).await;
+    // The load is on the other backend, since one whose clock stands still cannot serve.
+    let load = Load::start(&fleet, traffic, 1).await;
+    let keys = super::keys(&fleet, super::secrets(&fleet));
+    let is_its = |phone: &Phone| {
+        let decoded = keys
+            .id_keys()
+            .decode(&phone.session.first_id(), keys.range());
+        super::tunnel(backend) == decoded.unwrap().id.owner.worker.into()
+    };
 
     let today = time::OffsetDateTime::now_utc().date();
     let (mut ids, mut tokens, mut readings) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
@@ -54,7 +64,15 @@ async fn restart(times: usize, frozen: bool) {
         let started = backend.metric("homing_config_loaded_timestamp_seconds");
         readings.insert(started.await.to_bits());
 
-        let phone = Phone::connect(&fleet).await;
+        let phone = within("a session with it", async {
+            loop {
+                let phone = Phone::connect(&fleet).await;
+                if is_its(&phone) {
+                    break phone;
+                }
+            }
+        })
+        .await;
         assert!(ids.insert(phone.session.first_id().to_vec()));
         for (id, token) in phone.ids.into_values() {
             assert!(ids.insert(id.to_vec()) && tokens.insert(token));
@@ -67,12 +85,13 @@ async fn restart(times: usize, frozen: bool) {
         ids.len(),
         tokens.len()
     );
+    load.assert_unharmed().await;
 }
 
 #[tokio::test]
 #[ignore = "is timed: run scenarios/fleet/run"]
 async fn balancers_serve_within_a_second_whatever_their_disk() {
-    let mut fleet = Fleet::echoing(&["--threads", "1"]).await;
+    let mut fleet = load::fleet(2, 2, 1).await;
     let (mut balancers, session) = (fleet.nodes(Role::Balancer), stock::session(&fleet).await);
     let states: Vec<_> = balancers.iter().map(|it| state_of(&fleet, it)).collect();
     until("a state file", async || !files(&states[0]).is_empty()).await;
@@ -80,9 +99,11 @@ async fn balancers_serve_within_a_second_whatever_their_disk() {
     for _ in 0..3 {
         super::ids::rotate(&fleet).await;
     }
+    let load = Load::start(&fleet, Traffic::Standard, 2).await;
     let mut slowest = Duration::ZERO;
     for disk in [None, Some(old_disk), Some(Disk::new())] {
         for count in [1, 2] {
+            load.killing(ANY_BALANCER);
             for (balancer, state) in balancers[..count].iter().zip(&states) {
                 balancer.signal(Signal::SIGKILL);
                 until("its death", async || balancer.get("/ready").await.is_none()).await;
@@ -96,11 +117,15 @@ async fn balancers_serve_within_a_second_whatever_their_disk() {
                 until("its return", async || balancer.is_ready().await).await;
             }
             slowest = slowest.max(began.elapsed());
+            load.is_back(ANY_BALANCER);
             stock::echo(&session, 1000).await;
+            // Long enough for the checkers to hold the balancers to account.
+            tokio::time::sleep(Duration::from_secs(3)).await;
         }
     }
     println!("the slowest of six restarts served after {slowest:.0?}");
     assert!(slowest < Duration::from_secs(1));
+    load.assert_unharmed().await;
 }
 
 type Disk = Vec<(std::ffi::OsString, Vec<u8>)>;
