@@ -1,5 +1,5 @@
 //! The least that any server on a UDP socket spends on an upload: receiving each datagram,
-//! removing its protection and checksumming it. It sends nothing, and keeps no session.
+//! removing its protection, checksumming it, and acknowledging each burst. It keeps no session.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -18,7 +18,9 @@ use crate::{process, servers};
 const KEY: [u8; 16] = [7; 16];
 const HEADER_LEN: usize = 20;
 const CONTENT_LEN: usize = work::DATAGRAM as usize - HEADER_LEN - 16;
-const BURST: usize = 32;
+/// A photo of 250 kB takes five flights of slow start, of 38 datagrams on average.
+const BURST: usize = 38;
+const ACK_LEN: usize = 40;
 /// Datagrams sent and not yet read, over all senders: 16 uploads with a burst each.
 const WINDOW: usize = 16 * BURST;
 const NAP: Duration = Duration::from_micros(20);
@@ -40,8 +42,9 @@ fn measure(options: &Options, runs: bool) -> Result<f64> {
     datagram.extend(tag.as_ref());
     let (unread, over) = (AtomicUsize::new(0), AtomicBool::new(false));
     let send = |socket: Socket| {
-        let mut batch = SendBatch::new();
+        let (mut batch, mut acknowledgements) = (SendBatch::new(), RecvBatch::new(64));
         while !over.load(Relaxed) {
+            let _ = socket.recv(&mut acknowledgements);
             if unread.load(Relaxed) >= WINDOW {
                 thread::sleep(NAP);
                 continue;
@@ -72,7 +75,7 @@ fn measure(options: &Options, runs: bool) -> Result<f64> {
 fn receive(socket: &Socket, slots: usize, unread: &AtomicUsize, lasts: Duration) -> Result<f64> {
     let (key, mut batch) = (packet_key()?, RecvBatch::new(slots));
     let header_key = quic::HeaderProtectionKey::new(&quic::AES_128, &KEY)?;
-    let (mut receipt, mut total) = (Receipt::default(), 0);
+    let (mut receipt, mut total, mut replies) = (Receipt::default(), 0, SendBatch::new());
     let own_cpu = || process::task_cpu("/proc/thread-self".as_ref());
     let (start, before) = (Instant::now(), own_cpu()?);
     while start.elapsed() < lasts {
@@ -85,7 +88,13 @@ fn receive(socket: &Socket, slots: usize, unread: &AtomicUsize, lasts: Duration)
             std::hint::black_box(header_key.new_mask(&sealed[..16])?);
             receipt.add(key.open_in_place(nonce(), Aad::from(header), sealed)?);
             count += 1;
+            if (total + count) % BURST == 0 {
+                // Lengths that rise keep GSO from joining what would go to different phones.
+                let len = ACK_LEN + replies.len();
+                replies.push(Envelope::to(datagram.from), &[&NOISE[..len]]);
+            }
         }
+        socket.send(&mut replies);
         unread.fetch_sub(count, Relaxed);
         total += count;
     }

@@ -15,6 +15,7 @@ use crate::table::Row;
 /// Sessions opened before memory is first read, so that buffers of fixed size are not counted.
 const WARM_UP: usize = 256;
 pub const ECHOES_AT_ONCE: usize = 512;
+pub const UPLOADS_AT_ONCE: usize = 16;
 
 #[derive(Args)]
 pub struct Options {
@@ -107,7 +108,7 @@ pub fn run(
             ("Upload, µs per MB", false),
             ("... sent with GSO, µs per MB", true),
         ] {
-            let phase = run.flat_out(Work::Upload { runs }, 16);
+            let phase = run.flat_out(Work::Upload { runs }, UPLOADS_AT_ONCE);
             let tally = run.cost(label, phase)?;
             let name = if runs { "with GSO" } else { "without" };
             (run.record)(

@@ -1,4 +1,4 @@
-//! Compares the cost of a saturated echo on two servers.
+//! Compares the cost of the same work on two servers.
 //!
 //! A virtual machine's speed drifts by a quarter within seconds. So both stay up, and are timed in
 //! turns.
@@ -9,19 +9,24 @@ use anyhow::Result;
 
 use crate::identity::Identity;
 use crate::load::{Load, Pace, Phase, Work};
-use crate::measure::{ECHOES_AT_ONCE, Options};
+use crate::measure::{ECHOES_AT_ONCE, Options, UPLOADS_AT_ONCE};
 use crate::process::Process;
 use crate::servers::Stack;
 use crate::table::Row;
 
 const SESSIONS: [usize; 2] = [5_000, 50_000];
 const TURNS: usize = 8;
+const ECHO: (Work, usize) = (Work::Echo, ECHOES_AT_ONCE);
 
 struct Subject {
     server: Process,
     load: Load,
+}
+
+#[derive(Default)]
+struct Spent {
     cpu: Duration,
-    echoes: f64,
+    units: f64,
     datagrams: usize,
 }
 
@@ -31,19 +36,15 @@ pub fn growth(
     options: &Options,
     record: &mut dyn FnMut(Row, f64),
 ) -> Result<()> {
-    let subjects = time(
-        identity,
-        options,
-        SESSIONS.map(|count| (Stack::Homing, count)),
-        record,
-    )?;
-    for (sessions, subject) in SESSIONS.iter().zip(&subjects) {
+    let mut pair = start(identity, options, SESSIONS.map(|it| (Stack::Homing, it)))?;
+    let spent = time(&mut pair, ECHO, options, record)?;
+    for (sessions, spent) in SESSIONS.iter().zip(&spent) {
         let row = Row::Note(format!("Echo, saturated, {sessions} sessions, µs"));
-        record(row, subject.micros_an_echo());
+        record(row, spent.micros_each());
         let row = Row::Note(format!("... datagrams received per echo, of {sessions}"));
-        record(row, subject.datagrams as f64 / subject.echoes);
+        record(row, spent.datagrams as f64 / spent.units);
     }
-    let [few, many] = subjects.map(|subject| subject.micros_an_echo());
+    let [few, many] = spent.map(|spent| spent.micros_each());
     record(
         Row::Note("... the larger over the smaller".into()),
         many / few,
@@ -58,28 +59,58 @@ pub fn beside(
     record: &mut dyn FnMut(Row, f64),
 ) -> Result<()> {
     let pair = [Stack::Homing, peer].map(|stack| (stack, options.sessions));
-    let [ours, theirs] = time(identity, options, pair, record)?.map(|it| it.micros_an_echo());
-    record(Row::Note("Echo, saturated, in turns, µs".into()), theirs);
-    record(Row::Note("... homing over it".into()), ours / theirs);
+    let mut pair = start(identity, options, pair)?;
+    let upload = |runs| (Work::Upload { runs }, UPLOADS_AT_ONCE);
+    for (name, work) in [
+        ("a saturated echo", ECHO),
+        ("a MB", upload(false)),
+        ("a MB with GSO", upload(true)),
+    ] {
+        let [ours, theirs] = time(&mut pair, work, options, record)?.map(|it| it.micros_each());
+        record(Row::Note(format!("In turns, µs for {name}")), theirs);
+        record(
+            Row::Note(format!("... homing over it, {name}")),
+            ours / theirs,
+        );
+    }
     Ok(())
 }
 
-fn time(
+fn start(
     identity: &Identity,
     options: &Options,
     pair: [(Stack, usize); 2],
-    record: &mut dyn FnMut(Row, f64),
 ) -> Result<[Subject; 2]> {
     let [first, second] =
         pair.map(|(stack, count)| Subject::start(stack, identity, options, count));
-    let mut subjects = [first?, second?];
+    Ok([first?, second?])
+}
+
+fn time(
+    pair: &mut [Subject; 2],
+    (work, at_once): (Work, usize),
+    options: &Options,
+    record: &mut dyn FnMut(Row, f64),
+) -> Result<[Spent; 2]> {
+    let mut spent = <[Spent; 2]>::default();
     for turn in 0..2 * TURNS {
-        let unanswered = subjects[turn % 2].saturate(options.phase_length() / 2)?;
-        if unanswered > 0 {
-            record(Row::Note("In turns: unanswered".into()), unanswered as f64);
+        let (subject, spent) = (&mut pair[turn % 2], &mut spent[turn % 2]);
+        let before = subject.server.cpu()?;
+        let tally = subject.load.run(Phase {
+            work,
+            pace: Pace::AtOnce(at_once),
+            lasts: options.phase_length() / 2,
+            count: usize::MAX,
+        })?;
+        spent.cpu += subject.server.cpu()? - before;
+        spent.units += tally.units;
+        spent.datagrams += tally.datagrams_to_server;
+        if tally.unanswered > 0 {
+            let row = Row::Note("In turns: unanswered".into());
+            record(row, tally.unanswered as f64);
         }
     }
-    Ok(subjects)
+    Ok(spent)
 }
 
 impl Subject {
@@ -100,31 +131,12 @@ impl Subject {
                 count: sessions,
             })?;
         }
-        Ok(Self {
-            server,
-            load,
-            cpu: Duration::ZERO,
-            echoes: 0.0,
-            datagrams: 0,
-        })
+        Ok(Self { server, load })
     }
+}
 
-    /// Returns how many echoes went unanswered.
-    fn saturate(&mut self, lasts: Duration) -> Result<usize> {
-        let before = self.server.cpu()?;
-        let tally = self.load.run(Phase {
-            work: Work::Echo,
-            pace: Pace::AtOnce(ECHOES_AT_ONCE),
-            lasts,
-            count: usize::MAX,
-        })?;
-        self.cpu += self.server.cpu()? - before;
-        self.echoes += tally.units;
-        self.datagrams += tally.datagrams_to_server;
-        Ok(tally.unanswered)
-    }
-
-    fn micros_an_echo(&self) -> f64 {
-        self.cpu.as_secs_f64() * 1e6 / self.echoes
+impl Spent {
+    fn micros_each(&self) -> f64 {
+        self.cpu.as_secs_f64() * 1e6 / self.units
     }
 }
