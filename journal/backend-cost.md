@@ -127,6 +127,31 @@ Larger pieces would spare the courier most of those switches, and let each uploa
 - **Larger datagrams.** Homing's client already reaches 1,400 bytes, and the tunnel's header takes 50 of the 72 that a 1,500-byte link has left.
 - **Another cipher library.** On Zen 3 quiche runs the same main loop as `ring`. On Zen 5 it runs an AVX-512 one, which `ring` lacks.
 
+## The fourth round: is half of quiche's upload there to be had?
+
+Uploads were timed in turns, as echoes already were. That narrowed the ratio's range from about ±0.15 to ±0.04. The floor had sent nothing, though a
+photo's slow start needs an acknowledgement for each flight, so it now sends one for every 38 datagrams.
+
+On a shared Zen 5 guest, one datagram at a time, Homing took 0.81 of quiche's 1.46 ms a megabyte, and the floor 0.74 ms: the goal itself. `recvmmsg` had 56% of
+Homing's time and `sendmmsg` 6%. Its batches were full, at about 60 datagrams a call. Most of that time is cache misses on buffers that another core filled,
+and 4% is interrupts that ask that core to free them.
+
+Each change below was timed in turns against the unchanged server. Where there is a range, it is of three rounds. The others are of one, good to about a tenth.
+
+| Change | One at a time | With GSO | Kept |
+|---|---|---|---|
+| None | 0.98 (0.97-1.04) | 0.99 (0.94-1.05) | |
+| Not reading ECN | 0.90 (0.86-1.00) | 1.02 (0.90-1.04) | No: RFC 9000 §13.4.1 asks for it, and a fleet's worker already does without |
+| aws-lc's AVX-512 cipher, at 160 ns a packet against `ring`'s 208 | 0.93 (0.87-1.03) | 0.89 (0.87-1.08) | No: within the ranges, and on Zen 3 it is a third slower, so it would need a choice by processor |
+| No beat; a beat of 3 ms | 1.20; 1.03 | 0.94; 1.00 | No |
+| Reading 16 datagrams a call; 256 | 1.00; 1.11 | 1.06; 1.00 | No |
+
+The first two together would give about 0.7 of quiche. We had guessed that ECN cost 3%, from its own functions in the profile. It seems to cost more, perhaps by
+touching one more of the buffer's cache lines. We had also guessed that decrypting straight into the stream would pay, which aws-lc can do. In a loop, the copy
+after `ring` cost 1 ns while the bytes were in the first cache.
+
+Under Pelican's real traffic the profile is flat: waking 15%, sending 19%, receiving 8%, and no function of ours over 3%.
+
 ## Scaling
 
 With quinn's clients and a real balancer, eight workers did 3.7 times one's work, and were 75% busy: the load filled the machine. Homing's own clients,

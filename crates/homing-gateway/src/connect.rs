@@ -61,7 +61,7 @@ async fn follow_route(client: &Client, server: SocketAddr) {
         if let Ok(source) = source_address(server)
             && source != current.map(|(address, _)| address)
         {
-            tracing::info!(?source, "the route to the server changed");
+            tracing::info!(?source, "using the system's current route to the server");
             if let Some((_, path)) = current {
                 client.path_lost(path);
             }
