@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from ..record.layout import text
 from .frames import HANDSHAKE, INITIAL
 from .record import FORGED, NEVER, Record
 from .sessions import Session, acknowledgements, each
@@ -82,16 +83,24 @@ def challenge_first(record: Record, verdict: Verdict) -> None:
                 )
 
 
+def on_the_wire(record: Record, outer: str) -> str:
+    name, _, port = outer.partition(":")
+    return text((record.layout.outside(name), int(port)))
+
+
 def services_see_proven_addresses(record: Record, verdict: Verdict) -> None:
     """P7: the PROXY header and x-forwarded-for hold a validated address of that phone"""
     proven = validated(record)
     seen = [(e.t, int(e.stream[4:8]), e.peer) for e in record["accepted"]]
     for event in record["web_served"]:
         host = {name.lower(): value for name, value in event.headers}["x-forwarded-for"]
-        seen.append((event.t, int(event.path.split("/")[1]), f"{host}:"))
+        anywhere = text((host, 0)).removesuffix("0")
+        seen.append((event.t, int(event.path.split("/")[1]), anywhere))
     for t, phone, peer in seen:
         addresses = (
-            path.outer for path in record.paths(phone) if path.outer.startswith(peer)
+            path.outer
+            for path in record.paths(phone)
+            if on_the_wire(record, path.outer).startswith(peer)
         )
         good = any(proven.get(address, NEVER) < t for address in addresses)
         verdict.require(
@@ -112,5 +121,5 @@ def old_replays_are_ignored(record: Record, verdict: Verdict) -> None:
     for event in record["replayed"]:
         age = event.t - first_seen.get(event.data, NEVER)
         if age > REPLAY_MEMORY + 0.1:
-            text = f"a replay {age:.1f} s old was answered {record.at(event.t)}"
-            verdict.require(event.outer not in replied, text)
+            fault = f"a replay {age:.1f} s old was answered {record.at(event.t)}"
+            verdict.require(event.outer not in replied, fault)

@@ -2,13 +2,12 @@
 
 import json
 
-from ..record.plan import ROTATE_SECONDS, ROTATIONS
+from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
 from .record import NEVER, Record, overlaps
 from .sessions import each
 from .verdict import Verdict
 
-KEYS_KEPT = 6
 NEWS_SPREADS = 2.0
 
 

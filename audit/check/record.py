@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace as Event
 
 from ..record import plan
+from ..record.layout import Layout
 from . import frames, ids, sessions
 from .sessions import Session, each
 
@@ -42,7 +43,8 @@ class Record:
                 event.data = bytes.fromhex(event.data)
             if hasattr(event, "stream"):
                 self.streams[event.stream][event.kind].append(event)
-        self.story: str = self["story"][0].name
+        title: str = self["story"][0].name
+        self.story, self.layout = title.partition("+")[0], Layout.parse(title)
         self.datagrams = [
             e for e in events if e.kind in (*FROM_PHONES, *FORGED, "down")
         ]

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from types import SimpleNamespace as Event
 from typing import NamedTuple
 
+from ..record.layout import public_port, text
 from .record import NEVER, Record, overlaps
 from .sessions import Packet, Session, acknowledgements, each
 from .verdict import Verdict
@@ -142,17 +143,17 @@ def routes(record: Record, verdict: Verdict, chosen: Choice) -> None:
         event = packet.event
         if not chosen(session, packet, age):
             continue
-        text = f"{event.balancer} lost packet {packet.number} of {session} {record.at(event.t)}"
+        loss = f"{event.balancer} lost packet {packet.number} of {session} {record.at(event.t)}"
         hosts = event.balancer, tunnels[event.balancer], session.owner.host
         if arrived:
             verdict.cases += 1
         elif search := relay_search(record, session, event):
-            what = f"{text}: finding a relay after the {search.cause.what}"
+            what = f"{loss}: finding a relay after the {search.cause.what}"
             verdict.in_time(search.cause.began, event.t, search.bound, what)
         elif record.overflowed(event.t, event.t, hosts):
-            verdict.excused.append(f"{text}, while a socket on its way overflowed")
+            verdict.excused.append(f"{loss}, while a socket on its way overflowed")
         else:
-            verdict.require(False, text)
+            verdict.require(False, loss)
 
 
 def any_balancer_routes(record: Record, verdict: Verdict) -> None:
@@ -231,6 +232,19 @@ def unready_without_a_backend(record: Record, verdict: Verdict) -> None:
                 ready > until - 0.2,
                 f"{start.node} was ready {record.at(ready)}, with no backend heard",
             )
+
+
+def replies_take_their_way(record: Record, verdict: Verdict) -> None:
+    """Replies: each comes from a public address, and through a balancer only without direct return"""
+    # A wildcard balancer that stands in for another sends from that one's address and its own port.
+    names = record.public.values()
+    publics = {text((name, public_port(other))) for name in names for other in names}
+    for event in record["down"]:
+        verdict.require(event.source in publics, f"a reply came from {event.source}")
+    count = record["replies_tunnelled"][0].count
+    verdict.require(
+        (count == 0) == record.layout.direct, f"balancers were given {count} replies"
+    )
 
 
 def isolated_is_unready(record: Record, verdict: Verdict) -> None:

@@ -14,6 +14,7 @@ from . import (
     routing,
     trials,
     uploads,
+    waits,
 )
 from .verdict import Check
 
@@ -29,6 +30,7 @@ ALWAYS = [
     identity.never_issued_twice,
     identity.unforgeable,
     identity.one_id_one_path,
+    routing.replies_take_their_way,
     addresses.no_amplifier,
     addresses.challenge_first,
     addresses.services_see_proven_addresses,
@@ -62,6 +64,7 @@ SUITES: dict[str, list[Check]] = {
         identity.dead_paths,
         keys.rotation,
         keys.secret_replacement,
+        waits.waits_no_longer,
         operations.bad_settings,
     ],
     "partitions": [
@@ -83,6 +86,7 @@ SUITES: dict[str, list[Check]] = {
         routing.retired_id_lingers,
         routing.unready_without_a_backend,
         keys.rotation,
+        waits.waits_no_longer,
         drains.draining,
         drains.no_session_in_a_drain,
         drains.reports_draining,
@@ -106,7 +110,18 @@ SUITES: dict[str, list[Check]] = {
         keys.secret_replacement,
         keys.dropped_keys_route_nothing,
         keys.state_is_kept,
+        waits.waits_no_longer,
         operations.closes_are_logged,
+    ],
+    "waits": [
+        *ALWAYS,
+        *FLOWING,
+        endings.dead_process,
+        keys.rotation,
+        keys.secret_replacement,
+        waits.waits_no_longer,
+        waits.idle_session_holds_its_secret,
+        waits.death_holds_its_key,
     ],
     "upgrade": [
         *ALWAYS,

@@ -13,11 +13,12 @@ from typing import NamedTuple
 
 from . import trials, watch
 from .fleet import Fleet
+from .layout import Layout
 from .node import CONFIG
 from .notes import note, note_lateness
-from .shell import must
+from .shell import counting_replies, must
 from .stories import STORIES
-from .stories.story import Stage, Story
+from .stories.story import Stage
 
 WIND_DOWN_SECONDS = 20
 
@@ -57,17 +58,25 @@ class Recorder:
         self.process.kill()
 
 
-async def record(story: Story, programs: Programs, full: bool) -> None:
+async def record(title: str, programs: Programs, full: bool) -> None:
+    story = STORIES[title.partition("+")[0]]
     for folder in ("sent", "syscalls", "tokens"):
         Path(folder).mkdir()
     phones = [replace(each, number=n) for n, each in enumerate(story.cast(full), 1)]
     Path("phones.json").write_text(json.dumps([asdict(phone) for phone in phones]))
     services = Recorder("services")
     replays = str(story.replays[full])
-    router = Recorder("router", sys.executable, "-m", "audit.record.router", replays)
+    router = Recorder(
+        "router", sys.executable, "-m", "audit.record.router", replays, title
+    )
     binary = programs.released_homing if story.starts_released else programs.homing
     fleet = Fleet(
-        binary, story.balancers, story.backends, story.overrides, story.threads
+        binary,
+        story.balancers,
+        story.backends,
+        story.overrides,
+        story.threads,
+        Layout.parse(title),
     )
     await fleet.create()
     for driver in (f"driver-{each.number}" for each in phones if each.app == "photos"):
@@ -77,9 +86,13 @@ async def record(story: Story, programs: Programs, full: bool) -> None:
     def announce() -> None:
         router.order(serving=[n.public for n in fleet.balancers if n.status == "ready"])
 
-    async with asyncio.TaskGroup() as group:
+    async with counting_replies(), asyncio.TaskGroup() as group:
         jobs = [watch.readiness(node, announce) for node in fleet.nodes]
-        jobs += [watch.memory(fleet), watch.starvation(fleet), watch.kernel_drops()]
+        jobs += [
+            watch.memory(fleet),
+            watch.starvation(fleet),
+            watch.kernel_drops(fleet),
+        ]
         watchers = [
             group.create_task(job) for job in [*jobs, note_lateness("director")]
         ]
@@ -111,7 +124,7 @@ async def record(story: Story, programs: Programs, full: bool) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=["short", "full"])
-    parser.add_argument("story", choices=[*STORIES, "trials"])
+    parser.add_argument("story", help="with any of +direct and +ipv6 after its name")
     for name in ("folder", *Programs._fields):
         parser.add_argument(name, type=os.path.abspath)
     options = parser.parse_args()
@@ -125,9 +138,7 @@ def main() -> None:
         if options.story == "trials":
             asyncio.run(trials.record(programs.homing))
         else:
-            asyncio.run(
-                record(STORIES[options.story], programs, options.mode == "full")
-            )
+            asyncio.run(record(options.story, programs, options.mode == "full"))
     sys.stdout = sys.__stdout__
 
 

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from . import plan
+from .layout import PREFIX, Layout, as_ipv6
 from .node import CONFIG, Node
 from .notes import note
 from .shell import http_get, must, run
@@ -14,7 +15,7 @@ from .shell import http_get, must, run
 SETTINGS = f"""
 [fleet]
 balancers = SEEDS
-backend_network = "127.0.2.0/24"
+backend_network = "NETWORK"
 [backend]
 drain = "{plan.DRAIN_SECONDS}s"
 [courier]
@@ -35,17 +36,34 @@ class Fleet:
         backends: int,
         overrides: list[str],
         threads: int,
+        layout: Layout,
     ) -> None:
         self.binary = binary
+        self.layout = layout
+        overrides = overrides + layout.overrides(balancers)
         self.balancers, self.backends = (
-            [Node(binary, role, n + 1, overrides, threads) for n in range(count)]
+            [
+                Node(binary, role, n + 1, overrides, threads, layout)
+                for n in range(count)
+            ]
             for role, count in (("balancer", balancers), ("backend", backends))
         )
         self.nodes = self.balancers + self.backends
-        seeds = json.dumps([f"{node.name}:4434" for node in self.balancers])
-        self.settings = SETTINGS.replace("SEEDS", seeds)
+        seeds = json.dumps([node.tunnel for node in self.balancers])
+        self.settings = SETTINGS.replace("SEEDS", seeds).replace(
+            "NETWORK", layout.backend_network()
+        )
+
+    async def add_ipv6_addresses(self) -> None:
+        """Loopback has all of 127/8 already. The route gives it the same in IPv6, for the router."""
+        await must("ip", "route", "add", "local", f"{PREFIX}/96", "dev", "lo")
+        for node in self.nodes:
+            for name in filter(None, (node.name, node.public)):
+                await must("ip", "address", "add", as_ipv6(name), "dev", "lo", "nodad")
 
     async def create(self) -> None:
+        if self.layout.ipv6:
+            await self.add_ipv6_addresses()
         await must(self.binary, "init", "--dir", "fleet")
         Path(CONFIG).write_text(self.settings)
         self.note_secrets()
@@ -59,11 +77,15 @@ class Fleet:
         await self.command("keys new-secret")
         self.note_secrets()
 
-    async def repeat(self, words: str, patience: float) -> None:
-        """Repeats a command that is not safe yet."""
-        deadline = time.time() + patience
-        while await self.command(words) and time.time() < deadline:
+    async def repeat(self, words: str, patience: float) -> bool:
+        """Repeats a command that is not safe yet. It is due within `patience`, unless a session
+        was left behind, which only the checker can tell. So this goes on until one would idle out."""
+        since = time.time()
+        deadline = since + patience + plan.IDLE_TIMEOUT + 5
+        while (code := await self.command(words)) and time.time() < deadline:
             await asyncio.sleep(0.3)
+        note("repeated", words=words, since=since, patience=patience, code=code)
+        return code == 0
 
     async def restart_all(self, disk: str) -> None:
         """No node is left to catch up from."""

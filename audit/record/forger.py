@@ -5,7 +5,8 @@ import random
 from collections import deque
 from collections.abc import Iterator
 
-Address = tuple[str, int]
+from .layout import Address
+
 PORT = 20001
 LONG_HEADER = 0x80
 ID_LENGTH = 17

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 
-from . import plan
+from .layout import Layout, public_name, text
 from .notes import note
 from .shell import IS_MESSAGE, firewall
 
@@ -31,12 +31,20 @@ class Node:
     process: asyncio.subprocess.Process
 
     def __init__(
-        self, binary: str, role: str, number: int, settings: list[str], threads: int
+        self,
+        binary: str,
+        role: str,
+        number: int,
+        settings: list[str],
+        threads: int,
+        layout: Layout,
     ) -> None:
         balancer = role == "balancer"
         self.role = role
         self.name = f"127.0.{1 if balancer else 2}.{number}"
-        self.public = f"127.0.4.{number}" if balancer else None
+        self.layout = layout
+        self.tunnel = text((layout.inside(self.name), 4434 if balancer else 5000))
+        self.public = public_name(number) if balancer else None
         self.admin = ("127.0.0.4", 9000 + 100 * balancer + number)
         self.state = Path("state", self.name)
         self.status = "down"
@@ -45,10 +53,10 @@ class Node:
         self.argv = [role, *(f"--set={setting}" for setting in settings)]
         self.argv += ["--state", str(self.state.resolve())]
         self.argv += ["--admin", "{}:{}".format(*self.admin)]
-        self.argv += ["--tunnel", f"{self.name}:{4434 if balancer else 5000}"]
+        self.argv += ["--tunnel", self.tunnel]
         self.argv += ["--threads", str(threads if number == 1 else 1)]
-        if balancer:
-            self.argv += ["--listen", f"{self.public}:{plan.BALANCER_PORT}"]
+        if self.public:
+            self.argv += ["--listen", layout.listen(self.public)]
 
     async def start(self, disk: str = "same", config: str = CONFIG) -> None:
         if disk == "damaged":
@@ -98,7 +106,7 @@ class Node:
         note("fault", node=self.name, what=what, since=since, began=began, **facts)
 
     def isolated(self) -> list[str]:
-        return [f"ip saddr {self.name}", f"ip daddr {self.name}"]
+        return [self.layout.match(end, self.name) for end in ("saddr", "daddr")]
 
     async def pause(self, seconds: float) -> None:
         async with self.fault("pause"):
@@ -120,7 +128,7 @@ class Node:
         """Breaks one link: `both` ways, or only what comes `in` or goes `out`."""
         links = {"out": (self.name, peer.name), "in": (peer.name, self.name)}
         rules = [
-            f"ip saddr {source} ip daddr {target}"
+            f"{self.layout.match('saddr', source)} {self.layout.match('daddr', target)}"
             for way, (source, target) in links.items()
             if ways in (way, "both")
         ]

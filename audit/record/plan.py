@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 PUBLIC = ("127.0.0.2", 443)
-BALANCER_PORT = 4433
 ECHO_SERVICE = ("127.0.0.3", 7000)
 WEB_SERVICE = ("127.0.0.3", 8000)
 LIVE_NETWORK = "127.10.0."
@@ -13,6 +12,9 @@ DEAD_NETWORK = "127.11.0."
 DRAIN_SECONDS = 4
 ROTATE_SECONDS = 10
 ROTATIONS = 20
+KEYS_KEPT = 6
+IDLE_TIMEOUT = 180
+DEATH_HOLDS_KEYS = 200
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,7 @@ class Phone:
     heavy: bool = False  # it moves with its congestion window full
     lazy: bool = False  # it reads late, so a close finds unread bytes
     listens: bool = False  # it writes once, and then only acknowledges a slow echo
+    loses_close: bool = False  # its network is gone when it closes its first session
     rushes: bool = False  # it dials only while the file `rush` exists
     bulk: int = 0  # the most bytes in one photo or message, if that is not the usual
     released: bool = False  # it runs the last release of Homing's client

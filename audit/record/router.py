@@ -19,10 +19,10 @@ from typing import Any
 
 from . import plan
 from .forger import ID_LENGTH, LONG_HEADER, Forger, flip_a_bit
+from .layout import Address, Layout, as_ipv6, name_of, public_port, text
 from .notes import note, note_lateness
 
-Address = tuple[str, int]
-IP_PKTINFO = 8
+IPV6_FREEBIND = 78
 SO_TIMESTAMP = 29
 # A wait this long in the router's own sockets is a full link queue.
 BACKLOG = 0.1
@@ -34,16 +34,18 @@ STRAGGLE = 0.7
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
 
-def text(address: Address) -> str:
-    return f"{address[0]}:{address[1]}"
+def on_socket(host: str) -> str:
+    return host if ":" in host else f"::ffff:{host}"
 
 
 def bound(address: Address) -> socket.socket:
-    udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    """A socket for both families, which may send from any address of the namespace."""
+    udp = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
     udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    udp.setsockopt(socket.IPPROTO_IP, IP_PKTINFO, 1)
+    udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+    udp.setsockopt(socket.IPPROTO_IPV6, IPV6_FREEBIND, 1)
     udp.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
-    udp.bind(address)
+    udp.bind((on_socket(address[0]), address[1]))
     udp.setblocking(False)
     return udp
 
@@ -57,7 +59,7 @@ def waiting(udp: socket.socket) -> Iterator[tuple[bytes, Address, str]]:
             waited = time.time() - seconds - microseconds / 1e6
             if index == 0 and waited > BACKLOG:
                 note("backlog", by=waited)
-            yield data, source, socket.inet_ntoa(info[8:12])
+            yield data, (name_of(source[0]), source[1]), socket.inet_ntoa(info[12:16])
 
 
 @dataclass
@@ -70,7 +72,8 @@ class Mapping:
 
 
 class Router:
-    def __init__(self, replays_per_second: int) -> None:
+    def __init__(self, replays_per_second: int, layout: Layout) -> None:
+        self.layout = layout
         self.loop = asyncio.get_running_loop()
         self.phones = plan.load()
         self.forger = Forger(replays_per_second)
@@ -82,7 +85,7 @@ class Router:
         self.deaf = False
         self.attack = False
         self.front = bound(plan.PUBLIC)
-        self.back = {port: bound(("0.0.0.0", port)) for port in NAT_PORTS}
+        self.back = {port: bound(("::", port)) for port in NAT_PORTS}
         self.loop.add_reader(self.front, self.read_front)
         for port, udp in self.back.items():
             self.loop.add_reader(udp, self.read_back, port)
@@ -92,8 +95,8 @@ class Router:
             self.from_phone(data, inner)
 
     def read_back(self, port: int) -> None:
-        for data, _, host in waiting(self.back[port]):
-            self.from_fleet(data, (host, port))
+        for data, source, host in waiting(self.back[port]):
+            self.from_fleet(data, source, (host, port))
 
     def drops(self, phone: plan.Phone) -> bool:
         return (phone.dark and self.dark) or random.random() < phone.loss
@@ -163,24 +166,26 @@ class Router:
         outer = text(source)
         balancer = self.serving[zlib.crc32(outer.encode()) // 7 % len(self.serving)]
         note(kind, outer=outer, balancer=balancer, data=data.hex(), **facts)
-        info = struct.pack("i4s4x", 0, socket.inet_aton(source[0]))
+        host = self.layout.outside(source[0])
+        target = as_ipv6(balancer) if ":" in host else balancer
+        info = socket.inet_pton(socket.AF_INET6, on_socket(host)) + bytes(4)
         self.back[source[1]].sendmsg(
             [data],
-            [(socket.IPPROTO_IP, IP_PKTINFO, info)],
+            [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, info)],
             0,
-            (balancer, plan.BALANCER_PORT),
+            (on_socket(target), public_port(balancer)),
         )
 
-    def from_fleet(self, data: bytes, outer: Address) -> None:
+    def from_fleet(self, data: bytes, source: Address, outer: Address) -> None:
         path = self.by_outer.get(outer)
-        note("down", outer=text(outer), data=data.hex())
+        note("down", outer=text(outer), source=text(source), data=data.hex())
         if path and not self.drops(path.phone) and not (path.phone.deaf and self.deaf):
             self.loop.call_later(path.round_trip / 2, self.to_phone, path, data)
 
     def to_phone(self, path: Mapping, data: bytes) -> None:
         forgotten = path.phone.forgotten and time.time() > path.expires
         if self.by_inner[path.inner] is path and not forgotten:
-            self.front.sendto(data, path.inner)
+            self.front.sendto(data, (on_socket(path.inner[0]), path.inner[1]))
 
     async def forge(self) -> None:
         while True:
@@ -190,7 +195,7 @@ class Router:
 
 
 async def main() -> None:
-    router = Router(int(sys.argv[1]))
+    router = Router(int(sys.argv[1]), Layout.parse(sys.argv[2]))
     tasks = [
         asyncio.create_task(job) for job in (router.forge(), note_lateness("router"))
     ]

@@ -5,12 +5,13 @@ import hashlib
 import http.client
 import io
 import os
-import socket
 import struct
 import sys
 from contextlib import suppress
+from ipaddress import ip_address
 
 from . import plan
+from .layout import text
 from .notes import note, note_lateness, until_input_closes
 
 PHONES = plan.load()
@@ -18,11 +19,11 @@ TRICKLE = 0.04
 
 
 async def proxied_peer(reader: asyncio.StreamReader) -> str:
-    """Reads a PROXY protocol v2 header. Over IPv6, a phone's IPv4 address is mapped."""
+    """Reads a PROXY protocol v2 header."""
     family, length = struct.unpack("!13xBH", await reader.readexactly(16))
-    layout = "!4s4xH" if family >> 4 == 1 else "!12x4s16xH"
+    layout = "!4s4xH" if family >> 4 == 1 else "!16s16xH"
     host, port = struct.unpack_from(layout, await reader.readexactly(length))
-    return f"{socket.inet_ntoa(host)}:{port}"
+    return text((str(ip_address(host)), port))
 
 
 async def read_while_trickling(

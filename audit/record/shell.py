@@ -5,9 +5,14 @@ import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from .notes import note
+
 TABLES = itertools.count()
 # The upper six bits of a tunnel header's second byte, just past the UDP header.
 IS_MESSAGE = "meta l4proto udp @th,72,6 3"
+# A worker's tunnel packet that holds more than the UDP and tunnel headers.
+IS_REPLY = "udp dport 4434 udp length > 58 @th,72,6 1"
+INPUT_HOOK = "type filter hook input priority 0;"
 
 
 async def run(*argv: str) -> tuple[int, str]:
@@ -27,12 +32,21 @@ async def must(*argv: str) -> str:
 
 @asynccontextmanager
 async def firewall(*matches: str) -> AsyncIterator[None]:
-    table = f"ip cut{next(TABLES)}"
+    table = f"inet cut{next(TABLES)}"
     rules = "".join(f"{match} drop; " for match in matches)
-    hook = "type filter hook input priority 0;"
-    await must("nft", f"table {table} {{ chain cut {{ {hook} {rules}}}; }}")
+    await must("nft", f"table {table} {{ chain cut {{ {INPUT_HOOK} {rules}}}; }}")
     yield
     await must("nft", f"delete table {table}")
+
+
+@asynccontextmanager
+async def counting_replies() -> AsyncIterator[None]:
+    """Notes how many datagrams for phones were handed to balancers."""
+    chain = f"chain count {{ {INPUT_HOOK} {IS_REPLY} counter; }}"
+    await must("nft", f"table inet replies {{ {chain}; }}")
+    yield
+    words = (await must("nft", "list table inet replies")).split()
+    note("replies_tunnelled", count=int(words[words.index("packets") + 1]))
 
 
 async def http_get(address: tuple[str, int], path: str) -> tuple[int, str]:

@@ -35,6 +35,7 @@ class Link:
         config = QuicConfiguration(
             alpn_protocols=[alpn],
             server_name="localhost",
+            idle_timeout=plan.IDLE_TIMEOUT,
             secrets_log_file=key_log,
             **settings,
         )
@@ -65,9 +66,9 @@ class Link:
             self.flush()
         self.next_ping = self.loop.call_later(KEEP_ALIVE, self.keep_alive)
 
-    def open_socket(self) -> socket.socket:
+    def open_socket(self, network: str = plan.LIVE_NETWORK) -> socket.socket:
         udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        udp.bind((f"{plan.LIVE_NETWORK}{self.phone.number}", next(PORTS)))
+        udp.bind((f"{network}{self.phone.number}", next(PORTS)))
         udp.setblocking(False)
         self.loop.add_reader(udp, self.receive)
         return udp
@@ -76,9 +77,9 @@ class Link:
         self.loop.remove_reader(self.udp)
         self.udp.close()
 
-    def move(self) -> str:
+    def move(self, network: str = plan.LIVE_NETWORK) -> str:
         self.close_socket()
-        self.udp = self.open_socket()
+        self.udp = self.open_socket(network)
         self.quic.change_connection_id()
         return "{}:{}".format(*self.udp.getsockname())
 

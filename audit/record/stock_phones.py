@@ -63,7 +63,7 @@ class StockPhone:
         return random.randbytes(random.randrange(1, max(usual, self.plan.bulk)))
 
     async def run(self, key_log: TextIO) -> None:
-        app = getattr(self, self.plan.app)
+        app, loses_close = getattr(self, self.plan.app), self.plan.loses_close
         while not self.stopping.is_set():
             if self.plan.rushes and not Path("rush").exists():
                 await asyncio.sleep(random.uniform(0, 0.1))
@@ -72,6 +72,9 @@ class StockPhone:
             with suppress(TimeoutError, Broken, GoneAway):
                 await asyncio.wait_for(link.confirmed.wait(), 2)
                 await app(link)
+            if loses_close:
+                link.move(plan.DEAD_NETWORK)
+                loses_close = False
             link.close()
         self.note("done")
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .fleet import Fleet
+from .layout import public_port
 from .node import Node
 from .notes import LATE, note
 from .shell import http_get
@@ -52,14 +53,18 @@ async def starvation(fleet: Fleet) -> None:
         await asyncio.sleep(0.2)
 
 
-async def kernel_drops() -> None:
+async def kernel_drops(fleet: Fleet) -> None:
     """Notes which sockets of this namespace overflowed."""
     seen: dict[str, int] = {}
+    publics = {public_port(n.public): n.public for n in fleet.nodes if n.public}
     while True:
-        for line in Path("/proc/net/udp").read_text().splitlines()[1:]:
+        tables = (Path("/proc/net", name).read_text() for name in ("udp", "udp6"))
+        for line in (line for table in tables for line in table.splitlines()[1:]):
             _, local, *_, inode, _, _, drops = line.split()
             if int(drops) > seen.get(inode, 0):
-                host = socket.inet_ntoa(struct.pack("=I", int(local[:8], 16)))
+                host = socket.inet_ntoa(struct.pack("=I", int(local[-13:-5], 16)))
+                # A balancer on the wildcard address is known by its port.
+                host = publics.get(int(local[-4:], 16), host)
                 note("overflow", host=host, count=int(drops) - seen.get(inode, 0))
             seen[inode] = int(drops)
         await asyncio.sleep(0.2)

@@ -53,6 +53,16 @@ def ready_before_it_can_route(record: Record) -> None:
     lose(record, lambda session, packet, age: age < 1)
 
 
+@caught_by(routing.replies_take_their_way)
+def reply_from_the_workers_own_address(record: Record) -> None:
+    record["down"][-1].source = f"{record.sessions[0].owner.host}:5000"
+
+
+@caught_by(routing.replies_take_their_way)
+def direct_return_setting_is_ignored(record: Record) -> None:
+    record["replies_tunnelled"][0].count = int(record.layout.direct)
+
+
 @caught_by(routing.isolated_is_unready)
 def ready_while_isolated(record: Record) -> None:
     record["status"][:] = [e for e in record["status"] if e.status != "isolated"]

@@ -1,5 +1,6 @@
 """Faults in what sessions deliver, and in how they end."""
 
+from bisect import insort
 from dataclasses import replace
 from itertools import pairwise
 from types import SimpleNamespace as Event
@@ -196,7 +197,7 @@ def session_is_taken_in_a_drain(record: Record) -> None:
 def first_idle_worker_speaks_for_all(record: Record) -> None:
     for fault in drains.backend_drains(record):
         stopped = Event(t=fault.since + 0.08, node=fault.node, status="stopped")
-        record["status"].insert(0, stopped)
+        insort(record["status"], stopped, key=lambda event: event.t)
 
 
 @caught_by(endings.slow_is_not_dead, "recoveries")

@@ -1,6 +1,6 @@
 """Each story has a fleet, a cast of phones and a series of faults of its own."""
 
-from . import deaths, faults, keys, partitions, recoveries, upgrade, uploads
+from . import deaths, faults, keys, partitions, recoveries, upgrade, uploads, waits
 
 STORIES = {
     "faults": faults.STORY,
@@ -9,5 +9,6 @@ STORIES = {
     "uploads": uploads.STORY,
     "deaths": deaths.STORY,
     "keys": keys.STORY,
+    "waits": waits.STORY,
     "upgrade": upgrade.STORY,
 }

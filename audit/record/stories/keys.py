@@ -36,12 +36,13 @@ def cast(full: bool) -> list[Phone]:
 
 async def rotate(fleet: Fleet, count: int) -> None:
     for _ in range(count):
-        await fleet.repeat("keys rotate", 30)
+        if not await fleet.repeat("keys rotate", 30):
+            return
         await asyncio.sleep(SPACING)
 
 
-async def replace_secret(fleet: Fleet) -> None:
-    await asyncio.sleep(SPACING * 8)
+async def replace_secret(fleet: Fleet, after: float) -> None:
+    await asyncio.sleep(after)
     shutil.copytree("fleet", "old-fleet", ignore=shutil.ignore_patterns("photos"))
     await fleet.add_secret()
     await fleet.command("keys retire-secret")
@@ -61,7 +62,7 @@ async def play(stage: Stage) -> None:
     await asyncio.sleep(2)
     await asyncio.gather(
         rotate(fleet, ROTATIONS * (3 if stage.full else 1)),
-        replace_secret(fleet),
+        replace_secret(fleet, after=SPACING * 8),
         random.choice(fleet.balancers).mute(SPACING * 5),
     )
     await asyncio.sleep(2)
