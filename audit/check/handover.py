@@ -48,21 +48,21 @@ def move_times(record: Record, phone: int) -> list[tuple[float, Event]]:
 
 
 def clear_sessions(
-    record: Record,
+    record: Record, lossy: bool = False
 ) -> Iterator[tuple[Session, list[tuple[float, float]]]]:
-    """Sessions on lossless networks, with the spans in which P8 is not absolute for them."""
+    """Sessions on lossless networks, or else on lossy ones, with the spans in which P8 is not absolute for them."""
     for session in record.echoes:
         phone, writes = (
             record.phones[session.phone],
             record.streams[session.stream]["wrote"],
         )
-        if not phone.loss and phone.moves not in ("dead", "exhaust"):
+        if bool(phone.loss) == lossy and phone.moves not in ("dead", "exhaust"):
             edges = [(0, writes[0].t + 1), (writes[-1].t, NEVER)]
             yield session, record.outages(session) + edges
 
 
-def clear_moves(record: Record) -> Iterator[Move]:
-    for session, unclear in clear_sessions(record):
+def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
+    for session, unclear in clear_sessions(record, lossy):
         events = record.streams[session.stream]
         served = arrivals(events["wrote"], events["served"])
         moves = move_times(record, session.phone)
@@ -78,9 +78,9 @@ def clear_moves(record: Record) -> Iterator[Move]:
                 yield Move(session, t, path, events["wrote"][index].t, served[index])
 
 
-def uplink(record: Record, verdict: Verdict) -> None:
+def uplink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
     """P8: what a phone writes as it moves reaches the service within a round trip + 200 ms"""
-    for move in clear_moves(record):
+    for move in clear_moves(record, lossy):
         # A heavy phone's message waits behind its own backlog.
         if record.phones[move.session.phone].heavy:
             continue
@@ -89,11 +89,12 @@ def uplink(record: Record, verdict: Verdict) -> None:
         )
 
 
-def downlink(record: Record, verdict: Verdict) -> None:
+def downlink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
     """P8: the backend sends data on a new path within a round trip + 200 ms of hearing from it"""
-    for move in clear_moves(record):
+    for move in clear_moves(record, lossy):
         outer = move.path.outer
-        ups = (p.event for p in move.session.up if p.event.outer == outer)
+        arrived = (p.event for p in move.session.up if p.event.kind == "up")
+        ups = (event for event in arrived if event.outer == outer)
         heard = next((event.t for event in ups if event.sent >= move.t - 0.001), NEVER)
         data = (
             p.event
@@ -105,6 +106,26 @@ def downlink(record: Record, verdict: Verdict) -> None:
         pending = move.t if record.phones[move.session.phone].heavy else move.served
         start = max(heard, pending) if max(heard, pending) < NEVER else move.t
         verdict.in_time(start, sent, move.path.round_trip + SLACK, f"data to {move}")
+
+
+def allow_a_thousandth(verdict: Verdict) -> None:
+    """A move that never finishes is a fault in any case."""
+    finished = all(" took inf " not in text for text in verdict.faults)
+    if finished and 0 < len(verdict.faults) <= verdict.cases / 1000:
+        verdict.outside["late, within the last thousandth"] = len(verdict.faults)
+        verdict.faults.clear()
+
+
+def uplink_tail(record: Record, verdict: Verdict) -> None:
+    """P8: with loss, the uplink's bound holds for 99.9% of moves"""
+    uplink(record, verdict, lossy=True)
+    allow_a_thousandth(verdict)
+
+
+def downlink_tail(record: Record, verdict: Verdict) -> None:
+    """P8: with loss, the downlink's bound holds for 99.9% of moves"""
+    downlink(record, verdict, lossy=True)
+    allow_a_thousandth(verdict)
 
 
 def racing_stalls_nothing(record: Record, verdict: Verdict) -> None:

@@ -113,6 +113,7 @@ SUITES: dict[str, list[Check]] = {
         waits.waits_no_longer,
         operations.closes_are_logged,
     ],
+    "crowd": [*ALWAYS, *FLOWING, handover.uplink_tail, handover.downlink_tail],
     "waits": [
         *ALWAYS,
         *FLOWING,

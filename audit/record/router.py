@@ -12,6 +12,7 @@ import struct
 import sys
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -31,6 +32,8 @@ NAT_PORTS = (20001, 20002)
 # A radio hands over its packets in bunches, this far apart.
 BUNCH = 0.005
 STRAGGLE = 0.7
+# By its way of moving, how many of a phone's latest networks still reach it.
+NETWORKS_KEPT = {"lose": 1, "hop": 1, "dead": 1, "exhaust": 1, "standby": 2}
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
 
@@ -79,6 +82,7 @@ class Router:
         self.forger = Forger(replays_per_second)
         self.by_inner: dict[Address, Mapping] = {}
         self.by_outer: dict[Address, Mapping] = {}
+        self.sockets: dict[int, list[Address]] = defaultdict(list)
         self.hosts = (f"127.64.{n // 250}.{n % 250 + 1}" for n in itertools.count())
         self.serving: list[str] = []
         self.dark = False
@@ -105,6 +109,8 @@ class Router:
         old = self.by_inner.get(inner)
         if old and not (phone.rebinds and time.time() > old.expires):
             return old
+        if not old:
+            self.sockets[phone.number].append(inner)
         outer = (next(self.hosts), NAT_PORTS[0])
         if old and old.outer[1] == NAT_PORTS[0] and not phone.attacked:
             outer = (old.outer[0], NAT_PORTS[1])
@@ -184,7 +190,9 @@ class Router:
 
     def to_phone(self, path: Mapping, data: bytes) -> None:
         forgotten = path.phone.forgotten and time.time() > path.expires
-        if self.by_inner[path.inner] is path and not forgotten:
+        kept = NETWORKS_KEPT.get(path.phone.moves)
+        lost = kept and path.inner not in self.sockets[path.phone.number][-kept:]
+        if self.by_inner[path.inner] is path and not forgotten and not lost:
             self.front.sendto(data, (on_socket(path.inner[0]), path.inner[1]))
 
     async def forge(self) -> None:

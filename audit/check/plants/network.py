@@ -169,6 +169,26 @@ def downstream_never_follows(record: Record) -> None:
     ]
 
 
+def over_a_thousandth(record: Record) -> list[handover.Move]:
+    """Of the moves that met loss, and far enough apart that delaying one leaves the others alone."""
+    return list(handover.clear_moves(record, lossy=True))[::900]
+
+
+@caught_by(handover.uplink_tail)
+def lost_message_waits_for_a_timeout(record: Record) -> None:
+    for move in over_a_thousandth(record):
+        for event in record.streams[move.session.stream]["served"]:
+            if event.t >= move.served:
+                event.t = max(event.t, move.wrote + 1)
+
+
+@caught_by(handover.downlink_tail)
+def lost_challenge_waits_for_a_timeout(record: Record) -> None:
+    for move in over_a_thousandth(record):
+        for packet in move.session.down:
+            packet.event.t += packet.event.outer == move.path.outer
+
+
 @caught_by(handover.racing_stalls_nothing)
 def copies_stall_the_downstream(record: Record) -> None:
     delay(record, "read", 0.25)

@@ -1,6 +1,16 @@
 """Each story has a fleet, a cast of phones and a series of faults of its own."""
 
-from . import deaths, faults, keys, partitions, recoveries, upgrade, uploads, waits
+from . import (
+    crowd,
+    deaths,
+    faults,
+    keys,
+    partitions,
+    recoveries,
+    upgrade,
+    uploads,
+    waits,
+)
 
 STORIES = {
     "faults": faults.STORY,
@@ -9,6 +19,7 @@ STORIES = {
     "uploads": uploads.STORY,
     "deaths": deaths.STORY,
     "keys": keys.STORY,
+    "crowd": crowd.STORY,
     "waits": waits.STORY,
     "upgrade": upgrade.STORY,
 }
