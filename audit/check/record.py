@@ -55,7 +55,9 @@ class Record:
         self.opener = ids.Opener("".join(event.file for event in self["secrets"]))
         key_log = "".join(file.read_text() for file in folder.glob("*.keys"))
         own = {number for number, phone in self.phones.items() if phone.own}
-        self.sessions = sessions.rebuild(self.datagrams, key_log, own, self.opener)
+        rebuilt = sessions.rebuild(self.datagrams, key_log, own, self.opener)
+        self.sessions = [session for session in rebuilt if session.up]
+        self.unused = [session for session in rebuilt if not session.up]
         self.echoes = [session for session in self.sessions if session.stream]
         self.stored = {
             str(file.relative_to(folder)): file.read_bytes()
@@ -85,7 +87,7 @@ class Record:
     def issued(self) -> dict[bytes, float]:
         """When each ID was first seen leaving the fleet."""
         sightings = [(e.t, source) for e in self["down"] for _, source in e.long]
-        for session in self.sessions:
+        for session in self.sessions + self.unused:
             for packet, frame in each(session.down, "NEW_CONNECTION_ID"):
                 sightings.append((packet.event.t, frame.data[:-16]))
         return {wire: t for t, wire in sorted(sightings, reverse=True)}

@@ -84,7 +84,8 @@ class Session:
         return float(min(times, default=float("inf")))
 
     def __str__(self) -> str:
-        return f"phone {self.phone}'s session {self.stream or self.up[0].destination.hex()} on {self.owner.host}"
+        name = self.stream or (self.up[0].destination.hex() if self.up else "(unused)")
+        return f"phone {self.phone}'s session {name} on {self.owner.host}"
 
 
 def key_pairs(key_log: str) -> list[tuple[Direction, Direction]]:
@@ -102,7 +103,8 @@ def key_pairs(key_log: str) -> list[tuple[Direction, Direction]]:
 def rebuild(
     datagrams: list[Event], key_log: str, own: set[int], opener: ids.Opener
 ) -> list[Session]:
-    """Sets `opened` on each datagram whose short-header packet belongs to a session."""
+    """Sets `opened` on each datagram whose short-header packet belongs to a session.
+    A session has no `up` packets if its phone left before the handshake was confirmed."""
     unclaimed = key_pairs(key_log)
     claimed: dict[int, list[tuple[Direction, Direction]]] = defaultdict(list)
     for event in datagrams:
@@ -118,13 +120,19 @@ def rebuild(
         if event.short and event.kind == "down":
             length = 0 if event.phone in own else 8
             pairs = claimed[event.phone]
-            if pair := next((p for p in pairs if p[1].take(event, length)), None):
+            candidates = (pair for group in (pairs, unclaimed) for pair in group)
+            if pair := next((p for p in candidates if p[1].take(event, length)), None):
                 event.opened = True
-                pairs.insert(0, pairs.pop(pairs.index(pair)))
+                (pairs if pair in pairs else unclaimed).remove(pair)
+                pairs.insert(0, pair)
     sessions = []
     for phone, pairs in claimed.items():
         for up, down in pairs:
-            owner = opener.open(up.packets[0].destination)
+            given = (f.data[:-16] for _, f in each(down.packets, "NEW_CONNECTION_ID"))
+            wire = up.packets[0].destination if up.packets else next(given, None)
+            if wire is None:
+                continue
+            owner = opener.open(wire)
             if owner is None:
                 raise ValueError(
                     f"phone {phone} has an ID that is not as the manual describes"

@@ -20,9 +20,9 @@ HEARTBEAT = 0.5
 def held(record: Record, session: Session) -> list[ids.Meaning]:
     """The IDs whose retirement the owner never acknowledged."""
     given = each(session.down, "NEW_CONNECTION_ID")
-    wires = {0: record.first_id(session)} | {
-        f.numbers[0]: f.data[:-16] for _, f in given
-    }
+    wires = {frame.numbers[0]: frame.data[:-16] for _, frame in given}
+    if session.up:
+        wires[0] = record.first_id(session)
     acknowledged = acknowledgements(session.down)
     for packet, frame in each(session.up, "RETIRE_CONNECTION_ID"):
         if packet.number in acknowledged:
@@ -34,8 +34,8 @@ def left_behind(record: Record, wait: Event) -> Iterator[Session]:
     """Sessions that hold what a command would drop, whose phones left and whose owners were never told."""
     serving, due = serving_since(record), wait.since + wait.patience
     dropped = sum(t < wait.since for t in rotations(record)) - KEYS_KEPT
-    for session in record.sessions:
-        gone = max(packet.event.sent for packet in session.up) < due
+    for session in record.sessions + record.unused:
+        gone = all(packet.event.sent < due for packet in session.up)
         probed = session.down and session.down[-1].event.t > due - PROBE_INTERVAL
         if not (gone and probed):
             continue
@@ -53,7 +53,9 @@ def left_behind(record: Record, wait: Event) -> Iterator[Session]:
 
 
 def last_heard(session: Session) -> float:
-    return float(max(p.event.t for p in session.up if p.event.kind == "up"))
+    """A session's first packet answers the end of its handshake."""
+    arrivals = (p.event.t for p in session.up if p.event.kind == "up")
+    return float(max(arrivals, default=session.down[0].event.t))
 
 
 def idles_out(session: Session) -> float:

@@ -21,9 +21,8 @@ DEATH_HOLDS_KEYS = 200
 class Phone:
     own: bool  # Homing's client, or else aioquic
     app: str = "echo"  # or photos, web, hoard, impostor
-    moves: str = (
-        ""  # migrate, lose, hop (often), standby, dead (16 dead paths) or exhaust (40)
-    )
+    # migrate, lose, hop (often), bolt (in its handshake), standby, dead (16 dead paths) or exhaust (40)
+    moves: str = ""
     rebinds: bool = False  # its NAT changes its address unannounced
     forgotten: bool = False  # or forgets it, whenever the phone is quiet
     round_trip: float = 0.0  # or else each network draws its own

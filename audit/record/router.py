@@ -33,7 +33,7 @@ NAT_PORTS = (20001, 20002)
 BUNCH = 0.005
 STRAGGLE = 0.7
 # By its way of moving, how many of a phone's latest networks still reach it.
-NETWORKS_KEPT = {"lose": 1, "hop": 1, "dead": 1, "exhaust": 1, "standby": 2}
+NETWORKS_KEPT = {"lose": 1, "hop": 1, "bolt": 1, "dead": 1, "exhaust": 1, "standby": 2}
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
 

@@ -14,12 +14,15 @@ def retiring(record: Record) -> Event:
 
 
 def abandoned(record: Record) -> Session:
+    """The session whose close was lost. Any that was left in its handshake is taken out."""
+    record.unused.clear()
     return next(waits.left_behind(record, retiring(record)))
 
 
 @caught_by(waits.waits_no_longer, "faults")
 def secret_is_held_for_no_session(record: Record) -> None:
     wait = retiring(record)
+    record.unused.clear()
     for session in list(waits.left_behind(record, wait)):
         record.sessions.remove(session)
     wait.t = wait.since + wait.patience + 0.1

@@ -51,6 +51,12 @@ pub async fn roam(phone: &Phone) -> Result<()> {
         // A move in mid-handshake leaves a session behind, which holds its key for 3 minutes.
         phone.client.session().await?;
     }
+    if phone.plan.moves == "bolt" {
+        // A round trip and a half: the backend will have a session that the phone never hears of.
+        sleep(Duration::from_millis(450)).await;
+        lose_path(phone);
+        phone.client.migrate(sockets.open(LIVE)?.0)?;
+    }
     loop {
         let stays = if phone.plan.moves == "hop" {
             50..900
@@ -59,7 +65,7 @@ pub async fn roam(phone: &Phone) -> Result<()> {
         };
         let stay = sleep(Duration::from_millis(fastrand::u64(stays)));
         match phone.plan.moves.as_str() {
-            "" => std::future::pending().await,
+            "" | "bolt" => std::future::pending().await,
             "standby" => {
                 let (socket, inner) = sockets.open(LIVE)?;
                 phone.client.set_standby(socket)?;

@@ -1,4 +1,4 @@
-"""The long waits: a lost close holds the secret until the idle timeout, and a death holds a key for 200 s."""
+"""The long waits: sessions left behind hold the secret for 180 s, and a death holds a key for 200 s."""
 
 import asyncio
 
@@ -13,6 +13,7 @@ DARK = 170
 def cast(full: bool) -> list[Phone]:
     return [
         Phone(False, loses_close=True, lifetime=1),
+        Phone(True, moves="bolt", round_trip=0.3),
         Phone(True, moves="lose"),
         Phone(True, moves="migrate", attacked=True),
         Phone(True, interval=1e6),
