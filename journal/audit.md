@@ -12,7 +12,7 @@ allowances, each added after a failure, were wider than the promises.
 | Several stories, side by side | Each has the fleet and the phones that provoke its faults. A short run stays near 100 s | It wants 12 cores to keep time |
 | Draw every fault at random | Finds the unforeseen | A minute of real time holds four faults of 14 s. The deterministic simulator does this far better |
 
-The choice is several stories: six at first, now eight. Planted faults show only that a check reads the record. The better evidence is that the new
+The choice is several stories: six at first, now ten. Planted faults show only that a check reads the record. The better evidence is that the new
 stories fail on the first release, wherever it was known to be wrong, and pass since the fixes.
 
 ## What the new stories found
@@ -76,4 +76,40 @@ No session ended there either, so the two silences also say little about theirs:
 | Failure | Cause | Outcome |
 |---|---|---|
 | `racing_stalls_nothing` was `VOID` | Nodes and recorders ran late 8,279 times on a crowded machine | `faults` was repeated on a quiet one: late 39 times, and none of 18,904 echoes excused |
-| In that repeat, the old secret was not retired in 40 s | The story killed a balancer at 6.843 s, and a phone's close went there at 6.883 s. The backend pinged the session until its idle timeout | The story is wrong, and is still so. It could keep phones from closing around that kill, or wait 180 s when a close was lost |
+| In that repeat, the old secret was not retired in 40 s | The story killed a balancer at 6.843 s, and a phone's close went there at 6.883 s. The backend pinged the session until its idle timeout | The story was wrong: see below |
+
+## Sessions left behind
+
+A close is not repeated, so a lost one leaves a session that holds its key and secret until the idle timeout. So does a phone that moves between its
+last handshake packet and the confirmation. The stories waited a flat 40 s for a secret, and `keys` 30 s for a rotation.
+
+| Option | For | Against |
+|---|---|---|
+| Keep phones from closing near a fault | No new check | It changes the workload, and avoids the case |
+| Always wait 180 s | Simple | A secret that is held for no reason would pass |
+| Keep the old bound, unless the wire shows such a session | As strict, and it tests the idle timeout too | The checker must know which IDs a session holds |
+
+The choice is the last. The case is rare, so `waits` provokes both kinds. It measured 0.4 s from the idle timeout to the retirement.
+
+- The checker could not see a session left in mid-handshake: it found sessions by their phones' packets, and our client sends none before the confirmation.
+- `waits` first failed, with a session that ended after 60.7 s. aioquic offers an idle timeout of 60 s, and the lower offer holds. It now offers 180.
+
+## Direct return, IPv6 and the crowd
+
+A layout is a suffix on any story, so every check and plant applies to it unchanged. A host's IPv6 address ends in its IPv4 one, so the record
+keeps one name for it. None of these found a fault in the product. Three found faults in the audit:
+
+| Failure | Cause |
+|---|---|
+| One reply in 68,497 came from one balancer's address and another's port | A wildcard balancer stood in for a dead one. Only the audit gives each a port of its own |
+| The plant `first_idle_worker_speaks_for_all` was missed | It put its events out of order, so only the last drain counted |
+| 1,733 of 4,541 moves in `crowd` drew no data on the new path | The router still delivered to a network that the phone had been told was gone, and the echo came that way. Every story had that leniency, and none has now |
+
+A change to the PROXY header's reader also failed `upgrade` once: the last release gives IPv4 addresses as mapped ones.
+
+| Product | Audit | Full run |
+|---|---|---|
+| ada5e23 | ada5e23 | All 8 stories passed |
+| ada5e23 | Before the mends above | 3 of 6 passed |
+| ada5e23 | `waits` alone, mended | Passed |
+| cf3e92a | 68a4be8 | All 14 passed |
