@@ -275,7 +275,10 @@ async fn retire_keys(traffic: Traffic) {
     fleet.reload("reloaded").await;
     if traffic == Traffic::Standard {
         // A worker moves 50 sessions a second to the new secret.
-        tokio::time::sleep(Duration::from_secs(100)).await;
+        for _ in 0..100 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            stock::echo(&session, 1000).await;
+        }
     }
     until("the old secret's end", async || {
         succeeds("retire-secret").await
