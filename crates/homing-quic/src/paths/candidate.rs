@@ -142,7 +142,9 @@ impl Candidate {
             .last_challenge
             .map_or(now, |last| last.after(CHALLENGE_INTERVAL).max(now));
         // What comes too soon waits its turn, unless a proof or a coming challenge will serve it.
-        let served = proof.is_some() || self.challenge_at != Time::NEVER;
+        // A move cannot wait for one that was timed for a standby path, by another's round trip.
+        let begins_move = self.original && self.claim.is_some() && !self.hurried;
+        let served = proof.is_some() || (self.challenge_at != Time::NEVER && !begins_move);
         if (earliest > now && served)
             || (proven && !arrival.non_probing && arrival.challenges.is_empty())
         {
