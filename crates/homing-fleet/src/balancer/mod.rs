@@ -112,7 +112,7 @@ impl Balancer {
             peers.add(now, address);
         }
         Ok(Self {
-            view: Arc::new(View::new(node.keys.clone(), config.range, &members)),
+            view: Arc::new(View::new(node.keys.clone(), config.range, &members, None)),
             history: History::new(node.is_veteran()),
             searches_left: lost_epoch::searches_allowed(&config.range),
             config,
@@ -186,6 +186,7 @@ impl Balancer {
             self.last_tick = now;
             self.census = self.members.census(&self.node.keys.secrets);
             self.stop_looking_if_epoch_is_known();
+            self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.update_state(now);
             self.hold_keys_of_the_unknown();
             if now >= self.next_beat {
@@ -233,6 +234,7 @@ impl Balancer {
             self.node.keys.clone(),
             self.config.range,
             &self.members,
+            self.stranded_epoch(now),
         ));
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use homing_route::tunnel::TunnelKeys;
-use homing_route::{BackendRange, KeyTable, Owner};
+use homing_route::{BackendRange, KeyTable, Owner, Route, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::members::{Member, Members};
@@ -16,6 +16,9 @@ use crate::keys::Keys;
 /// ID to that ID's owner or nowhere.
 pub struct View {
     pub(super) keys: Arc<Keys>,
+    /// The keys around an epoch that is out of date and that sessions still use. That happens when
+    /// a part of the fleet has lost the epoch with its disks, and served before it learnt better.
+    pub(super) stranded: Option<Keys>,
     pub(super) range: BackendRange,
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
     pub(super) dead: FxHashSet<Owner>,
@@ -33,7 +36,12 @@ pub(super) enum Reach {
 }
 
 impl View {
-    pub(super) fn new(keys: Arc<Keys>, range: BackendRange, members: &Members) -> Self {
+    pub(super) fn new(
+        keys: Arc<Keys>,
+        range: BackendRange,
+        members: &Members,
+        stranded: Option<u32>,
+    ) -> Self {
         let reach = members.by_address.iter().filter_map(|(worker, member)| {
             let reach = match &member.doubt {
                 None => member.heard.map(|_| Reach::Direct)?,
@@ -65,6 +73,7 @@ impl View {
         }
         Self {
             placement: Placement::new(keys.placement, &workers),
+            stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
             keys,
             range,
             reach: reach.collect(),
@@ -85,7 +94,25 @@ impl View {
 
     /// Whether such a forwarder may hold packets that it can now route.
     pub fn has_new_keys_since(&self, earlier: &Self) -> bool {
-        !Arc::ptr_eq(&self.keys, &earlier.keys)
+        !Arc::ptr_eq(&self.keys, &earlier.keys) || self.stranded_epoch() != earlier.stranded_epoch()
+    }
+
+    pub(super) fn stranded_epoch(&self) -> Option<u32> {
+        self.stranded.as_ref().map(Keys::epoch)
+    }
+
+    #[inline(always)]
+    pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Route<'a> {
+        let routed = route(packet, &self.keys.ids, &self.range);
+        match (routed, &self.stranded) {
+            (Route::Owner { .. }, _) | (_, None) => routed,
+            (_, Some(keys)) => self.route_under(keys, packet),
+        }
+    }
+
+    #[cold]
+    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Route<'a> {
+        route(packet, &keys.ids, &self.range)
     }
 
     /// Whether a worker that `earlier` could reach is out of reach in this view.

@@ -166,6 +166,38 @@ fn a_fleet_that_has_lost_every_disk_learns_its_epoch_from_phones_and_resets_them
 }
 
 #[test]
+fn sessions_that_began_while_the_epoch_was_lost_outlive_its_return() {
+    let mut rig = Rig::new(1, 2);
+    (0..30).for_each(|_| rig.rotate(0));
+    rig.workers[1].life = Life::Paused;
+    rig.start_balancer(0, Disk::Empty);
+    rig.start_worker(0, Disk::Empty);
+    rig.connect(4);
+    assert_eq!(rig.balancers[0].core.report().epoch, 0);
+    // No new ID can reach a quiet phone whose NAT has rebound.
+    rig.phones.iter_mut().for_each(|phone| phone.every = None);
+    rig.run(secs(1));
+    rig.phones
+        .iter_mut()
+        .for_each(|phone| phone.rebindings += 1);
+    rig.workers[1].life = Life::Running;
+    rig.run(secs(5));
+    assert_eq!(rig.balancers[0].core.report().epoch, 30);
+    let (from, old) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+    rig.phones
+        .iter_mut()
+        .for_each(|phone| phone.every = Some(ms(250)));
+    rig.assert_flowing();
+    assert_eq!(rig.dropped, 0);
+
+    rig.run(secs(10));
+    assert_eq!(
+        rig.arrive(0, from, &old),
+        Action::Drop(DropReason::InvalidId)
+    );
+}
+
+#[test]
 fn balancers_that_restart_in_quick_turn_keep_the_keys_of_a_worker_that_has_just_gone_silent() {
     for gap in (100..1500).step_by(200) {
         let mut rig = Rig::busy(2, 3, 12);
