@@ -338,7 +338,17 @@ impl Judge {
     /// The network dropped a datagram, in either direction.
     pub fn lost(&mut self, at: Duration, note: Note, why: Loss) {
         let Some(id) = note.session else { return };
-        let Some((session, handover)) = self.phones[id.phone as usize].watch(id.serial) else {
+        let phone = &mut self.phones[id.phone as usize];
+        let Some((session, handover)) = phone.watch(id.serial) else {
+            // A reset does not show which session it is for, and all that were at its address
+            // have lost that.
+            let gone = note.to.filter(|_| why == Loss::PathGone);
+            let senders = gone.into_iter().flat_map(|to| self.addresses.senders(to));
+            for sender in senders.filter(|sender| sender.session.phone == id.phone) {
+                if let Some((session, _)) = phone.watch(sender.session.serial) {
+                    session.on_loss(at, why);
+                }
+            }
             return;
         };
         if why != Loss::TooBig {

@@ -122,6 +122,26 @@ fn p2_sets_no_limit_for_a_copy_on_a_response_once_an_answer_has_crossed_it() {
 }
 
 #[test]
+fn p2_takes_a_reset_that_met_a_lost_address_for_any_session_that_was_there() {
+    // The last packet from `at` is of another session, which has ended.
+    let unclosed = |at, why| {
+        let (mut run, other) = (Run::new(), SessionId { serial: 1, ..PHONE });
+        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(ACK).id = 9;
+        let last = run.packet(ACK);
+        let note = run.judge.phone_sent(run.now, other, &Clear, 0, &last);
+        run.judge
+            .reached_fleet(run.now, at, Some(0), 40, Origin::Phone(note));
+        run.judge.session_ended(run.now, other, Ending::Drained);
+        let reset = run.judge.left_fleet(run.now, at, &[0; 21], &Clear);
+        run.judge.lost(run.now, reset, why);
+        run.wait(2000).broken()
+    };
+    assert_eq!(unclosed(HOME, Loss::PathGone), []);
+    assert_eq!(unclosed(AWAY, Loss::PathGone), [Promise::P2]);
+    assert_eq!(unclosed(HOME, Loss::Random), [Promise::P2]);
+}
+
+#[test]
 fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
     let orphan = |fault, backends_hit, other_balancer| {
         let mut run = Run::new();
