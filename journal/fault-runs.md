@@ -66,7 +66,21 @@ Six simulator threads could not play the 12,500 handshakes a second of `many-ses
 | The same | `quiet-sessions` | 100% | 2,097,152 bytes, which **fails** the script's bound of 2,000,000 |
 | The same, with twice as much work as cores | `quiet-sessions`, twice, to see what a stall does | 98 and 99% | 27.8 and 13.4 MB |
 
-None broke a promise. The growth follows how busy the machine is, which fits batch buffers that fill after a stall. We did not confirm that, and left the bound alone.
+None broke a promise. The growth follows how busy the machine is, which fits batch buffers that fill after a stall.
+
+`smaps` confirmed it. One balancer with three threads grew by 2.3 MB in 48 s, as receive slots, the guard's tables and send batches were first touched. A stop of 400 ms
+added 13 MB, nearly all of it send batches, which grew to fit the longest burst. None of it follows the sessions.
+
+| Option | Outcome |
+|---|---|
+| Shorter bursts | They set the socket path's peak rate. Rejected on paper. |
+| Free the memory after a burst | The peak is the same, and the page faults come just when the thread is behind. Rejected on paper. |
+| **Bound each batch, and take all the memory at the start** | Built. The same run, stop included, grew by 0 bytes on the simulator's meter and about 50 kB in `smaps`. A thread now starts with 12 MB, not 2.4. |
+
+## The trials under load
+
+The trials first ran with one session. The simulator's phones and checkers now run in the test beside them. In the first such run, on a busy machine, six of seven passed. The seventh
+was the test's fault: its own quinn session idled out during the 100 s in which the load moved to a new secret.
 
 ## Every row at f9ffcc3
 

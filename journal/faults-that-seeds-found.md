@@ -47,14 +47,46 @@ Two fixes brought faults of their own, which later rounds caught. The 10 s wait 
 | P4 | A restarted balancer said that it was ready before it held the old keys. Another caught up from that heartbeat, and rotated past them. |
 
 The last three came from denser scenarios: a seed's own, without attacks and bursts, plus two to four faults taken from other seeds with the same fleet. 9 of about 430,000 failed.
-The other six are left:
 
-| Count | Promise | Case | Why it is left |
+## Dense seeds
+
+Those scenarios were not kept, so `--dense` now draws their like. Six failures had been written off. Five needed no more than a second look:
+
+| Promise | Case | We had said | What was done |
 |---|---|---|---|
-| 2 | P3 | A gap of 73 to 81 ms between two silences, which only a balancer without heartbeats could see | The judge would have to probe every 5 ms. It is a stated limit. |
-| 1 | P4 | A balancer wakes nine rotations behind, with phones' packets ahead of any heartbeat in its socket | It routes up to seven behind |
-| 1 | P4 | The only balancer with heartbeats restarts empty, and hears only a new backend | Nothing tells it from a new fleet |
-| 1 | P2 | The balancer that took a bare acknowledgement is killed before the verdict, and the phone later rebinds to another | P2 excuses it, but the checker looks only at the last balancer |
-| 1 | P2 | The phone's last packet is a response with a copy of data that is then acknowledged | The phone awaits nothing, but the checker counts it as sending |
+| P3, twice | A gap of 73 to 81 ms between two silences, which only a balancer without heartbeats could see | The judge would have to probe every 5 ms | The worker already sends that often. Each of its signs now has a twin that the balancer passes on. |
+| P4 | A balancer wakes nine rotations behind, with phones' packets ahead of any heartbeat | It routes up to seven behind | It keeps them for 1 s, and tries again with new keys |
+| P4 | The only balancer with heartbeats restarts empty, and hears only a new backend | Nothing tells it from a new fleet | The phones' IDs do: one that opens under a later key proves that epoch. That also resets the phones of a fleet that has lost every disk. |
+| P2 | The balancer that took a bare acknowledgement is killed before the verdict (also seed 20304441) | The checker looks only at the last balancer | It now looks at those that took the packets. No fleet can do better: a balancer that dies just after reading a packet leaves the same trace as a loss. |
+| P2 | The phone's last packet is a response with a copy of data that is then acknowledged | The checker counts it as sending | It no longer does, once the answer has crossed the copy. No dense seed has shown this again, so only a planted fault tests it. |
 
-Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together). One case has no fix. If every node loses its disk at once, after enough rotations, no key for the old IDs can be found, and their phones wait for the idle timeout.
+For the waking balancer we also weighed relaying what it cannot open to a peer, which fails when the peer is gone, and making rotations wait for a silent balancer,
+which only moves the limit. Neither was built.
+
+The new seeds found more:
+
+| Seed | Promise | Fault |
+|---|---|---|
+| 51552 | P3 | A backend came back and fell silent again while the only judge was paused. It ignored the old packets in its socket, and went on counting. |
+| 145597 | P4 | Three balancers restarted 300 ms apart, just as a backend fell silent. None lived long enough to tell the next to hold its keys. |
+| 316527 | P4 | A restarted balancer held the oldest key of the epoch that it had heard of, learnt of the next, and dropped the hold with that key |
+| 425947 | P2 | A worker's goodbye named only its present incarnation, and its last packets then made it seem alive |
+| 689063 | P2 | Four balancers relayed for a worker through each other, and each took another to speak for its keys |
+| 766882 | P8 | A standby path's challenge was lost. A move onto it waited for the repeat, which was timed by the old path's 600 ms. |
+| 777722, 789870 | P4 | Sessions began while the epoch was lost, and their IDs stopped routing when it returned. The search for the epoch had made this likelier. |
+| 1087405 | P2 | The checker's mistake: it put a lost reset down to a session that had ended |
+
+| Code | Dense seeds | Failed |
+|---|---|---|
+| ada5e23 | 0 to 299,999 | 6 |
+| With the first five fixes | 0 to 699,999 | 6 |
+| With three more | 700,000 to about 1,100,000 | 4 |
+
+Two kinds are left, and the checkers still report them.
+
+- **Two silences under 5 ms apart** (606649, with 2 ms). Nobody is told when a cut heals, so any finite rate of signs leaves some gap unseen. To the fleet that run is one
+  silence of 16 s, for which P2 demands a reset.
+- **A phone that changes path 24 times, and stays on none for long enough to be given IDs** (158965, 620767). One of those paths brought it a bare challenge, so the checker does not count 17
+  silent ones in a row. An unproven address may be sent only three times what came from it, so a small packet's answer cannot carry IDs, and no pool outlasts every such series.
+
+Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together).

@@ -63,6 +63,13 @@ We first blamed every restart on the last row. Comparing each photo with its own
 The check had asked only whether a handshake fitted in what was left. It now asks whether the photo did, on any phone. By the old count 4 to 8 of 16 seeds fail, with no
 trend over these changes. By the new one, 1 of 16 does, in which a random loss slowed the first attempt and not the second.
 
+Two of 16 seeds still failed.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 7 | A phone lost both copies of its greeting. A bare acknowledgement then used up the spare copy, so the repeat went once, and was lost too. | Acknowledgements are not doubled, and five datagrams are |
+| 8, and 10 after that change | In seed 10 the upload met three random losses, each of which cut its window to 0.7. Sent again, it met none until it was nearly done. | None. Not cutting the window would break RFC 9002, and the check stays as it is. |
+
 A challenge could carry the request to move, and tell a late phone one round trip sooner. We did not build it: it would spare about 2% of the gaps, by estimate.
 
 ## Rotations 2 s apart
