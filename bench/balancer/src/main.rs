@@ -33,6 +33,9 @@ const TURN: Duration = Duration::from_millis(150);
 /// Packets a second that every balancer keeps up with, so that their delays can be compared.
 const LIGHT_LOAD: f64 = 25_000.0;
 
+/// Long enough for many heartbeats to be lost, and too short for a verdict of death.
+const OVERLOAD_MILLIS: u64 = 4000;
+
 #[derive(Parser)]
 struct Arguments {
     /// Each figure is the median of this many rounds, in each of which all balancers take a turn
@@ -53,7 +56,7 @@ struct Arguments {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "peak,lossless,replies,looped,threads"
+        default_value = "peak,lossless,overload,replies,looped,threads"
     )]
     measures: Vec<Measure>,
 }
@@ -64,6 +67,8 @@ enum Measure {
     Peak,
     /// The rate at under 0.01% loss, and the delay at half of that and at a light load
     Lossless,
+    /// The rate delivered, as a share of the peak, while two and three times the peak is offered
+    Overload,
     /// Homing's peak from workers to phones
     Replies,
     /// Packets a second on one core that also makes and checks the load, with no other core involved
@@ -124,12 +129,17 @@ fn take_turn(
         true => Shape::ToOwners,
         false => Shape::ToAnyWorker,
     })?;
-    if wants(Measure::Peak) || wants(Measure::Lossless) {
+    let fed_measures = [Measure::Peak, Measure::Lossless, Measure::Overload];
+    if fed_measures.into_iter().any(wants) {
         let peak = Fed::start(subject, &from_phones, Ring::Veth)?.peak()?;
         record("peak k/s", peak / 1e3);
         if wants(Measure::Lossless) && subject != Subject::Mirror {
             let fed = Fed::start(subject, &from_phones, Ring::Deep)?;
             loss_and_delay(fed, peak, &load(Shape::ToAnyWorker)?, record)?;
+        }
+        if wants(Measure::Overload) && subject != Subject::Mirror {
+            let fed = Fed::start(subject, &from_phones, Ring::Veth)?;
+            overload(&fed, peak, record)?;
         }
     }
     if subject.is_homing() && wants(Measure::Replies) {
@@ -160,6 +170,19 @@ fn loss_and_delay(fed: Fed, peak: f64, mirrored: &Load, record: Record) -> Resul
         let added = balanced.median_delay_us - mirrored.median_delay_us;
         record(&format!("{load} added p50 us"), added);
         record(&format!("{load} p99 us"), balanced.p99_delay_us);
+    }
+    Ok(())
+}
+
+/// The generators may fall short of what is asked, so what they offered is recorded too.
+fn overload(fed: &Fed, peak: f64, record: Record) -> Result<()> {
+    for times in [2.0, 3.0] {
+        let trial = fed.trial(times * peak, OVERLOAD_MILLIS)?;
+        record(&format!("{times}x offered %"), 100.0 * trial.offered / peak);
+        record(
+            &format!("{times}x delivered %"),
+            100.0 * trial.delivered / peak,
+        );
     }
     Ok(())
 }
