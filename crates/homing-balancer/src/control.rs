@@ -114,6 +114,12 @@ impl Control {
 
     fn publish(&mut self) -> io::Result<()> {
         let view = self.core.view();
+        if let Some(xdp) = &self.shared.xdp {
+            let now = self.shared.now();
+            xdp.lock()
+                .set_overdue(view, now)
+                .map_err(io::Error::other)?;
+        }
         if !Arc::ptr_eq(&self.shared.view.lock(), view) {
             let earlier = std::mem::replace(&mut *self.shared.view.lock(), view.clone());
             self.shared.announce_change();

@@ -3,6 +3,7 @@
 mod support;
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -18,6 +19,10 @@ use support::workers::StubWorker;
 use support::{mint, packet, soon};
 
 const PHONE_PORT: u16 = 7000;
+
+/// How many packets a CPU passes up in a window, for overdue workers.
+const ALLOWANCE: u64 = 256;
+const RUN: u64 = 4 * ALLOWANCE;
 
 /// A balancer, two workers and one socket for all phones.
 struct Rig {
@@ -80,6 +85,33 @@ impl Rig {
             &[bytes],
         );
         assert_eq!(self.phones.send(&mut batch).failed, 0);
+    }
+
+    fn counter(&self, name: &str) -> u64 {
+        self.balancer.counters().get(name).unwrap()
+    }
+
+    fn hears(&self, workers: u32) -> bool {
+        self.balancer.report().role == Role::Balancer { workers }
+    }
+
+    /// A phone's first packets wait for its next hop, and may be lost.
+    fn open_kernel_path(&self, header: &Header, id: &[u8], rng: &mut Rng) {
+        soon("the kernel path", || {
+            self.send_from_phone(header, &packet(id, 100, rng));
+            (self.counter("xdp_to_backend_packets") > 0).then_some(())
+        });
+    }
+
+    /// Sends [`RUN`] different packets under `id`, and waits until all have been forwarded or
+    /// dropped. Returns how many the kernel program forwarded.
+    fn send_run(&self, header: &Header, id: &[u8], rng: &mut Rng) -> u64 {
+        let done = || self.counter("to_backend_packets") + self.counter("invalid_id");
+        let by_kernel = || self.counter("xdp_to_backend_packets");
+        let before = (done(), by_kernel());
+        (0..RUN).for_each(|_| self.send_from_phone(header, &packet(id, 100, rng)));
+        soon("the run", || (done() >= before.0 + RUN).then_some(()));
+        by_kernel() - before.1
     }
 
     fn arrival(&self) -> Option<Arrival> {
@@ -153,6 +185,13 @@ impl Rig {
             .unwrap();
         (!matches!(sort, 12 | 13)).then_some(bytes)
     }
+}
+
+/// Each CPU has its own caches and allowances, and a veth receives on its sender's.
+fn stay_on_this_cpu() {
+    let mut this_cpu = CpuSet::new();
+    this_cpu.set(sched_getcpu());
+    sched_setaffinity(None, &this_cpu).unwrap();
 }
 
 fn random_header(rng: &mut Rng) -> Header {
@@ -233,7 +272,7 @@ fn a_flood_meets_the_guard_and_a_fast_phone_does_not() {
         random_header(&mut rng),
         mint(&keys, 0, rig.workers[0].owner, 1),
     );
-    let counter = |name| rig.balancer.counters().get(name).unwrap();
+    let counter = |name| rig.counter(name);
     let mut by_kernel = |id: &[u8], count: u64| {
         let before = counter("xdp_to_backend_packets");
         (0..count).for_each(|_| rig.send_from_phone(&header, &packet(id, 100, &mut rng)));
@@ -267,21 +306,17 @@ fn a_dead_workers_packets_leave_the_kernel_path() {
     let keys = support::keys(support::secrets(), network.range);
     let header = random_header(&mut rng);
     let id = mint(&keys, 0, rig.workers[0].owner, 1);
-    let counter = |rig: &Rig, name| rig.balancer.counters().get(name).unwrap();
-    soon("the kernel path", || {
-        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
-        (counter(&rig, "xdp_to_backend_packets") > 0).then_some(())
-    });
+    rig.open_kernel_path(&header, &id, &mut rng);
 
     drop(rig.workers.remove(0));
     soon("a reset", || {
         rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
         matches!(rig.arrival()?, Arrival::Phone { .. }).then_some(())
     });
-    let before = counter(&rig, "xdp_to_backend_packets");
+    let before = rig.counter("xdp_to_backend_packets");
     rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
     soon("another reset", || rig.arrival());
-    assert_eq!(counter(&rig, "xdp_to_backend_packets"), before);
+    assert_eq!(rig.counter("xdp_to_backend_packets"), before);
 }
 
 #[test]
@@ -292,15 +327,9 @@ fn a_cached_id_passes_only_whole_and_only_while_its_key_is_held() {
     let keys = support::keys(support::secrets(), network.range);
     let header = random_header(&mut rng);
     let id = mint(&keys, 0, rig.workers[0].owner, 1);
-    let counter = |name| rig.balancer.counters().get(name).unwrap();
-    // Each CPU has its own cache, and a veth receives on its sender's.
-    let mut this_cpu = CpuSet::new();
-    this_cpu.set(sched_getcpu());
-    sched_setaffinity(None, &this_cpu).unwrap();
-    soon("the kernel path", || {
-        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
-        (counter("xdp_to_backend_packets") > 0).then_some(())
-    });
+    let counter = |name| rig.counter(name);
+    stay_on_this_cpu();
+    rig.open_kernel_path(&header, &id, &mut rng);
 
     let bits = 8 * id.len();
     for bit in 0..bits {
@@ -314,15 +343,42 @@ fn a_cached_id_passes_only_whole_and_only_while_its_key_is_held() {
 
     let new_secret = two_secrets().without_old().unwrap();
     rig.balancer.reload(new_secret, Vec::new());
-    // A stale cache would go on forwarding it until the worker fell silent, and then pass it up.
+    // A stale cache would go on forwarding it until the worker fell silent, and then pass it all up.
     soon("the kernel program to drop the ID", || {
-        let forwarded_or_passed =
-            || counter("xdp_to_backend_packets") + counter("xdp_passed_packets");
-        let before = (counter("invalid_id"), forwarded_or_passed());
-        rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
-        sleep(Duration::from_millis(5));
-        (counter("invalid_id") > before.0 && forwarded_or_passed() == before.1).then_some(())
+        let passed = counter("xdp_passed_packets");
+        let forwarded = rig.send_run(&header, &id, &mut rng);
+        let passed = counter("xdp_passed_packets") - passed;
+        (forwarded == 0 && passed < RUN).then_some(())
     });
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn a_lost_heartbeat_sends_few_packets_up_and_a_longer_silence_all() {
+    let network = Network::new("10.1.0.");
+    let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(6));
+    let keys = support::keys(support::secrets(), network.range);
+    let (header, worker) = (random_header(&mut rng), &rig.workers[0]);
+    let id = mint(&keys, 0, worker.owner, 1);
+    stay_on_this_cpu();
+    rig.open_kernel_path(&header, &id, &mut rng);
+    let fall_silent = || {
+        worker.muted.store(false, Relaxed);
+        soon("both workers", || rig.hears(2).then_some(()));
+        worker.muted.store(true, Relaxed);
+        soon("a doubt", || rig.hears(1).then_some(()));
+    };
+    soon("a run within one window of the doubt", || {
+        fall_silent();
+        // A try takes about six windows, so each would otherwise cross the end of one if the first did.
+        sleep(Duration::from_millis(rng.u64(..134)));
+        (rig.send_run(&header, &id, &mut rng) == RUN - ALLOWANCE).then_some(())
+    });
+    soon("the socket path to get a whole run", || {
+        (rig.send_run(&header, &id, &mut rng) == 0).then_some(())
+    });
+    // Its verdict would have the same effect, but then the packets would draw resets.
+    assert_eq!(rig.counter("stand_in_resets"), 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use homing_route::tunnel::TunnelKey;
 use homing_route::{ATTEMPTS, BackendRange, Endpoint};
 
 pub const MAX_WORKERS: u32 = 1 << 16;
+pub const MAX_OVERDUE: u32 = 1 << 12;
 pub const MAX_PUBLIC_IPS: usize = 8;
 
 /// Everything that packets are routed by. There are two copies, so that one can be written while
@@ -61,6 +62,9 @@ pub mod placeholder {
 pub const fn worker_key(worker: core::net::SocketAddrV4) -> u64 {
     (worker.ip().to_bits() as u64) << 16 | worker.port() as u64
 }
+
+/// Set in the key of a worker whose heartbeat is overdue.
+pub const OVERDUE: u64 = 1 << 48;
 
 /// A value of that map: the last answer of the kernel's routing table for that worker.
 #[derive(Clone, Copy, Default)]

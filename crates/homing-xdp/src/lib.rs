@@ -15,13 +15,15 @@ use std::net::SocketAddr;
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
 use aya::programs::XdpMode;
 use aya::{Ebpf, Pod};
-use homing_fleet::View;
+use homing_fleet::{Time, View};
 use homing_route::{ATTEMPTS, Endpoint, LABELS};
 
 use crate::ciphers::{Ciphers, ID_KEYS};
 pub use crate::error::{Cause, Error};
 pub use crate::layout::Counters;
-use crate::layout::{MAX_PUBLIC_IPS, MAX_WORKERS, NextHop, Settings, id_key_index, worker_key};
+use crate::layout::{
+    MAX_OVERDUE, MAX_PUBLIC_IPS, MAX_WORKERS, NextHop, OVERDUE, Settings, id_key_index, worker_key,
+};
 
 static PROGRAM: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program"));
 
@@ -44,7 +46,9 @@ pub struct Xdp {
     id_keys: [Option<[u8; 16]>; ID_KEYS],
     mask_key: [u64; 10],
     workers: HashMap<MapData, u64, NextHop>,
-    known_workers: HashSet<u64>,
+    /// The keys in `workers`, of each sort.
+    direct: HashSet<u64>,
+    overdue: HashSet<u64>,
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
     program: Ebpf,
@@ -77,7 +81,8 @@ impl Xdp {
                 id_keys: [None; ID_KEYS],
                 mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
-                known_workers: HashSet::new(),
+                direct: HashSet::new(),
+                overdue: HashSet::new(),
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
                 program,
@@ -103,10 +108,15 @@ impl Xdp {
 
     /// Routes by `view` from now on.
     pub fn update(&mut self, view: &View) -> Result<(), Error> {
-        self.write_maps(view).map_err(|cause| Error {
-            interface: self.interface.clone(),
-            cause,
-        })
+        self.write_maps(view).map_err(|cause| self.error(cause))
+    }
+
+    /// Says which workers are [overdue](View::overdue). That changes with time as well as with the
+    /// view, so call it at every tick, and ahead of each [`update`](Self::update).
+    pub fn set_overdue(&mut self, view: &View, now: Time) -> Result<(), Error> {
+        let overdue = view.overdue(now).take(MAX_OVERDUE as usize);
+        let keys = overdue.map(|worker| worker_key(worker) | OVERDUE);
+        replace_keys(&mut self.workers, &mut self.overdue, keys).map_err(|cause| self.error(cause))
     }
 
     pub fn counters(&self) -> Counters {
@@ -123,19 +133,14 @@ impl Xdp {
         }
     }
 
+    fn error(&self, cause: Cause) -> Error {
+        let interface = self.interface.clone();
+        Error { interface, cause }
+    }
+
     fn write_maps(&mut self, view: &View) -> Result<(), Cause> {
-        let direct: HashSet<u64> = view
-            .direct()
-            .take(MAX_WORKERS as usize)
-            .map(worker_key)
-            .collect();
-        for gone in self.known_workers.difference(&direct) {
-            self.workers.remove(gone)?;
-        }
-        for new in direct.difference(&self.known_workers) {
-            self.workers.insert(new, NextHop::default(), 0)?;
-        }
-        self.known_workers = direct;
+        let direct = view.direct().take(MAX_WORKERS as usize).map(worker_key);
+        replace_keys(&mut self.workers, &mut self.direct, direct)?;
 
         // The new serial voids the program's copies of the workers, so it must come after them.
         self.serial = self.serial.wrapping_add(1);
@@ -184,6 +189,23 @@ impl Xdp {
         }
         Ok(settings)
     }
+}
+
+/// Puts `keys` in the map of workers, in place of those `held`.
+fn replace_keys(
+    workers: &mut HashMap<MapData, u64, NextHop>,
+    held: &mut HashSet<u64>,
+    keys: impl Iterator<Item = u64>,
+) -> Result<(), Cause> {
+    let keys: HashSet<u64> = keys.collect();
+    for gone in held.difference(&keys) {
+        workers.remove(gone)?;
+    }
+    for new in keys.difference(held) {
+        workers.insert(new, NextHop::default(), 0)?;
+    }
+    *held = keys;
+    Ok(())
 }
 
 fn id_keys(view: &View) -> [Option<[u8; 16]>; ID_KEYS] {

@@ -20,6 +20,8 @@ pub struct StubWorker {
     pub socket: Arc<UdpSocket>,
     /// Tunnel datagrams, header and all.
     pub packets: Receiver<Vec<u8>>,
+    /// While this is set, its heartbeats are lost.
+    pub muted: Arc<AtomicBool>,
     stop: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
@@ -31,8 +33,8 @@ impl StubWorker {
         let mut worker = core(address, range, balancers);
         let owner = worker.listener().issuer().owner();
         let (sender, packets) = mpsc::channel();
-        let stop = Arc::new(AtomicBool::new(false));
-        let (own_socket, stopped) = (socket.clone(), stop.clone());
+        let [stop, muted] = [false; 2].map(|flag| Arc::new(AtomicBool::new(flag)));
+        let (own_socket, stopped, is_muted) = (socket.clone(), stop.clone(), muted.clone());
         let thread = thread::spawn(move || {
             let (socket, started, mut buffer) = (own_socket, Instant::now(), [0; 2 * MAX_DATAGRAM]);
             socket
@@ -55,9 +57,11 @@ impl StubWorker {
                 }
                 worker.handle_timeout(now);
                 while let Some(transmit) = worker.poll_transmit(now, &mut buffer) {
-                    socket
-                        .send_to(&buffer[..transmit.len], transmit.to)
-                        .unwrap();
+                    if !is_muted.load(Relaxed) {
+                        socket
+                            .send_to(&buffer[..transmit.len], transmit.to)
+                            .unwrap();
+                    }
                 }
             }
         });
@@ -66,6 +70,7 @@ impl StubWorker {
             address,
             socket,
             packets,
+            muted,
             stop,
             thread: Some(thread),
         }

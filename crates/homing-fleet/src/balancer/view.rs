@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
+use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
 use homing_route::{BackendRange, KeyTable, Owner, Route, route};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,6 +12,7 @@ use super::members::{Member, Members};
 use super::placement::Placement;
 use crate::State;
 use crate::keys::Keys;
+use crate::timing::SUSPECT_AFTER;
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
 /// ID to that ID's owner or nowhere.
@@ -21,6 +23,8 @@ pub struct View {
     pub(super) stranded: Option<Keys>,
     pub(super) range: BackendRange,
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
+    /// Workers against which there is only silence, and when each was last heard.
+    silent: Vec<(SocketAddrV4, Time)>,
     pub(super) dead: FxHashSet<Owner>,
     /// Those of the dead that closed their own sessions.
     pub(super) goodbyes: FxHashSet<Owner>,
@@ -48,6 +52,11 @@ impl View {
                 Some(doubt) => Reach::Relay(doubt.relay?.0),
             };
             Some((*worker, reach))
+        });
+        let silent = members.by_address.iter().filter_map(|(worker, member)| {
+            let doubt = member.doubt.as_ref()?;
+            let only_silence = doubt.port_closed.is_none() && doubt.relay.is_none();
+            Some((*worker, member.heard.filter(|_| only_silence)?))
         });
         let in_state = |state, fit: fn(&Member) -> bool| -> Vec<_> {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
@@ -77,6 +86,7 @@ impl View {
             keys,
             range,
             reach: reach.collect(),
+            silent: silent.collect(),
             dead: members.deaths.keys().copied().collect(),
             goodbyes: members.goodbyes.iter().copied().collect(),
             deaths_ever: members.deaths_ever,
@@ -143,6 +153,12 @@ impl View {
             .iter()
             .filter(|(_, reach)| **reach == Reach::Direct);
         direct.map(|(worker, _)| *worker)
+    }
+
+    /// The workers in doubt for one missed heartbeat and nothing else. Packets still go straight to them.
+    pub fn overdue(&self, now: Time) -> impl Iterator<Item = SocketAddrV4> {
+        let lately = move |(_, heard): &&(_, Time)| now - *heard < SUSPECT_AFTER;
+        self.silent.iter().filter(lately).map(|(worker, _)| *worker)
     }
 
     /// The worker that would get a session with this first ID.

@@ -6,6 +6,7 @@
 #![feature(asm_experimental_arch)]
 
 mod aes;
+mod allowance;
 mod frame;
 #[path = "../../src/layout.rs"]
 mod layout;
@@ -93,9 +94,7 @@ fn to_backend(
         counters.invalid_id += 1;
         return Some(XDP_DROP);
     };
-    // SAFETY: the helper has no conditions. The kernel makes it a load, where a clock is a call.
-    let window =
-        ((unsafe { bpf_jiffies64() } * u64::from(settings.tick_ns)) >> WINDOW_SHIFT) as u32;
+    let window = window(settings);
     if lookout::suspects_flood(window, start, &from_phone.from)? {
         return None;
     }
@@ -156,6 +155,12 @@ fn to_phone(
     counters.to_phone_packets += 1;
     counters.to_phone_bytes += len as u64;
     Some(if sent { XDP_TX } else { XDP_DROP })
+}
+
+#[inline(always)]
+fn window(settings: &Settings) -> u32 {
+    // SAFETY: the helper has no conditions. The kernel makes it a load, where a clock is a call.
+    ((unsafe { bpf_jiffies64() } * u64::from(settings.tick_ns)) >> WINDOW_SHIFT) as u32
 }
 
 #[inline(always)]
