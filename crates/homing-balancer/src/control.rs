@@ -87,6 +87,11 @@ impl Control {
                     }
                 }
             }
+            if let Some(xdp) = &self.shared.xdp {
+                for worker in xdp.lock().take_sightings() {
+                    self.core.heard_from(self.shared.now(), worker);
+                }
+            }
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;

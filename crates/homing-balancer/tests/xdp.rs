@@ -383,6 +383,41 @@ fn a_lost_heartbeat_sends_few_packets_up_and_a_longer_silence_all() {
 
 #[test]
 #[ignore = "needs root and the kernel program"]
+fn a_reply_that_the_kernel_forwards_is_a_sign_of_life() {
+    for prefix in ["10.1.0.", "fd00::"] {
+        let network = Network::new(prefix);
+        let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(7));
+        let keys = support::keys(support::secrets(), network.range);
+        let header = Header {
+            kind: Kind::ToPhone,
+            ..random_header(&mut rng)
+        };
+        let (worker, bytes) = (&rig.workers[0], [0x40; 100]);
+        let sealed = header.seal(&keys.tunnel_keys().current, &bytes);
+        let reply = || {
+            let (datagram, to) = ([&sealed[..], &bytes].concat(), rig.balancer.tunnel_addr());
+            worker.socket.send_to(&datagram, to).unwrap();
+            soon("the reply", || rig.arrival());
+        };
+        // Until the phone's next hop is known, replies take the socket path.
+        soon("the kernel path", || {
+            reply();
+            (rig.counter("xdp_to_phone_packets") > 0).then_some(())
+        });
+        worker.muted.store(true, Relaxed);
+        soon("a doubt", || rig.hears(1).then_some(()));
+        let by_sockets = || rig.counter("to_phone_packets") - rig.counter("xdp_to_phone_packets");
+        let before = by_sockets();
+        soon("the worker to be heard", || {
+            reply();
+            rig.hears(2).then_some(())
+        });
+        assert_eq!(by_sockets(), before);
+    }
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
 fn where_it_cannot_run_the_error_says_why() {
     let network = Network::new("10.1.0.");
     let error = |interface| network.start(Some(interface)).err().unwrap().to_string();

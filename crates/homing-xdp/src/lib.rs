@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 
-use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
+use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray, Queue};
 use aya::programs::XdpMode;
 use aya::{Ebpf, Pod};
 use homing_fleet::{Time, View};
@@ -22,7 +22,8 @@ use crate::ciphers::{Ciphers, ID_KEYS};
 pub use crate::error::{Cause, Error};
 pub use crate::layout::Counters;
 use crate::layout::{
-    MAX_OVERDUE, MAX_PUBLIC_IPS, MAX_WORKERS, NextHop, OVERDUE, Settings, id_key_index, worker_key,
+    MAX_OVERDUE, MAX_PUBLIC_IPS, MAX_SIGHTINGS, MAX_WORKERS, NextHop, OVERDUE, Settings, Sighting,
+    id_key_index, worker_key,
 };
 
 static PROGRAM: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program"));
@@ -49,6 +50,7 @@ pub struct Xdp {
     /// The keys in `workers`, of each sort.
     direct: HashSet<u64>,
     overdue: HashSet<u64>,
+    sightings: Queue<MapData, Sighting>,
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
     program: Ebpf,
@@ -83,6 +85,7 @@ impl Xdp {
                 workers: take_map(&mut program, "WORKERS")?,
                 direct: HashSet::new(),
                 overdue: HashSet::new(),
+                sightings: take_map(&mut program, "SIGHTINGS")?,
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
                 program,
@@ -117,6 +120,15 @@ impl Xdp {
         let overdue = view.overdue(now).take(MAX_OVERDUE as usize);
         let keys = overdue.map(|worker| worker_key(worker) | OVERDUE);
         replace_keys(&mut self.workers, &mut self.overdue, keys).map_err(|cause| self.error(cause))
+    }
+
+    /// Where replies have come from since the last call. A busy worker appears about once in 134 ms.
+    pub fn take_sightings(&mut self) -> impl Iterator<Item = SocketAddr> {
+        let queued = (0..MAX_SIGHTINGS).map_while(|_| self.sightings.pop(0).ok());
+        queued.map(|[low, high, port]| {
+            let (ip, port) = ([low, high], port as u16);
+            Endpoint { ip, port }.into()
+        })
     }
 
     pub fn counters(&self) -> Counters {
