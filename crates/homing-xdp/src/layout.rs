@@ -30,6 +30,8 @@ pub struct Settings {
     pub serial: u32,
     /// The length of the kernel's tick, in which the program tells the time.
     pub tick_ns: u32,
+    /// Not zero if the socket path holds keys that the program does not.
+    pub lacks_keys: u64,
     /// The key to the program's cache of opened IDs. A new one empties it.
     pub mask_key: [u64; 10],
 }
@@ -90,7 +92,7 @@ pub struct Counters {
     pub to_backend_bytes: u64,
     pub to_phone_packets: u64,
     pub to_phone_bytes: u64,
-    /// Dropped: a short header whose ID no key opens.
+    /// Dropped: a short header whose ID no key opens, beyond the few that are passed.
     pub invalid_id: u64,
     /// Left to the socket path: handshakes, heartbeats, relays, floods and anything odd.
     pub passed: u64,

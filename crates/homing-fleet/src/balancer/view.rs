@@ -107,7 +107,8 @@ impl View {
         !Arc::ptr_eq(&self.keys, &earlier.keys) || self.stranded_epoch() != earlier.stranded_epoch()
     }
 
-    pub(super) fn stranded_epoch(&self) -> Option<u32> {
+    /// An epoch out of date, around which it opens IDs besides those of [`View::id_keys`].
+    pub fn stranded_epoch(&self) -> Option<u32> {
         self.stranded.as_ref().map(Keys::epoch)
     }
 

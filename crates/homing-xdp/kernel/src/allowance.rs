@@ -9,7 +9,7 @@ use aya_ebpf::maps::PerCpuArray;
 const PACKETS: u32 = 256;
 
 #[map]
-static SPENT: PerCpuArray<Spent> = PerCpuArray::with_max_entries(1, 0);
+static SPENT: PerCpuArray<Spent> = PerCpuArray::with_max_entries(2, 0);
 
 #[repr(C)]
 struct Spent {
@@ -21,6 +21,8 @@ struct Spent {
 pub enum Allowance {
     /// The socket path remembers these, to reset their phones if the worker proves dead.
     OverdueWorker,
+    /// It holds these, in case it is this balancer's keys that are behind.
+    InvalidId,
 }
 
 impl Allowance {
