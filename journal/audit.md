@@ -113,3 +113,13 @@ A change to the PROXY header's reader also failed `upgrade` once: the last relea
 | ada5e23 | Before the mends above | 3 of 6 passed |
 | ada5e23 | `waits` alone, mended | Passed |
 | cf3e92a | 68a4be8 | All 14 passed |
+| 590f6e6 | The same, with the two additions below | The short run passed all 12 |
+
+## Lost disks and a flood of handshakes
+
+The manual gained a search for a lost epoch, so `amnesia` plays it. `crowd` now ends in a flood of handshakes. Both passed on the product at once, and each first showed a fault of its own:
+
+| Failure | Cause |
+|---|---|
+| Two checks of `amnesia` had nothing to judge | The forger replays nothing until it has seen a handshake, and no phone dialled after it began |
+| A plant of one handshake past the limit was missed | The check counts over 9.5 s of the 10, so it sees only an excess of about 5%. The plant now adds 50 |

@@ -1,10 +1,15 @@
 """Who is let in."""
 
-from .frames import HANDSHAKE, RETRY
-from .record import Record
+from collections import defaultdict
+
+from .frames import HANDSHAKE, INITIAL, RETRY
+from .record import NEVER, Record
 from .verdict import Verdict
 
 CLOSE_CODES = {"version": 2, "key": 3, "expiry": 4}
+UNPROVEN_HANDSHAKES = 256
+# Just inside the handshake timeout.
+HALF_OPEN_FOR = 9.5
 
 
 def bad_tokens(record: Record, verdict: Verdict) -> None:
@@ -48,3 +53,41 @@ def retry_comes_first(record: Record, verdict: Verdict) -> None:
                 event.outer.partition(":")[0] in retried,
                 f"{event.outer} got no Retry {record.at(event.t)}",
             )
+
+
+def retry_under_load(record: Record, verdict: Verdict) -> None:
+    """Retry: a worker begins 256 handshakes with forged addresses in any 9.5 s at most, and turns to Retry"""
+    real = {path.outer for path in record["path"]}
+    forged = [
+        (e.outer, *long)
+        for e in record["down"]
+        for long in e.long
+        if e.outer not in real
+    ]
+    verdict.require(any(kind == RETRY for _, kind, _ in forged), "no Retry was sent")
+    starts = defaultdict(list)
+    for wire in {wire for _, kind, wire in forged if kind == INITIAL}:
+        starts[record.meanings[wire][:2]].append(record.issued[wire])
+    for worker, times in starts.items():
+        times.sort()
+        for first, extra in zip(times, times[UNPROVEN_HANDSHAKES:], strict=False):
+            verdict.require(
+                extra - first > HALF_OPEN_FOR,
+                f"{worker} began one handshake too many {record.at(extra)}",
+            )
+
+
+def phones_pass_a_flood(record: Record, verdict: Verdict) -> None:
+    """Retry: a phone that dials in a flood of forged handshakes is served within four round trips + 200 ms"""
+    flood = record["handshakes_flood"][0].t
+    dials = [event for event in record["up"] if event.long]
+    for session in record.echoes:
+        closed = session.first("CONNECTION_CLOSE", up=True)
+        later = (e for e in dials if e.phone == session.phone and e.sent > closed)
+        if closed > flood and (dial := next(later, None)):
+            theirs = (
+                e for e in record["accepted"] if int(e.stream[4:8]) == session.phone
+            )
+            served = next((e.t for e in theirs if e.t > dial.sent), NEVER)
+            bound = 4 * record.round_trip(dial.outer) + 0.2
+            verdict.in_time(dial.sent, served, bound, f"the session after {session}")

@@ -9,6 +9,7 @@ from . import (
     handover,
     identity,
     keys,
+    lost_epochs,
     operations,
     photos,
     routing,
@@ -100,6 +101,12 @@ SUITES: dict[str, list[Check]] = {
         keys.rotation,
         photos.nothing_left_over,
     ],
+    "amnesia": [
+        *ALWAYS,
+        routing.any_balancer_routes,
+        lost_epochs.lost_epoch_is_found,
+        lost_epochs.newcomers_are_routed,
+    ],
     "keys": [
         *ALWAYS,
         *FLOWING,
@@ -113,7 +120,14 @@ SUITES: dict[str, list[Check]] = {
         waits.waits_no_longer,
         operations.closes_are_logged,
     ],
-    "crowd": [*ALWAYS, *FLOWING, handover.uplink_tail, handover.downlink_tail],
+    "crowd": [
+        *ALWAYS,
+        *FLOWING,
+        handover.uplink_tail,
+        handover.downlink_tail,
+        admission.retry_under_load,
+        admission.phones_pass_a_flood,
+    ],
     "waits": [
         *ALWAYS,
         *FLOWING,

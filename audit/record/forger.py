@@ -21,6 +21,7 @@ def flip_a_bit(data: bytes, among: range) -> bytes:
 class Forger:
     def __init__(self, per_second: int) -> None:
         self.per_second = per_second
+        self.handshake_share = 0.02
         self.serials = itertools.count()
         self.seen: deque[tuple[int, bytes]] = deque(maxlen=5000)
         self.handshakes: deque[tuple[int, bytes]] = deque(maxlen=50)
@@ -45,7 +46,7 @@ class Forger:
             reach = min(len(self.seen), 30 if draw < 0.5 else 5000)
             phone, data = self.seen[-random.randint(1, reach)]
             kind = "replayed"
-            if draw > 0.98:
+            if draw > 1 - self.handshake_share:
                 phone, data = random.choice(self.handshakes)
             elif draw > 0.85:
                 kind, data = "altered", flip_a_bit(data, range(1, 1 + ID_LENGTH))

@@ -212,6 +212,8 @@ async def main() -> None:
         router.serving = order.get("serving") or router.serving
         router.dark = order.get("dark", router.dark)
         router.deaf = order.get("deaf", router.deaf)
+        forger = router.forger
+        forger.handshake_share = order.get("handshake_share", forger.handshake_share)
         router.attack = order.get("attack", router.attack)
     for task in tasks:
         task.cancel()

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace as Event
 
-from .. import addresses, handover, routing
+from .. import addresses, handover, lost_epochs, routing
 from ..frames import Frame
 from ..record import Record
 from ..sessions import Packet, Session, each
@@ -51,6 +51,23 @@ def one_packet_misrouted(record: Record) -> None:
 @caught_by(routing.fresh_balancer_routes)
 def ready_before_it_can_route(record: Record) -> None:
     lose(record, lambda session, packet, age: age < 1)
+
+
+@caught_by(lost_epochs.lost_epoch_is_found)
+def search_for_the_epoch_is_slow(record: Record) -> None:
+    delay(record, "ended", 1.3)
+    delay(record, "broke", 1.3)
+
+
+@caught_by(lost_epochs.newcomers_are_routed)
+def finding_the_epoch_drops_a_packet(record: Record) -> None:
+    lose(record, lost_epochs.of_newcomers(record))
+
+
+@caught_by(lost_epochs.newcomers_are_routed)
+def newcomer_keeps_its_stale_key(record: Record) -> None:
+    session = lost_epochs.newcomers(record)[0]
+    session.up[-1].destination = session.up[0].destination
 
 
 @caught_by(routing.replies_take_their_way)

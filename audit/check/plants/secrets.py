@@ -1,10 +1,10 @@
 """Faults in IDs, keys and admission."""
 
 from .. import admission, identity, keys, photos
-from ..frames import RETRY, Frame
+from ..frames import INITIAL, RETRY, Frame
 from ..record import Record
 from ..sessions import each
-from .tools import caught_by, healthy_session
+from .tools import caught_by, delay, healthy_session
 
 
 @caught_by(identity.never_issued_twice)
@@ -109,3 +109,16 @@ def old_ticket_lets_in(record: Record) -> None:
 @caught_by(admission.retry_comes_first)
 def no_retry_is_sent(record: Record) -> None:
     record["down"][:] = [e for e in record["down"] if RETRY not in dict(e.long)]
+
+
+@caught_by(admission.retry_under_load)
+def fifty_handshakes_past_the_limit(record: Record) -> None:
+    real = {path.outer for path in record["path"]}
+    forged = (event for event in record["down"] if event.outer not in real)
+    for retry in [event for event in forged if RETRY in dict(event.long)][:50]:
+        retry.long = [(INITIAL, source) for _, source in retry.long]
+
+
+@caught_by(admission.phones_pass_a_flood)
+def flood_crowds_out_a_first_packet(record: Record) -> None:
+    delay(record, "accepted", 0.4)

@@ -1,6 +1,7 @@
 """Each story has a fleet, a cast of phones and a series of faults of its own."""
 
 from . import (
+    amnesia,
     crowd,
     deaths,
     faults,
@@ -18,6 +19,7 @@ STORIES = {
     "recoveries": recoveries.STORY,
     "uploads": uploads.STORY,
     "deaths": deaths.STORY,
+    "amnesia": amnesia.STORY,
     "keys": keys.STORY,
     "crowd": crowd.STORY,
     "waits": waits.STORY,

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from ..notes import note
 from ..plan import Phone
 from .story import Stage, Story
 
@@ -15,13 +16,17 @@ def cast(full: bool) -> list[Phone]:
         *[Phone(True, rebinds=True, loss=LOSS, interval=1)] * 40,
         *[Phone(True, moves="standby", loss=LOSS, interval=1e6)] * 20,
         *[Phone(True, moves="lose", attacked=True)] * 3,
+        *[Phone(own, lifetime=2) for own in (True, False)],
         Phone(True, "photos", moves="lose", loss=LOSS),
     ]
 
 
 async def play(stage: Stage) -> None:
     stage.tell_router(attack=True)
-    await asyncio.sleep(300 if stage.full else 60)
+    await asyncio.sleep(270 if stage.full else 30)
+    stage.tell_router(handshake_share=0.5)
+    note("handshakes_flood")
+    await asyncio.sleep(30)
 
 
 # Enough replays of each attacked ID for the flood guard to call it besieged.
