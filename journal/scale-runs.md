@@ -186,3 +186,9 @@ On the second layout above, and on the same busy hosts.
 
 The control has the product code that had passed on quiet hosts. It failed as much as f9ffcc3 did, with the same CPU withheld, so we blame the hosts.
 That is one pair of runs, and no clean run at this size exists for f9ffcc3. A run with lost machines that was due on the first set was cancelled before it began.
+
+## A second campaign
+
+**The rules, written before its first run.** Before a scenario, every machine keeps each core half busy for 10 s. One whose host withholds
+over 3% of that time, or wakes it over 50 ms late, is unfit, and is left out while there is a spare or a new one can be had. Nothing is
+judged unfit after a scenario has begun. A failed run is repeated only after a change to the code, the layout or the machines, which its row names.

@@ -24,6 +24,7 @@ use rustls::pki_types::CertificateDer;
 use self::closing::Closing;
 use self::drain::Drain;
 use self::idle::Idle;
+use crate::Time;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
 use crate::paths::{Gate, Paths, SessionKey};
@@ -114,6 +115,11 @@ impl Connection {
     /// `Event::Connected` has been raised, whether or not the session has closed since.
     pub fn is_confirmed(&self) -> bool {
         self.confirmed
+    }
+
+    /// When it first asked for an answer that has not come.
+    pub(crate) fn unanswered_since(&self) -> Option<Time> {
+        self.idle.unanswered_since()
     }
 
     /// Changes the packet keys as soon as RFC 9001 §6.1 allows.

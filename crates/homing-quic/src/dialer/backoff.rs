@@ -1,5 +1,6 @@
 //! How long to wait before a handshake, and for one.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand_chacha::ChaCha20Rng;
@@ -10,6 +11,9 @@ use crate::Time;
 /// A dead backend's phones return spread over this long, which leaves time for a lost packet
 /// within the two seconds that a new session may take.
 const SPREAD: Duration = Duration::from_millis(500);
+/// The phones of a machine that was lost in silence all get their resets at one verdict, which comes
+/// after this long (P2). They return spread over half the time that each has already waited.
+const VERDICT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Silence after which a first handshake is given up: its backend may have died midway.
@@ -30,7 +34,8 @@ pub(super) struct Backoff {
     last_sent: Time,
     /// When it last sent after being quiet.
     woke: Time,
-    was_reset: bool,
+    /// How long the session that a reset has just ended had been asking for an answer.
+    reset_after: Option<Duration>,
     failures: u8,
     timeouts: u8,
 }
@@ -42,7 +47,7 @@ impl Backoff {
             connected_at: Time::ZERO,
             last_sent: Time::ZERO,
             woke: Time::ZERO,
-            was_reset: false,
+            reset_after: None,
             failures: 0,
             timeouts: 0,
         }
@@ -81,19 +86,21 @@ impl Backoff {
         }
     }
 
-    pub fn on_reset(&mut self) {
+    pub fn on_reset(&mut self, unanswered_since: Option<Time>) {
         self.forgive();
-        self.was_reset = true;
+        self.reset_after = Some(self.last_sent - unanswered_since.unwrap_or(self.last_sent));
     }
 
     pub fn pause_after_session(&mut self, now: Time) -> Duration {
-        if std::mem::take(&mut self.was_reset) && now - self.woke < STRAIGHT_BACK {
-            return Duration::ZERO;
-        }
+        let spread = match self.reset_after.take() {
+            Some(waited) if VERDICT.contains(&waited) => waited / 2,
+            Some(_) if now - self.woke < STRAIGHT_BACK => return Duration::ZERO,
+            _ => SPREAD,
+        };
         if now - self.connected_at >= SETTLED {
             self.forgive();
         }
-        let longest = self.next_pause().max(SPREAD);
+        let longest = self.next_pause().max(spread);
         self.up_to(longest)
     }
 
@@ -126,7 +133,7 @@ mod tests {
             let mut backoff = Backoff::new([1; 32]);
             sent.iter().for_each(|&millis| backoff.on_sent(at(millis)));
             if reset {
-                backoff.on_reset();
+                backoff.on_reset(None);
             }
             backoff.pause_after_session(at(9100))
         };
@@ -134,5 +141,25 @@ mod tests {
         assert!(!pause(&[5000, 9000], false).is_zero());
         assert!(!pause(&[5000, 8700], true).is_zero());
         assert!(!pause(&[8500, 9000], true).is_zero());
+    }
+
+    #[test]
+    fn the_longer_the_wait_for_a_verdict_the_wider_the_spread() {
+        let longest_pause = |waited: u64| {
+            let at = |millis| Time::ZERO + Duration::from_millis(millis);
+            let pauses = (0..=255).map(|seed| {
+                let mut backoff = Backoff::new([seed; 32]);
+                for millis in (0..=waited).step_by(100) {
+                    backoff.on_sent(at(millis));
+                }
+                backoff.on_reset(Some(at(0)));
+                backoff.pause_after_session(at(waited + 50))
+            });
+            pauses.max().unwrap().as_millis()
+        };
+        assert!((450..=500).contains(&longest_pause(900)));
+        assert!((4500..=5000).contains(&longest_pause(10_000)));
+        // That was the phone's own outage.
+        assert!((450..=500).contains(&longest_pause(60_000)));
     }
 }

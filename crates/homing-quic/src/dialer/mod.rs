@@ -262,7 +262,7 @@ impl Dialer {
             (Event::Closed, Role::Current, _) => {
                 slot.role = Role::Former;
                 if slot.connection.close_reason() == Some(&CloseReason::Reset) {
-                    self.backoff.on_reset();
+                    self.backoff.on_reset(slot.connection.unanswered_since());
                 }
             }
             _ => {}
