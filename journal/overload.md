@@ -66,6 +66,23 @@ A budget of repeats for each session was not built. Most sessions move once in s
 After a pause, each session's probe timeouts sent its update again and again. A backend's second probe in a row is now bare. With 6 s of silence in a run of 20 s, the
 backend sent 14.8 MB instead of 18.5, and the delay of updates did not change.
 
+## The third round: a crowded machine wakes
+
+Ten backends with 50,000 phones, at Pelican's rates with photos every 30 minutes and a replay attack, were held to one core and paused together for 6 s.
+They need about half of that core in normal times. The 32-core guest had other work, so the runs are noisy. Each figure is one run.
+
+| Change | Late handovers | Excess p99.9, s | Datagrams sent, millions | Kept |
+|---|---|---|---|---|
+| None | 4,749; 4,483; 4,994; 8,264 | 5.3; 5.0; 5.6; 10.1 | 1.53; 1.52; 1.56; 1.74 | |
+| Probes wait as long as the socket has gone unemptied | 4,896; 3,457 | 4.8; 3.3 | 1.30; 1.23 | No |
+| Send nothing until the backlog is read, for 1 s at most; first version | 5,337; 2,069 | 5.1; 1.8 | 1.30; 1.08 | |
+| The same, mended as below | 2,542; 2,341 | 2.0; 2.1 | 1.10; 1.08 | Yes |
+| Both; two runs of each version | 1,556; 1,278; 1,634; 1,372 | 1.7; 1.4; 1.8; 1.5 | 0.99 | No |
+
+Later probes add a little, but a worker that one fast upload keeps busy would then repair every other session's losses up to 3 s late.
+The first version trusted the runtime to say that the socket was empty. An idle worker that a timer woke was never told, and spun in silence for 1 s.
+A rehearsal with 4,000 phones showed that as 8 late handovers. A worker that wakes now reads the socket itself.
+
 ## What is left
 
 Short queues recover no faster: 8 to 10 s with 100 ms, against 7 to 8 before. Each location report on a path slower than 900 ms is still followed up, for P2.

@@ -192,3 +192,5 @@ That is one pair of runs, and no clean run at this size exists for f9ffcc3. A ru
 **The rules, written before its first run.** Before a scenario, every machine keeps each core half busy for 10 s. One whose host withholds
 over 3% of that time, or wakes it over 50 ms late, is unfit, and is left out while there is a spare or a new one can be had. Nothing is
 judged unfit after a scenario has begun. A failed run is repeated only after a change to the code, the layout or the machines, which its row names.
+
+The campaign's first runs took about 82 core-hours, and their records were lost. Nothing is claimed from them.

@@ -102,6 +102,10 @@ impl Driver {
                     break;
                 }
             }
+            if self.intake.is_reading_backlog() {
+                tokio::task::yield_now().await;
+                continue;
+            }
             let unsent = self.send();
             self.wake_handlers();
             if unsent || self.intake.is_mid_batch() || self.intake.is_readable() {

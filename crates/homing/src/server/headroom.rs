@@ -16,6 +16,7 @@ pub(super) struct Headroom {
     whole_bytes: usize,
     is_open: bool,
     last_turn: Instant,
+    woke: Instant,
 }
 
 impl Headroom {
@@ -26,6 +27,7 @@ impl Headroom {
             whole_bytes: socket.receive_buffer_bytes()?,
             is_open: true,
             last_turn: Instant::now(),
+            woke: Instant::now(),
         };
         headroom.on_caught_up(socket);
         Ok(headroom)
@@ -33,9 +35,15 @@ impl Headroom {
 
     pub fn on_turn(&mut self, socket: &Socket) {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.last_turn, now) >= PAUSE {
+        if now - std::mem::replace(&mut self.last_turn, now) >= PAUSE && !self.is_open {
+            self.woke = now;
             self.set_open(socket, true);
         }
+    }
+
+    /// How long ago it woke from a pause, until it has caught up.
+    pub fn awake_for(&self) -> Option<Duration> {
+        self.is_open.then(|| self.last_turn - self.woke)
     }
 
     pub fn on_caught_up(&mut self, socket: &Socket) {

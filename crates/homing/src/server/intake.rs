@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use homing_udp::{Datagrams, RecvBatch, Socket};
 use tokio::io::Interest;
@@ -17,6 +18,9 @@ const TURN_BYTES: usize = 88 << 10;
 /// first would have left the cache by the time that it is decrypted.
 const SLOTS: [usize; 2] = [64, 4];
 const LONG_RUN: usize = 6 << 10;
+
+/// Heartbeats wait with the answers, and must end a pause of 8 s before the verdict at 10 s.
+const LONGEST_HUSH: Duration = Duration::from_secs(1);
 
 pub(super) struct Intake {
     socket: AsyncFd<Arc<Socket>>,
@@ -62,13 +66,20 @@ impl Intake {
         self.readable
     }
 
+    /// It is reading what came during a pause. That is mostly repeats, so answers should wait:
+    /// then each phone gets one, and no probe goes out for an acknowledgement that is still unread.
+    pub fn is_reading_backlog(&self) -> bool {
+        (self.headroom.awake_for()).is_some_and(|time| time < LONGEST_HUSH)
+    }
+
     pub fn poll_readable(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         self.socket.poll_read_ready(cx).map(drop)
     }
 
     fn read(&mut self) {
         let batch = &mut self.batches[usize::from(self.long_runs)];
-        let outcome = self.socket.try_io(Interest::READABLE, |socket| {
+        let woke = self.headroom.awake_for().is_some();
+        let mut read = |socket: &Arc<Socket>| {
             let read = socket.recv(batch);
             if read.is_ok() && batch.is_full() {
                 return Ok(());
@@ -76,7 +87,13 @@ impl Intake {
             self.headroom.on_caught_up(socket);
             // A short batch has emptied the socket, which saves the call that would say so.
             read.and(Err(io::ErrorKind::WouldBlock.into()))
-        });
+        };
+        // After a pause the runtime does not yet know whether the socket is readable.
+        let outcome = if woke {
+            read(self.socket.get_ref())
+        } else {
+            self.socket.try_io(Interest::READABLE, read)
+        };
         self.readable = !outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
     }
 }
@@ -89,6 +106,42 @@ mod tests {
 
     use super::*;
     use crate::server::headroom::PAUSE;
+
+    /// An intake that has just woken to this many datagrams, of which the runtime knows nothing.
+    fn woken_to(datagrams: usize) -> Intake {
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default());
+        let socket = Arc::new(socket.unwrap());
+        let mut intake = Intake::new(socket.clone()).unwrap();
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for _ in 0..datagrams {
+            sender.send_to(&[0], socket.local_addr()).unwrap();
+        }
+        std::thread::sleep(PAUSE);
+        intake.turn();
+        intake
+    }
+
+    #[tokio::test]
+    async fn an_idle_worker_that_wakes_has_no_backlog() {
+        assert!(!woken_to(0).is_reading_backlog());
+        assert!(!woken_to(3).is_reading_backlog());
+    }
+
+    #[tokio::test]
+    async fn answers_wait_until_the_backlog_is_read() {
+        let mut intake = woken_to(TURN + 3);
+        assert!(intake.is_reading_backlog());
+        intake.turn();
+        assert!(!intake.is_reading_backlog());
+    }
+
+    #[tokio::test]
+    async fn a_backlog_that_never_ends_holds_answers_only_for_a_while() {
+        let mut intake = woken_to(3 * TURN);
+        std::thread::sleep(LONGEST_HUSH);
+        intake.turn();
+        assert!(intake.is_readable() && !intake.is_reading_backlog());
+    }
 
     #[tokio::test]
     async fn a_socket_that_filled_during_a_pause_has_room_from_the_first_turn() {
@@ -104,7 +157,6 @@ mod tests {
         for _ in 0..2 {
             assert!(!(0..100_000).all(|_| is_taken()));
             std::thread::sleep(PAUSE);
-            // As after a real pause, the runtime has not yet seen that the socket is readable.
             intake.turn();
             assert!((0..100).all(|_| is_taken()));
             std::future::poll_fn(|cx| intake.poll_readable(cx)).await;
