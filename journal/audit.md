@@ -113,7 +113,7 @@ A change to the PROXY header's reader also failed `upgrade` once: the last relea
 | ada5e23 | Before the mends above | 3 of 6 passed |
 | ada5e23 | `waits` alone, mended | Passed |
 | cf3e92a | 68a4be8 | All 14 passed |
-| 590f6e6 | The same, with the two additions below | The short run passed all 12 |
+| 590f6e6 | 3a28de8 | 14 of 15 passed, and so did all 12 of a short run. In `recoveries`, two checks had nothing to judge: see below |
 
 ## Lost disks and a flood of handshakes
 
@@ -122,4 +122,5 @@ The manual gained a search for a lost epoch, so `amnesia` plays it. `crowd` now 
 | Failure | Cause |
 |---|---|
 | Two checks of `amnesia` had nothing to judge | The forger replays nothing until it has seen a handshake, and no phone dialled after it began |
+| The same in a full run's `recoveries`, where the attacked phone never had to dial again | The first mend had covered one story only. The forger now replays without waiting for a handshake. Short runs of `recoveries` had had replays only in their last 6 s |
 | A plant of one handshake past the limit was missed | The check counts over 9.5 s of the 10, so it sees only an excess of about 5%. The plant now adds 50 |

@@ -238,7 +238,11 @@ def replies_take_their_way(record: Record, verdict: Verdict) -> None:
     """Replies: each comes from a public address, and through a balancer only without direct return"""
     # A wildcard balancer that stands in for another sends from that one's address and its own port.
     names = record.public.values()
-    publics = {text((name, public_port(other))) for name in names for other in names}
+    publics = {
+        text((name, public_port(other)))
+        for name in names
+        for other in (names if record.layout.ipv6 else [name])
+    }
     for event in record["down"]:
         verdict.require(event.source in publics, f"a reply came from {event.source}")
     count = record["replies_tunnelled"][0].count

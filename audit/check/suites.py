@@ -106,6 +106,7 @@ SUITES: dict[str, list[Check]] = {
         routing.any_balancer_routes,
         lost_epochs.lost_epoch_is_found,
         lost_epochs.newcomers_are_routed,
+        waits.waits_no_longer,
     ],
     "keys": [
         *ALWAYS,

@@ -39,14 +39,14 @@ class Forger:
 
     def burst(self, seconds: float) -> Iterator[tuple[str, int, Address, bytes]]:
         """Replays young and old datagrams, handshakes, and some with one bit of the ID flipped."""
-        if not (self.seen and self.handshakes):
+        if not self.seen:
             return
         for _ in range(round(self.per_second * seconds)):
             draw = random.random()
             reach = min(len(self.seen), 30 if draw < 0.5 else 5000)
             phone, data = self.seen[-random.randint(1, reach)]
             kind = "replayed"
-            if draw > 1 - self.handshake_share:
+            if self.handshakes and draw > 1 - self.handshake_share:
                 phone, data = random.choice(self.handshakes)
             elif draw > 0.85:
                 kind, data = "altered", flip_a_bit(data, range(1, 1 + ID_LENGTH))
