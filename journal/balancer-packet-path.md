@@ -184,3 +184,23 @@ Linux 6.18, thousands a second, three runs each. Both commits ran on the later o
 
 An earlier comparison, of 800f21d with 455fdb6, had only the first row's changes and could not tell them apart. Fed, XDP made 2.0 to 4.7 times
 nftables in it, 3.0 at the median. That sent us back to the cache. Its pinned threads made 6.2 to 6.7 times one, and separate balancers 6.4 to 7.0.
+
+## Overload
+
+The peak is found in trials of 0.4 s at the first sign of loss, so it hid a collapse. A full ring loses heartbeats, the balancer doubts
+those workers, and their packets went up to the socket path at ten times the cost, which lost more heartbeats.
+
+Percent of the peak delivered over 4 s, at 100 bytes, in turn on a busy machine. The peaks were 1.6 to 2.2 million a second.
+
+| Offered | c7d1fba | bcb7d76 |
+|---|---|---|
+| Twice the peak | 52; 79; 47 | 133; 94; 118; 95 |
+| Three times | 40; 56; 58 | 107; 80; 111; 98 |
+
+The rig's workers send no replies, so this is the allowance for overdue workers alone. Counting replies as signs of life has a test, but no figure.
+The allowance ends after 1.2 s of silence, since from then on the socket path must remember phones for a verdict, and reset them after one.
+It does not apply to a relayed worker, or a balancer that is really cut off would lose packets for 1.2 s and not 750 ms.
+
+With each of the three changes taken out of the program, its test failed. The test of the allowance also failed twice with nothing taken out, once in 96 runs on
+two starved cores. It needs a run of packets within one window, and each try took 805 ms, which is six windows. So if one try crossed a window's end, they all did.
+Tries now start at a random moment, and 96 such runs passed.

@@ -41,6 +41,10 @@ The loop's own work counts against the balancer, so it has to be small:
 | The records in the order of sending | 185 |
 | Records of 56 bytes, and no helper calls | 108 |
 
+The balancers that wait for their turn still answer 400 workers' heartbeats, on the same cores. In one profile of sockets at 100 bytes, which scaled 6.6 times against 6.8, the
+eight idle ones took 3.9% of the cores in the threaded balancer's turns. It took 0.5% in theirs, and their own control threads 1.8%. That leans against the threads by about as much as they trail.
+We left it in: without heartbeats an idle balancer doubts its workers, and one started for each turn would be cold and unpinned.
+
 ## Loss
 
 A veth's ring holds 256 frames, a tenth of a millisecond at XDP's rate, so even the mirror was lossless only at 284,000 a second.
