@@ -194,3 +194,13 @@ over 3% of that time, or wakes it over 50 ms late, is unfit, and is left out whi
 judged unfit after a scenario has begun. A failed run is repeated only after a change to the code, the layout or the machines, which its row names.
 
 The campaign's first runs took about 82 core-hours, and their records were lost. Nothing is claimed from them.
+
+In the runs below, the simulator and its nodes run at `nice 5`, so that the machines' tunnels go first. The fastest machines get the balancers.
+
+| Commit | Run | Machines: balancers, backends, phones | CPU withheld | Excess | P8 | Cause |
+|---|---|---|---|---|---|---|
+| 94899ae | `peak-lost-machines.toml` | 4, 10, 4 | 294 s | 162 | 1 | It lost two packets between balancer 2 and its backend at 56 s, as the lost machine's phones dialled again. That balancer's link carried 150,000 packets a second and stalled for 108 ms. With the phones' return [spread over seconds](../docs/library.md), the links peaked at 870 Mbit/s and their queues dropped nothing |
+| 94899ae | `peak-faults.toml` | 4, 22, 4 | 340 s | 177 | 21 | All at 56 s, in the storm with a balancer down. Two of the other three links dropped 10,000 packets, at about 170,000 a second. All 44,172 photos with a receipt were on disk |
+
+A machine's link is one thread, and twelve idle machines sent 195,000 to 340,000 packets a second through theirs, each much the same in three tries.
+**So from here on** each machine's link is measured too before a scenario, and that counts as much as its speed in choosing the balancers' machines.
