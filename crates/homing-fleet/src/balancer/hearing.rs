@@ -59,7 +59,7 @@ impl Balancer {
         for (address, stamp) in sightings.signs {
             let worker = self.config.range.compress(address);
             if let Some(member) = worker.and_then(|it| self.members.by_address.get_mut(&it)) {
-                member.hear_sign(stamp);
+                member.hear_sign(now, stamp);
             }
         }
         if let Some(id) = sightings.unopened {

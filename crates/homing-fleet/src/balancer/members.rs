@@ -155,15 +155,20 @@ impl Member {
     }
 
     /// A sign counts once, and only if it is later than all else that has come from that process.
-    pub fn hear_sign(&mut self, stamp: Stamp) {
+    /// Only the first of a series breaks a silence: a worker that can send and not receive makes
+    /// them without end, and a paused balancer passes the last of them on late.
+    pub fn hear_sign(&mut self, now: Time, stamp: Stamp) {
         let is_later =
             |last: Stamp| last.run == 0 || last.run == stamp.run && last.micros < stamp.micros;
         if self.last_sign.run != self.contact.stamp.run && self.contact.heard.is_some() {
             self.last_sign = self.contact.stamp;
         }
         if is_later(self.contact.stamp) && is_later(self.last_sign) {
-            self.last_sign = stamp;
-            self.break_silence();
+            let last = std::mem::replace(&mut self.last_sign, stamp);
+            let apart = Duration::from_micros(stamp.micros.saturating_sub(last.micros));
+            if (last.run == 0 || apart >= SUSPECT_AFTER) && !self.is_deaf(now) {
+                self.break_silence();
+            }
         }
     }
 

@@ -85,6 +85,31 @@ fn a_short_gap_between_two_silences_counts_though_only_mute_balancers_see_it() {
 }
 
 #[test]
+fn a_worker_that_can_send_and_not_receive_is_declared_dead() {
+    for balancers in 1..=3 {
+        let mut rig = Rig::busy(balancers, 4, 20);
+        rig.lose = Box::new(|sent| sent.to == worker(0));
+        rig.until(secs(12), "a verdict", |rig| {
+            rig.deaths().contains(&worker(0))
+        });
+    }
+}
+
+#[test]
+fn signs_of_life_that_never_stop_put_off_no_verdict() {
+    let mut rig = Rig::busy(2, 3, 12);
+    let cuts = [
+        (balancer(0), balancer(1)),
+        (balancer(1), worker(0)),
+        (worker(0), balancer(0)),
+    ];
+    rig.lose = Box::new(move |sent| cuts.contains(&(sent.from, sent.to)));
+    rig.until(secs(13), "a verdict", |rig| {
+        rig.deaths().contains(&worker(0))
+    });
+}
+
+#[test]
 fn a_replayed_sign_of_life_puts_off_no_verdict() {
     let mut rig = Rig::busy(2, 8, 40);
     rig.lose = Box::new(behind_mute_balancers);
