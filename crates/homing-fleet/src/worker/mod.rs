@@ -245,13 +245,8 @@ impl Worker {
 
     /// `buffer` holds at least [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
-        if let Some((to, datagram)) = self.node.poll_transmit() {
-            buffer[..datagram.len()].copy_from_slice(&datagram);
-            return Some(Transmit {
-                to,
-                len: datagram.len(),
-                source: None,
-            });
+        if let Some(transmit) = self.poll_fleet_transmit(buffer) {
+            return Some(transmit);
         }
         let headroom = if self.config.direct_return {
             0
@@ -292,6 +287,17 @@ impl Worker {
         })
     }
 
+    /// The part of `poll_transmit` that is for other nodes, and not for phones.
+    pub fn poll_fleet_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let (to, datagram) = self.node.poll_transmit()?;
+        buffer[..datagram.len()].copy_from_slice(&datagram);
+        Some(Transmit {
+            to,
+            len: datagram.len(),
+            source: None,
+        })
+    }
+
     /// Right only after `poll_transmit` has given `None`.
     pub fn next_timeout(&self) -> Time {
         let drain = self.drain.as_ref().map_or(Time::NEVER, Drain::next_step);
@@ -302,6 +308,19 @@ impl Worker {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.listener.handle_timeout(now);
+        self.handle_fleet_timeout(now);
+        if self
+            .drain
+            .as_ref()
+            .is_some_and(|drain| now >= drain.next_step())
+        {
+            self.step_drain(now);
+        }
+    }
+
+    /// The part of `handle_timeout` that shows the balancers that this worker lives. After a pause
+    /// the rest can take long, so call this and `poll_fleet_transmit` first.
+    pub fn handle_fleet_timeout(&mut self, now: Time) {
         if now >= self.next_check {
             self.check_links(now);
         }
@@ -310,13 +329,6 @@ impl Worker {
         }
         if now >= self.beacon_due() {
             self.send_beacon(now);
-        }
-        if self
-            .drain
-            .as_ref()
-            .is_some_and(|drain| now >= drain.next_step())
-        {
-            self.step_drain(now);
         }
     }
 

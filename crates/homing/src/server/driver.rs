@@ -11,6 +11,7 @@ use homing_quic::{Event, PathEvent, Time};
 
 use super::backend::Backend;
 use super::engine::{Engine, with_listener};
+use super::headroom::PAUSE;
 use super::intake::Intake;
 use super::nap::Nap;
 use super::runs::Runs;
@@ -90,6 +91,9 @@ impl Driver {
 
     async fn run(mut self) {
         loop {
+            if self.was_paused() {
+                self.keep_in_touch();
+            }
             let mut runs = 0;
             for _ in 0..TURNS_PER_SEND {
                 runs += self.receive();
@@ -102,7 +106,7 @@ impl Driver {
                     break;
                 }
             }
-            if self.intake.is_reading_backlog() {
+            if self.intake.is_reading_backlog() && self.was_paused() {
                 tokio::task::yield_now().await;
                 continue;
             }
@@ -121,6 +125,18 @@ impl Driver {
                 self.sleep().await;
             }
         }
+    }
+
+    /// Its last `send` set a deadline that has long passed.
+    fn was_paused(&self) -> bool {
+        self.hub.clock.now() - self.deadline >= PAUSE
+    }
+
+    /// The balancers have been counting its silence, and must not wait for its backlog (P3).
+    fn keep_in_touch(&mut self) {
+        let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
+        state.core.engine.keep_in_touch(now, &mut self.sockets);
+        state.core.send_failures += self.sockets.flush();
     }
 
     /// Serves one turn's datagrams, and the timers that are due. Returns how many runs they made.

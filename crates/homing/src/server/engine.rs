@@ -119,6 +119,15 @@ impl Engine {
         true
     }
 
+    /// Queues the heartbeats and signs of life that are due, and nothing for a phone.
+    pub fn keep_in_touch(&mut self, now: Time, sockets: &mut Sockets) {
+        let Self::Member(worker) = self else { return };
+        worker.handle_fleet_timeout(now);
+        while let Some(transmit) = worker.poll_fleet_transmit(sockets.space()) {
+            sockets.commit(Envelope::to(transmit.to), transmit.len);
+        }
+    }
+
     pub fn next_timeout(&self) -> Time {
         match self {
             Self::Alone(alone) => {

@@ -19,7 +19,7 @@ const TURN_BYTES: usize = 88 << 10;
 const SLOTS: [usize; 2] = [64, 4];
 const LONG_RUN: usize = 6 << 10;
 
-/// Heartbeats wait with the answers, and must end a pause of 8 s before the verdict at 10 s.
+/// A flood may keep the socket from ever emptying.
 const LONGEST_HUSH: Duration = Duration::from_secs(1);
 
 pub(super) struct Intake {

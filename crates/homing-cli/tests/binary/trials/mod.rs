@@ -5,6 +5,7 @@ mod heartbeats;
 mod ids;
 mod load;
 mod memory;
+mod pauses;
 mod phone;
 mod restarts;
 
