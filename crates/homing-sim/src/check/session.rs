@@ -67,6 +67,8 @@ struct Orphaned {
     first_loss: Option<Duration>,
     /// Each balancer that the router gave its packets to, if any, and when it first did.
     takers: Vec<(Duration, Option<u32>)>,
+    /// The addresses that its packets came from.
+    sources: Vec<SocketAddrV4>,
     /// Its only questions so far rode on a path response, as copies of what it had asked before.
     only_copies: bool,
 }
@@ -138,6 +140,7 @@ impl Session {
                         longest_rtt: Duration::ZERO,
                         first_loss: None,
                         takers: Vec::new(),
+                        sources: Vec::new(),
                         only_copies: true,
                     })
                 });
@@ -154,7 +157,13 @@ impl Session {
     }
 
     /// A packet that it sent at `sent` came to the router, which gave it to `balancer`.
-    pub fn packet_arrived(&mut self, at: Duration, sent: Duration, balancer: Option<u32>) {
+    pub fn packet_arrived(
+        &mut self,
+        at: Duration,
+        sent: Duration,
+        from: SocketAddrV4,
+        balancer: Option<u32>,
+    ) {
         self.transit.0 = at.saturating_sub(sent);
         self.reach.show(at, sent);
         let rtt = self.rtt();
@@ -162,6 +171,9 @@ impl Session {
             wait.longest_rtt = wait.longest_rtt.max(rtt);
             if sent >= wait.since && wait.takers.iter().all(|taker| taker.1 != balancer) {
                 wait.takers.push((at, balancer));
+            }
+            if sent >= wait.since && !wait.sources.contains(&from) {
+                wait.sources.push(from);
             }
         }
     }
@@ -193,6 +205,14 @@ impl Session {
             self.last_loss = Some((at, why));
         }
         for wait in self.orphaned.iter_mut().flatten() {
+            wait.first_loss.get_or_insert(at);
+        }
+    }
+
+    /// A datagram that may have been its reset met an address that has gone.
+    pub fn on_stray_lost(&mut self, at: Duration, to: SocketAddrV4) {
+        let waits = self.orphaned.iter_mut().flatten();
+        for wait in waits.filter(|wait| wait.sources.contains(&to)) {
             wait.first_loss.get_or_insert(at);
         }
     }

@@ -173,7 +173,7 @@ impl Judge {
         if forged {
             return;
         }
-        session.packet_arrived(at, note.sent, balancer);
+        session.packet_arrived(at, note.sent, from, balancer);
         if session.balancer != balancer
             && session
                 .balancer
@@ -340,13 +340,14 @@ impl Judge {
         let Some(id) = note.session else { return };
         let phone = &mut self.phones[id.phone as usize];
         let Some((session, handover)) = phone.watch(id.serial) else {
-            // A reset does not show which session it is for, and all that were at its address
-            // have lost that.
-            let gone = note.to.filter(|_| why == Loss::PathGone);
-            let senders = gone.into_iter().flat_map(|to| self.addresses.senders(to));
+            // A reset does not show which session it is for.
+            let Some(to) = note.to.filter(|_| why == Loss::PathGone) else {
+                return;
+            };
+            let senders = self.addresses.senders(to);
             for sender in senders.filter(|sender| sender.session.phone == id.phone) {
                 if let Some((session, _)) = phone.watch(sender.session.serial) {
-                    session.on_loss(at, why);
+                    session.on_stray_lost(at, to);
                 }
             }
             return;

@@ -142,6 +142,26 @@ fn p2_takes_a_reset_that_met_a_lost_address_for_any_session_that_was_there() {
 }
 
 #[test]
+fn p2_is_not_excused_by_another_sessions_loss_at_an_address_long_left() {
+    let (mut run, other) = (Run::new(), SessionId { serial: 1, ..PHONE });
+    run.reply(HOME, ACK).id = 9;
+    let last = run.packet(ACK);
+    let note = run.judge.phone_sent(run.now, other, &Clear, 0, &last);
+    run.judge
+        .reached_fleet(run.now, HOME, Some(0), 40, Origin::Phone(note));
+    run.judge.session_ended(run.now, other, Ending::Drained);
+    // The living session moves, and only then does its owner die.
+    (run.id, run.path, run.address) = (5, 1, AWAY);
+    run.send(ACK)
+        .wait(5000)
+        .begin(OWNER, Fault::Dead)
+        .send(PING);
+    let stray = run.judge.left_fleet(run.now, HOME, &[0; 21], &Clear);
+    run.judge.lost(run.now, stray, Loss::PathGone);
+    assert_eq!(run.wait(60_000).broken(), [Promise::P2]);
+}
+
+#[test]
 fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
     let orphan = |fault, backends_hit, other_balancer| {
         let mut run = Run::new();
