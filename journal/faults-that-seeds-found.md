@@ -82,6 +82,18 @@ The new seeds found more:
 | With the first five fixes | 0 to 699,999 | 6 |
 | With three more | 700,000 to about 1,100,000 | 4 |
 
+At fb536b9, 2 of 300,000 dense seeds and 1 of 200,000 plain ones failed, all on P2. A second reader found two more faults that no seed draws.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | A worker that could send and not receive was never declared dead, since each one-way sign broke its silence. Its phones waited 190 s | Only the first sign of a series counts |
+| 30100440 | A paused balancer passed on six-second-old signs | The same, with the series timed by the worker's clock |
+| 2218586 | A new balancer had heard a worker only through the tunnel, so it had no incarnation to declare dead | It takes one from the packets that it remembers |
+| 2023385 | A phone that had been unanswered for 4 s sent two full packets just after the death, and nothing for 1.6 s | A large packet is followed up in an outage too |
+| Reading | Heartbeats waited while a waking worker read its backlog. Two pauses of 7 s, 30 ms apart, were a death in 6 of 7 real runs, and in 2 of 6 before that wait was added | Heartbeats go before the first read |
+
+The mending of the checker for seed 1087405 had also been too wide: it excused any session that had ever been at the lost address. It now needs a packet from there during the wait.
+
 Two kinds are left, and the checkers still report them.
 
 - **Two silences under 5 ms apart** (606649, with 2 ms). Nobody is told when a cut heals, so any finite rate of signs leaves some gap unseen. To the fleet that run is one

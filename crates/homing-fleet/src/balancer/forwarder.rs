@@ -92,6 +92,14 @@ pub struct Sightings {
     pub(super) unopened: Option<[u8; ID_LEN]>,
 }
 
+impl Sightings {
+    fn note_stranger(&mut self, owner: Owner) {
+        if self.strangers.len() < MAX_SIGHTINGS {
+            self.strangers.insert(owner);
+        }
+    }
+}
+
 /// The answer to a packet that was forwarded just before its owner was declared dead.
 #[derive(Clone, Copy, Debug)]
 pub struct LateReset {
@@ -173,7 +181,11 @@ impl Forwarder {
         let new_deaths = std::mem::take(&mut self.new_deaths);
         if std::mem::take(&mut self.new_doubts) || new_deaths {
             self.recent.hand_over(now, &mut self.doubted, |packet| {
-                decode(packet).is_some_and(|decoded| !view.reaches(decoded.id.owner))
+                let owner = decode(packet).map(|decoded| decoded.id.owner);
+                // A worker that was heard only through the tunnel never told its incarnation.
+                (owner.filter(|owner| !view.reaches(*owner)))
+                    .inspect(|owner| self.sightings.note_stranger(*owner))
+                    .is_some()
             });
         }
         if new_deaths {
@@ -339,8 +351,8 @@ impl Forwarder {
                     *peer
                 }
                 reach => {
-                    if reach.is_none() && self.sightings.strangers.len() < MAX_SIGHTINGS {
-                        self.sightings.strangers.insert(decoded.id.owner);
+                    if reach.is_none() {
+                        self.sightings.note_stranger(decoded.id.owner);
                     }
                     // Uploads would fill the record, so they are noted only for an owner in doubt.
                     if !long_header && reach.is_none() {

@@ -80,7 +80,12 @@ impl Recent {
     }
 
     /// Moves the packets that `pick` chooses, and that may still be answered, to `other`.
-    pub fn hand_over(&mut self, now: Time, other: &mut Self, pick: impl Fn(&Packet) -> bool) {
+    pub fn hand_over(
+        &mut self,
+        now: Time,
+        other: &mut Self,
+        mut pick: impl FnMut(&Packet) -> bool,
+    ) {
         self.review();
         while let Some(packet) = self.answer_next(now, |packet| pick(packet).then_some(*packet)) {
             other.keep(packet);

@@ -2,7 +2,7 @@
 
 use crate::recovery::{SentLog, SentPacket};
 use crate::time::micros;
-use crate::{Time, TransportConfig};
+use crate::{SMALL_DATAGRAM, Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
 /// If a client has sent no bare one between these two times after an unacknowledged one, it sends
@@ -109,9 +109,13 @@ impl Idle {
             return Time::NEVER;
         }
         let followed_up = |packet: &SentPacket| packet.time.after(RESET_WINDOW.0) <= self.last_bare;
+        // In an outage only the last probe counts, and only if no balancer would have kept it.
+        let unkept =
+            |last: &&SentPacket| usize::from(last.size) > SMALL_DATAGRAM && !followed_up(last);
         log.packets
             .get(log.packets.partition_point(followed_up))
             .filter(|packet| packet.time <= self.since.after(OUTAGE))
+            .or(log.packets.last().filter(unkept))
             .map_or(Time::NEVER, |packet| packet.time.after(RESET_WINDOW.1))
     }
 }
