@@ -195,7 +195,7 @@ judged unfit after a scenario has begun. A failed run is repeated only after a c
 
 The campaign's first runs took about 82 core-hours, and their records were lost. Nothing is claimed from them.
 
-In the runs below, the simulator and its nodes run at `nice 5`, so that the machines' tunnels go first. The fastest machines get the balancers.
+The fastest machines get the balancers. All runs use direct return and photos every 30 minutes.
 
 | Commit | Run | Machines: balancers, backends, phones | CPU withheld | Excess | P8 | Cause |
 |---|---|---|---|---|---|---|
@@ -204,3 +204,12 @@ In the runs below, the simulator and its nodes run at `nice 5`, so that the mach
 
 A machine's link is one thread, and twelve idle machines sent 195,000 to 340,000 packets a second through theirs, each much the same in three tries.
 **So from here on** each machine's link is measured too before a scenario, and that counts as much as its speed in choosing the balancers' machines.
+
+| Commit | Run | Machines: balancers, backends, phones | CPU withheld | Excess | P2 / P4 / P8 | Cause |
+|---|---|---|---|---|---|---|
+| 94899ae | `pelican.toml` | 16, 25, 12 | 2,412 s | 367 | 4 / 21 / 8,543 | From 94 s a host withheld 3 of one balancer's 6 cores, and its link dropped 394,000 packets. Another balancer's dropped 115,000 in the storm. Both machines had been judged fit |
+| b7c9902 | A steady quarter of Pelican for 100 s, with every core kept out of idle for 5 s in 10 | 4, 10, 4 | 534 s | 285 | 0 / 0 / 561 | From 65 s a host withheld up to 3.3 of one balancer's cores. Cores that never idle were withheld more on 13 of 18 machines, so that was not kept |
+
+The 10 s test finds few of the busy hosts. The time that they withhold shows only when cores wake often and the link is in use.
+**So from here on** every machine also wakes each core 3,000 times a second and sends 40,000 packets a second, for 15 s before a scenario. Roles are
+dealt by that too, with the balancers first. `pelican.toml` gets three more runs at most, and each scenario of real faults two.
