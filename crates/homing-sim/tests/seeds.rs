@@ -60,7 +60,7 @@ fn seeds_that_once_found_faults_pass() {
     ];
     let dense = [
         44787, 51552, 58303, 145597, 184901, 316527, 425947, 689063, 766882, 777722, 789870,
-        1087405, 2023385, 2218586,
+        1087405, 2023385, 2218586, 3223117,
     ];
     let all = seeds.map(|seed| (seed, false)).into_iter();
     for (seed, dense) in all.chain(dense.map(|seed| (seed, true))) {

@@ -16,7 +16,7 @@ use crate::timing::{BEACON, BEAT, SUSPECT_AFTER};
 
 impl Worker {
     pub(super) fn beacon_due(&self) -> Time {
-        self.next_beacon.max(self.answered + SUSPECT_AFTER)
+        self.next_beacon.max(self.last_heard + SUSPECT_AFTER)
     }
 
     /// One balancer at a time, however many there are: the one that hears it tells the others.

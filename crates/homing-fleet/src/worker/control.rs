@@ -75,7 +75,10 @@ impl Worker {
         };
         self.links.get_mut(link).contact = contact;
         match beat {
-            Some(beat) => self.hear_beat(now, link, beat),
+            Some(beat) => {
+                self.last_heard = self.last_heard.max(Time::from_micros(message.echo.micros));
+                self.hear_beat(now, link, beat);
+            }
             None => self.beat_one(now, link),
         }
     }

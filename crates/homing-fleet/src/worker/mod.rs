@@ -99,6 +99,8 @@ pub struct Worker {
     next_check: Time,
     /// When a balancer last answered a heartbeat.
     answered: Time,
+    /// When the last heartbeat that drew an answer was sent. The answer may have waited out a pause.
+    last_heard: Time,
     next_beacon: Time,
     /// The incarnation that it left after a long silence, which a late answer may yet condemn.
     former: Option<u32>,
@@ -150,6 +152,7 @@ impl Worker {
             next_beat: now,
             next_check: Time::NEVER,
             answered: now,
+            last_heard: now,
             next_beacon: now,
             former: None,
             intake: Intake::default(),
