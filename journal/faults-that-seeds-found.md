@@ -92,13 +92,18 @@ At fb536b9, 2 of 300,000 dense seeds and 1 of 200,000 plain ones failed, all on 
 | 2023385 | A phone that had been unanswered for 4 s sent two full packets just after the death, and nothing for 1.6 s | A large packet is followed up in an outage too |
 | Reading | Heartbeats waited while a waking worker read its backlog. Two pauses of 7 s, 30 ms apart, were a death in 6 of 7 real runs, and in 2 of 6 before that wait was added | Heartbeats go before the first read |
 
+At b7c9902, 3 of 400,000 more dense seeds failed, and none of 200,000 plain ones. In 3223117 a worker woke, read answers that had waited out its pause, and so
+put off its beacon; it now goes by when the answered heartbeat was sent. 3360747 is of the second kind below, and 3329325 is the third.
+
 The mending of the checker for seed 1087405 had also been too wide: it excused any session that had ever been at the lost address. It now needs a packet from there during the wait.
 
-Two kinds are left, and the checkers still report them.
+Three kinds are left, and the checkers still report them.
 
 - **Two silences under 5 ms apart** (606649, with 2 ms). Nobody is told when a cut heals, so any finite rate of signs leaves some gap unseen. To the fleet that run is one
   silence of 16 s, for which P2 demands a reset.
 - **A phone that changes path 24 times, and stays on none for long enough to be given IDs** (158965, 620767). One of those paths brought it a bare challenge, so the checker does not count 17
   silent ones in a row. An unproven address may be sent only three times what came from it, so a small packet's answer cannot carry IDs, and no pool outlasts every such series.
+- **A backend that is replaced before a new balancer has had one heartbeat from it** (3329325). The balancer never learnt the old incarnation, so a phone whose packet fell in the
+  400 ms between the two processes is reset only at its next, 2 s later. The balancer could review its record whenever a worker starts. We did not build that.
 
 Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together).
