@@ -114,6 +114,14 @@ A change to the PROXY header's reader also failed `upgrade` once: the last relea
 | ada5e23 | `waits` alone, mended | Passed |
 | cf3e92a | 68a4be8 | All 14 passed |
 | 590f6e6 | 3a28de8 | 14 of 15 passed, and so did all 12 of a short run. In `recoveries`, two checks had nothing to judge: see below |
+| a2b6fc0 | a2b6fc0 | 13 of 15 passed. Both `recoveries` showed [a fault in the product](#two-pauses-counted-as-one) |
+| b7c9902 | With deaf backends in `deaths` | Seven stories, on a crowded machine: `recoveries` in all four layouts, `deaths` in two, and `partitions`. All passed |
+
+## Two pauses counted as one
+
+At a2b6fc0, a backend that was paused for 6 s, ran for 31 ms and was paused for 6 s more was declared dead in 3 of 8 episodes, against P3. In two of the three it sent phones nothing in the gap.
+94899ae had just made a waking worker read its backlog before it sent anything, and the forger's mend had just put replays into that backlog.
+Since 51d801a it sends its heartbeats first, and 16 of 16 episodes passed at b7c9902.
 
 ## Lost disks and a flood of handshakes
 

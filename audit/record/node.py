@@ -162,6 +162,14 @@ class Node:
         await self.start(disk)
         await self.until_ready()
 
+    async def deafen(self, seconds: float, disk: str) -> None:
+        """A machine that sends and hears nothing is as lost to its phones as one that vanished."""
+        async with self.fault("vanish", self.layout.match("daddr", self.name)):
+            await asyncio.sleep(seconds)
+            await self.end(signal.SIGKILL)
+        await self.start(disk)
+        await self.until_ready()
+
     async def drain(self, next_binary: str | None = None) -> None:
         async with self.fault("drain"):
             await self.end(signal.SIGTERM)

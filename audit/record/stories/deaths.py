@@ -45,6 +45,11 @@ async def all_vanish(fleet: Fleet) -> None:
     await asyncio.gather(*(node.vanish(GONE, "empty") for node in fleet.backends))
 
 
+async def two_go_deaf(fleet: Fleet) -> None:
+    victims = (await fleet.by_sessions())[:2]
+    await asyncio.gather(*(node.deafen(GONE, "same") for node in victims))
+
+
 async def most_killed_as_a_balancer_vanishes(fleet: Fleet) -> None:
     balancer = random.choice(fleet.balancers)
     await asyncio.gather(balancer.vanish(5, "old"), most_killed(fleet))
@@ -68,6 +73,7 @@ async def play(stage: Stage) -> None:
         all_killed,
         most_killed_as_a_balancer_vanishes,
         most_vanish,
+        two_go_deaf,
     ]
     if stage.full:
         episodes = [*episodes, all_vanish, half_vanish_with_a_balancer] * 2
