@@ -152,6 +152,23 @@ after `ring` cost 1 ns while the bytes were in the first cache.
 
 Under Pelican's real traffic the profile is flat: waking 15%, sending 19%, receiving 8%, and no function of ours over 3%.
 
+## The ratios at three commits
+
+A lone server over the best peer, as the median (range) of three runs on idle Zen 3 guests. 03ee914 and 590f6e6 ran in turn on one guest, and 03ee914 had only quiche beside it.
+
+| | 03ee914 | f9ffcc3, another guest | 590f6e6 |
+|---|---|---|---|
+| Echo at 10,000/s | 0.44 (0.42-0.48) | 0.35 (0.29-0.38) | 0.38 (0.36-0.39) |
+| Echo, saturated | 0.55 (0.48-0.72) | 0.40 (0.28-0.41) | 0.58 (0.51-0.68) |
+| ... Homing's and quiche's, µs | 14.0, 25.4 | 10.6, 31.0 | 11.5, 19.8 |
+| Move and echo | 0.66 (0.56-0.66) | 0.45 (0.43-0.46) | 0.50 (0.45-0.51) |
+| Upload | 1.09 (0.99-1.12) | 0.67 (0.57-0.85) | 0.85 (0.73-0.91) |
+| ... with GSO | 0.93 (0.90-1.54) | 0.72 (0.53-0.76) | 0.89 (0.69-0.98) |
+| 8 workers over 1; 8 processes | | 6.1 (4.4-7.0); 6.2 | 6.6 (6.1-7.6); 6.8 |
+
+We had taken f9ffcc3's saturated echo for a goal met with room to spare. That guest's host was busy, and it slowed quiche far more than Homing. On a Zen 4 guest, at 5a20282,
+eight workers gave 8.0 (6.6-8.9) times one.
+
 ## Scaling
 
 With quinn's clients and a real balancer, eight workers did 3.7 times one's work, and were 75% busy: the load filled the machine. Homing's own clients,
