@@ -12,7 +12,7 @@ allowances, each added after a failure, were wider than the promises.
 | Several stories, side by side | Each has the fleet and the phones that provoke its faults. A short run stays near 100 s | It wants 12 cores to keep time |
 | Draw every fault at random | Finds the unforeseen | A minute of real time holds four faults of 14 s. The deterministic simulator does this far better |
 
-The choice is several stories: six at first, now ten. Planted faults show only that a check reads the record. The better evidence is that the new
+The choice is several stories: six at first, now eleven. Planted faults show only that a check reads the record. The better evidence is that the new
 stories fail on the first release, wherever it was known to be wrong, and pass since the fixes.
 
 ## What the new stories found
@@ -132,3 +132,18 @@ The manual gained a search for a lost epoch, so `amnesia` plays it. `crowd` now 
 | Two checks of `amnesia` had nothing to judge | The forger replays nothing until it has seen a handshake, and no phone dialled after it began |
 | The same in a full run's `recoveries`, where the attacked phone never had to dial again | The first mend had covered one story only. The forger now replays without waiting for a handshake. Short runs of `recoveries` had had replays only in their last 6 s |
 | A plant of one handshake past the limit was missed | The check counts over 9.5 s of the 10, so it sees only an excess of about 5%. The plant now adds 50 |
+
+## The runs at 157798c
+
+The full run failed one check, `downlink` in `upgrade`: a move took 518 ms of 500, with no lateness recorded. It came 4.2 s into the story, and the first node was upgraded at 10.8 s,
+so both ends were of 03ee914. The other 14 stories passed. The run was not repeated, and the check got no exemption.
+
+| At | On the wire |
+|---|---|
+| 4.168 s | The backend first hears the new path, whose round trip is 300 ms, under ID 25 |
+| 4.320 s | After a rotation, it sends a new pool of IDs by the old path |
+| 4.382 s | A raced copy of the phone's packet retires ID 25, 150 ms ahead of the true one |
+| 4.471 s | The true response arrives under ID 25, and draws nothing. Nor does the challenge beside it |
+| 4.686 s | Data goes to the new path, after a second challenge |
+
+That fits the release's forgetting a retired ID at once. This code keeps one for 1 s, which `retired_id_lingers` checks.
