@@ -213,3 +213,19 @@ A machine's link is one thread, and twelve idle machines sent 195,000 to 340,000
 The 10 s test finds few of the busy hosts. The time that they withhold shows only when cores wake often and the link is in use.
 **So from here on** every machine also wakes each core 3,000 times a second and sends 40,000 packets a second, for 15 s before a scenario. Roles are
 dealt by that too, with the balancers first. `pelican.toml` gets three more runs at most, and each scenario of real faults two.
+
+These are at 157798c. The three full-size runs shared one set of machines, and added `--set backend.gather=3ms`. The four others shared another set.
+None broke a session, or any promise but P8.
+
+| Run | Machines: balancers, backends, phones | What was changed first | CPU withheld | Excess | P8 | Cause |
+|---|---|---|---|---|---|---|
+| `pelican.toml` | 16, 20, 9 | | 624 s | 215 | 1,799 | The 1,000 that the report lists were all on the slowest backends' machine, which was 93% busy. No link dropped a packet |
+| The same | 16, 23, 9 | That machine left out, and four added | 772 s | 169 | 46 | 41 at 35 s, as links to one machine of phones stalled for up to 498 ms. 5 in the storm, through a balancer whose link dropped 3,516 packets |
+| The same | 16, 22, 9 | Two balancers changed machines with backends, and one machine on a busy host left out | 603 s | 166 | 58 | All between 71.5 and 72 s, through one balancer, whose links to three machines stalled for up to 503 ms. No link dropped a packet |
+| `peak-faults.toml` | 4, 22, 4 | | 301 s | 366 | 2,386 | Nearly all while a balancer was down, and another's link ran up to 259 ms late; its host withheld 91 s. We had put that machine there by hand, for its speed, over one that ranked higher. All 44,099 photos with a receipt were on disk |
+| The same | 4, 22, 4 | That machine left out | 456 s | 185 | 38 | All in eight seconds in which a balancer's link dropped packets or stalled. All 44,116 photos were on disk |
+| `peak-lost-machines.toml` | 4, 10, 4 | | 297 s | 178 | 14 | In three seconds, each with a stall of over 100 ms or a drop on a balancer's link. None came as the lost machine's phones dialled again |
+| The same | 4, 10, 4 | One balancer's machine and two of backends | 709 s | 309 | 1,538 | Another balancer's host withheld 233 s, and its link dropped 164,000 packets |
+
+That was the limit that we had set, so no clean run of these three scenarios exists at this commit. Choosing machines helps, but a quiet host can turn busy within a minute.
+With a balancer down, the other three links carry 165,000 to 175,000 packets a second, which is about all that they can.
