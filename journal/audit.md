@@ -147,3 +147,14 @@ so both ends were of 03ee914. The other 14 stories passed. The run was not repea
 | 4.686 s | Data goes to the new path, after a second challenge |
 
 That fits the release's forgetting a retired ID at once. This code keeps one for 1 s, which `retired_id_lingers` checks.
+
+A story that is not kept then made the race on purpose: 12 raced phones migrate for 70 s, while a rotation is asked for every second. A move met the race
+if a copy retired its ID between its first packet and its response.
+
+| Fleet | Phones | Moves | Missed P8 | Met the race | Slowest of those, past a round trip |
+|---|---|---|---|---|---|
+| 157798c | 157798c | 825 | 0 | 27 | 57 ms |
+| 157798c | 03ee914 | 408 | 0 | 7 | 58 ms |
+| 03ee914 | 03ee914 | 408 | 0 | 12 | 189 ms |
+
+So the release is slow in that race and this code is not, though the miss itself did not recur. The short run passed all 12 stories.
