@@ -195,7 +195,7 @@ judged unfit after a scenario has begun. A failed run is repeated only after a c
 
 The campaign's first runs took about 82 core-hours, and their records were lost. Nothing is claimed from them.
 
-The fastest machines get the balancers. All runs use direct return and photos every 30 minutes.
+The fastest machines get the balancers. Runs use direct return and photos every 30 minutes, except the last two.
 
 | Commit | Run | Machines: balancers, backends, phones | CPU withheld | Excess | P8 | Cause |
 |---|---|---|---|---|---|---|
@@ -229,3 +229,14 @@ None broke a session, or any promise but P8.
 
 That was the limit that we had set, so no clean run of these three scenarios exists at this commit. Choosing machines helps, but a quiet host can turn busy within a minute.
 With a balancer down, the other three links carry 165,000 to 175,000 packets a second, which is about all that they can.
+
+The smaller scenarios ran once each at 157798c, on 3, 11 and 2 machines of 4 cores, with full photos and replies through the balancers.
+
+| Run | CPU withheld | Excess | Violations | |
+|---|---|---|---|---|
+| `real-faults.toml` | 94 s | 162 | 0 | All 36,142 photos with a receipt were on disk |
+| `lost-machine.toml` | 325 s | 171 | 0 | The replacement was started at 79 s |
+
+On one machine at 94899ae, `backend-killed.toml` and `backend-silence.toml` broke no session; the killed backend's phones reconnected in 845 ms at p99.
+`third-vanishes.toml` had an excess of 253 there, but the simulator ran 112 ms late at p99.9 beside other work, so that run shows nothing.
+Apart from its lost runs, the campaign took 203 core-hours.
