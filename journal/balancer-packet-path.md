@@ -204,3 +204,24 @@ It does not apply to a relayed worker, or a balancer that is really cut off woul
 With each of the three changes taken out of the program, its test failed. The test of the allowance also failed twice with nothing taken out, once in 96 runs on
 two starved cores. It needs a run of packets within one window, and each try took 805 ms, which is six windows. So if one try crossed a window's end, they all did.
 Tries now start at a random moment, and 96 such runs passed.
+
+On a quiet machine (Linux 6.18) the gain is smaller, and the peak is as it was. Four runs each, in turn; rates are thousands a second.
+
+| | c7d1fba | 43edb00 |
+|---|---|---|
+| Percent of the peak at twice, 100 bytes | 94; 85; 50; 43 | 106; 95; 92; 82 |
+| ... at three times | 53; 79; 42; 34 | 72; 83; 82; 86 |
+| At twice, 1,200 bytes | 56; 102; 107; 76 | 96; 74; 120; 120 |
+| ... at three times | 51; 60; 104; 74 | 78; 73; 92; 99 |
+| Fed, 100 bytes | 1,891; 1,944; 2,158; 2,467 | 2,104; 1,822; 1,886; 2,326 |
+| Fed, 1,200 bytes | 2,143; 1,563; 1,540; 1,815 | 1,895; 2,210; 1,664; 1,778 |
+| Looped, 100 bytes | 3,359; 3,435; 3,209; 3,031 | 3,122; 3,067; 3,225; 3,207 |
+| Looped, 1,200 bytes | 3,245; 3,076; 3,238; 3,442 | 3,357; 3,375; 3,143; 3,073 |
+| Replies, 100 bytes | 1,925; 1,879; 2,055; 1,685 | 1,454; 1,994; 2,023; 1,568 |
+| Replies, 1,200 bytes | 1,435; 1,616; 1,540; 1,685 | 1,111; 1,476; 1,467; 1,222 |
+
+The last row looked like a cost of reporting replies, so we took 15 more runs of each, against 157798c. The medians were 1,644 before and 1,792 after at 100 bytes,
+and 1,354 and 1,424 at 1,200, with ranges of 500 to 900. So it was noise. Fed at 100 bytes, XDP's median is now 4.5 times nftables where f9ffcc3 had 4.1, but c7d1fba
+made 4.4 beside it, so that is no gain of ours.
+
+The same measure shows the socket path at 32 to 45% of its peak when three times that is offered at 100 bytes. We have not profiled it.
