@@ -93,3 +93,7 @@ withheld 34 and 39 s of CPU time. The simulator itself marked both as void, so e
 | `third-vanishes` | The simulator 42 ms late at p99.9. No violation; p99.9 208 ms | No violation; 143 ms |
 
 `quiet-sessions` passed in this series, with 0.5 MB.
+
+## Every row at 157798c
+
+One run of all 14 scenarios, the trials and the stock clients, on an idle machine. All passed the first time, and no simulator ran late.

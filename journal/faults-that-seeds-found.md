@@ -97,7 +97,10 @@ put off its beacon; it now goes by when the answered heartbeat was sent. 3360747
 
 The mending of the checker for seed 1087405 had also been too wide: it excused any session that had ever been at the lost address. It now needs a packet from there during the wait.
 
-Three kinds are left, and the checkers still report them.
+At 157798c, 4 of 400,000 more dense seeds failed, and none of 300,000 plain ones. All four also fail at fb536b9. 5144213 and 5229690 look like the second kind below, with no balancer
+serving; we read their traces only briefly. 5212927 is a close 41 ms late, while two of three balancers had just failed, and was not traced. 4094228 is the fourth kind.
+
+Four kinds are left, and the checkers still report them.
 
 - **Two silences under 5 ms apart** (606649, with 2 ms). Nobody is told when a cut heals, so any finite rate of signs leaves some gap unseen. To the fleet that run is one
   silence of 16 s, for which P2 demands a reset.
@@ -105,5 +108,6 @@ Three kinds are left, and the checkers still report them.
   silent ones in a row. An unproven address may be sent only three times what came from it, so a small packet's answer cannot carry IDs, and no pool outlasts every such series.
 - **A backend that is replaced before a new balancer has had one heartbeat from it** (3329325). The balancer never learnt the old incarnation, so a phone whose packet fell in the
   400 ms between the two processes is reset only at its next, 2 s later. The balancer could review its record whenever a worker starts. We did not build that.
+- **Every node loses its disk, and the key is then rotated eight times in a second** (4094228). No node knows of the old session, so nothing holds its key, and its phone waits for the idle timeout.
 
 Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together).
