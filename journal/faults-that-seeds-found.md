@@ -98,7 +98,7 @@ put off its beacon; it now goes by when the answered heartbeat was sent. 3360747
 The mending of the checker for seed 1087405 had also been too wide: it excused any session that had ever been at the lost address. It now needs a packet from there during the wait.
 
 At 157798c, 4 of 400,000 more dense seeds failed, and none of 300,000 plain ones. All four also fail at fb536b9. 5144213 and 5229690 look like the second kind below, with no balancer
-serving; we read their traces only briefly. 5212927 is a close 41 ms late, while two of three balancers had just failed, and was not traced. 4094228 is the fourth kind.
+serving; we read their traces only briefly. 5212927 is a close 41 ms late, while three of four balancers had just failed, and was not traced. 4094228 is the fourth kind.
 
 Four kinds are left, and the checkers still report them.
 
