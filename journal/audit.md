@@ -136,7 +136,7 @@ The manual gained a search for a lost epoch, so `amnesia` plays it. `crowd` now 
 ## The runs at 157798c
 
 The full run failed one check, `downlink` in `upgrade`: a move took 518 ms of 500, with no lateness recorded. It came 4.2 s into the story, and the first node was upgraded at 10.8 s,
-so both ends were of 03ee914. The other 14 stories passed. The run was not repeated, and the check got no exemption.
+so both ends were of 03ee914. The other 14 stories passed. That run stays failed; [the check was then replaced](#a-miss-by-the-last-release).
 
 | At | On the wire |
 |---|---|
@@ -158,3 +158,23 @@ if a copy retired its ID between its first packet and its response.
 | 03ee914 | 03ee914 | 408 | 0 | 12 | 189 ms |
 
 So the release is slow in that race and this code is not, though the miss itself did not recur. The short run passed all 12 stories.
+
+## A miss by the last release
+
+The record confirms the cause above. The phone, its backend and the balancers were all 03ee914, and no node of 157798c started until 6 s after the move had ended.
+So `downlink` was wrong there: no change to the audited code could have made it pass. The manual promises that the two releases work together, and lists
+the retired ID among the old one's faults. The miss is real all the same, and a fleet can show it until its backends are upgraded.
+
+| Option | For | Against |
+|---|---|---|
+| Leave the check | No exemption | Any commit fails by chance, and passes by chance |
+| Start `upgrade`'s attack or rotations later | No exemption | It changes the workload |
+| Leave out every session on an old backend | Simple | It hides what new balancers and phones do to them |
+| Leave out this race alone, where only the old release ran | Every move that the audited code touches is judged as before | The same race on an old backend still fails a run if the phone or any node is new |
+
+The choice is the last. Such a move is counted, and must still finish within the bound from the first packet under its next ID.
+Five plants write the same miss, 18 ms late, into a record, see that it is set aside, and then change one fact: the backend's version, a balancer's, the phone's,
+the raced copy, or the finish. Each then fails. Judged again, the failed record has 890 moves in time and one set aside.
+
+`races` now makes the race in every run, and `downlink_when_outrun` fails if it finds none. Its one trial was against the `homing` binary of 03ee914:
+30 of 304 moves met the race, 3 of those missed P8, by 1 to 72 ms, and no other move did. So the story catches the real fault as well as its plant.

@@ -7,7 +7,8 @@ from itertools import accumulate
 from types import SimpleNamespace as Event
 
 from .record import NEVER, Record, overlaps
-from .sessions import Session
+from .routing import retirements
+from .sessions import Packet, Session
 from .verdict import Verdict
 
 SLACK = 0.2
@@ -89,23 +90,75 @@ def uplink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
         )
 
 
+def heard_on_new_path(move: Move) -> Iterator[Packet]:
+    arrived = (p for p in move.session.up if p.event.kind == "up")
+    there = (p for p in arrived if p.event.outer == move.path.outer)
+    return (p for p in there if p.event.sent >= move.t - 0.001)
+
+
+def downlink_span(record: Record, move: Move) -> tuple[float, float]:
+    """When the backend could first have sent data on the new path, and when it did."""
+    heard = next((p.event.t for p in heard_on_new_path(move)), NEVER)
+    there = (p for p in move.session.down if p.event.outer == move.path.outer)
+    sent = next((p.event.t for p in there if p.has("STREAM")), NEVER)
+    # The backend has nothing to send until the service has echoed something.
+    pending = move.t if record.phones[move.session.phone].heavy else move.served
+    return max(heard, pending) if max(heard, pending) < NEVER else move.t, sent
+
+
+def outrun_response(record: Record, move: Move) -> Packet | None:
+    """The move's first response, if a raced copy retired its ID while it was on its way."""
+    response = next(
+        (p for p in heard_on_new_path(move) if p.has("PATH_RESPONSE")), None
+    )
+    retirement = response and retirements(move.session).get(response.destination)
+    if not response or not retirement:
+        return None
+    raced = record["raced"]
+    first, last = (
+        bisect_left(raced, t, key=lambda event: event.t)
+        for t in (response.event.sent, response.event.t)
+    )
+    return response if retirement.data in (e.data for e in raced[first:last]) else None
+
+
+def release_starts_again(record: Record, move: Move, sent: float) -> float:
+    """The last release forgets a retired ID at once, and an outrun response with it. This is when
+    it heard the path under the next ID, or never if the phone or any node ran the audited code."""
+    nodes = {event.node for event in record["started"]}
+    if (
+        record.phones[move.session.phone].released
+        and all(record.runs_release(node, sent) for node in nodes)
+        and (response := outrun_response(record, move))
+    ):
+        later = (p for p in heard_on_new_path(move) if p.event.t > response.event.t)
+        renamed = (p.event.t for p in later if p.destination != response.destination)
+        return float(next(renamed, NEVER))
+    return NEVER
+
+
 def downlink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
     """P8: the backend sends data on a new path within a round trip + 200 ms of hearing from it"""
     for move in clear_moves(record, lossy):
-        outer = move.path.outer
-        arrived = (p.event for p in move.session.up if p.event.kind == "up")
-        ups = (event for event in arrived if event.outer == outer)
-        heard = next((event.t for event in ups if event.sent >= move.t - 0.001), NEVER)
-        data = (
-            p.event
-            for p in move.session.down
-            if p.event.outer == outer and p.has("STREAM")
-        )
-        sent = next((event.t for event in data), NEVER)
-        # The backend has nothing to send until the service has echoed something.
-        pending = move.t if record.phones[move.session.phone].heavy else move.served
-        start = max(heard, pending) if max(heard, pending) < NEVER else move.t
-        verdict.in_time(start, sent, move.path.round_trip + SLACK, f"data to {move}")
+        start, sent = downlink_span(record, move)
+        bound = move.path.round_trip + SLACK
+        if sent - start > bound:
+            again = release_starts_again(record, move, sent)
+            if again < sent <= again + bound:
+                verdict.outside["late in a race that only the last release ran"] += 1
+                continue
+        verdict.in_time(start, sent, bound, f"data to {move}")
+
+
+def outrun_moves(record: Record) -> Iterator[Move]:
+    return (move for move in clear_moves(record) if outrun_response(record, move))
+
+
+def downlink_when_outrun(record: Record, verdict: Verdict) -> None:
+    """P8: the same when a raced copy retires the ID of a response that is still on its way"""
+    for move in outrun_moves(record):
+        bound = move.path.round_trip + SLACK
+        verdict.in_time(*downlink_span(record, move), bound, f"data to {move}")
 
 
 def allow_a_thousandth(verdict: Verdict) -> None:

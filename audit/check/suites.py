@@ -121,6 +121,7 @@ SUITES: dict[str, list[Check]] = {
         waits.waits_no_longer,
         operations.closes_are_logged,
     ],
+    "races": [*ALWAYS, *FLOWING, handover.downlink_when_outrun],
     "crowd": [
         *ALWAYS,
         *FLOWING,

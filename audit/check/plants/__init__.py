@@ -1,6 +1,15 @@
 """Faults to plant in a record: each edits it to show what a broken Homing would have done."""
 
-from . import delays, network, nodes, requests, secrets, sessions
+from . import delays, network, nodes, races, requests, secrets, sessions
 from .tools import PLANTS
 
-__all__ = ["PLANTS", "delays", "network", "nodes", "requests", "secrets", "sessions"]
+__all__ = [
+    "PLANTS",
+    "delays",
+    "network",
+    "nodes",
+    "races",
+    "requests",
+    "secrets",
+    "sessions",
+]
