@@ -165,6 +165,9 @@ The record confirms the cause above. The phone, its backend and the balancers we
 So `downlink` was wrong there: no change to the audited code could have made it pass. The manual promises that the two releases work together, and lists
 the retired ID among the old one's faults. The miss is real all the same, and a fleet can show it until its backends are upgraded.
 
+Opinions differed. The auditor who made the run left the check alone, "since the miss is true of a fleet not yet upgraded". The one who replaced it agrees that it is true, and
+so the manual says it and the report counts it. But it is true of that fleet whatever commit is audited, so it is no verdict on one.
+
 | Option | For | Against |
 |---|---|---|
 | Leave the check | No exemption | Any commit fails by chance, and passes by chance |
