@@ -97,3 +97,4 @@ The slice, three runs of each commit, none with a violation. 03ee914 and 0d3846c
 | 03ee914 | 977, 146, 145 | 6.35, 6.44, 5.92 | 3.83, 3.83, 3.62 | 4,172, 4,158, 4,095 | In the first, the host withheld 42 s and the simulator ran 280 ms late |
 | 0d3846c | 144, 144, 143 | 5.83, 5.92, 5.75 | 3.79, 3.83, 3.73 | 4,618, 4,624, 4,629 | Our guess for the memory is the session table's huge pages, which grow by 2 MB |
 | f9ffcc3 | 146, 145, 144 | 7.91, 7.87, 8.08 | 4.66, 4.61, 4.66 | 4,738, 4,719, 4,692 | Another guest, on a busy host. No older commit ran beside it |
+| 157798c | 143, 146, 148 | 5.14, 7.89, 8.02 | 3.39, 4.60, 4.66 | 4,641, 4,777, 4,729 | Another guest. Its host withheld 1, 119 and 165 s |
