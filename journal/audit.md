@@ -181,3 +181,6 @@ the raced copy, or the finish. Each then fails. Judged again, the failed record 
 
 `races` now makes the race in every run, and `downlink_when_outrun` fails if it finds none. Its one trial was against the `homing` binary of 03ee914:
 30 of 304 moves met the race, 3 of those missed P8, by 1 to 72 ms, and no other move did. So the story catches the real fault as well as its plant.
+
+A second reader confirmed the change (c3480d8), and also a2b6fc0 and 674d0d4, by reading them. One full run and one short one of 157798c followed. Both passed, and
+neither set a move aside. They were the first runs of `races` on that code: 74 and 28 moves met the race, and all had 194 ms or more to spare.
