@@ -124,7 +124,7 @@ pub struct Decoded {
 #[inline(always)]
 pub fn decode(wire: &[u8; ID_LEN], keys: &impl IdKeys, range: &BackendRange) -> Option<Decoded> {
     let [first, block @ ..] = wire;
-    let label = first >> 5;
+    let label = label_in(wire);
     // The first byte is outside the cipher, so only one spelling of it may pass.
     if u32::from(label) >= LABELS || *first != first_byte(label) {
         return None;
@@ -138,6 +138,12 @@ pub fn decode(wire: &[u8; ID_LEN], keys: &impl IdKeys, range: &BackendRange) -> 
         }
     }
     None
+}
+
+/// The label that an ID claims, which may be none that is in use.
+#[inline(always)]
+pub const fn label_in(wire: &[u8; ID_LEN]) -> u8 {
+    wire[0] >> 5
 }
 
 #[inline(always)]

@@ -15,7 +15,9 @@ mod route;
 pub mod tunnel;
 
 pub use endpoint::Endpoint;
-pub use id::{ATTEMPTS, Attempt, Decoded, ID_LEN, Id, IdKeys, LABELS, Owner, decode, label_of};
+pub use id::{
+    ATTEMPTS, Attempt, Decoded, ID_LEN, Id, IdKeys, LABELS, Owner, decode, label_in, label_of,
+};
 #[cfg(feature = "aes")]
 pub use keys::{IdKey, KeyTable};
 pub use range::{BackendRange, RangeError};

@@ -182,10 +182,12 @@ impl Forwarder {
         if std::mem::take(&mut self.new_doubts) || new_deaths {
             self.recent.hand_over(now, &mut self.doubted, |packet| {
                 let owner = decode(packet).map(|decoded| decoded.id.owner);
+                let Some(owner) = owner.filter(|owner| !view.reaches(*owner)) else {
+                    return false;
+                };
                 // A worker that was heard only through the tunnel never told its incarnation.
-                (owner.filter(|owner| !view.reaches(*owner)))
-                    .inspect(|owner| self.sightings.note_stranger(*owner))
-                    .is_some()
+                self.sightings.note_stranger(owner);
+                true
             });
         }
         if new_deaths {

@@ -1,7 +1,7 @@
 //! Learning the epoch from phones' IDs, when every node that answers has lost it with its disk.
 
 use homing_quic::Time;
-use homing_route::{BackendRange, ID_LEN, LABELS, label_of};
+use homing_route::{BackendRange, ID_LEN, LABELS, label_in, label_of};
 
 use super::Balancer;
 use crate::State;
@@ -28,7 +28,7 @@ pub(super) fn searches_allowed(range: &BackendRange) -> u8 {
 impl Balancer {
     /// Takes an ID that no key opened.
     pub(super) fn look_for_epoch(&mut self, now: Time, id: &[u8; ID_LEN]) {
-        let (epoch, label) = (self.node.epoch.number(), id[0] >> 5);
+        let (epoch, label) = (self.node.epoch.number(), label_in(id));
         // A false find would drop every live key, so it first listens for a node that knows better.
         if self.searches_left == 0
             || !(CATCH_UP..self.config.phone_memory).contains(&(now - self.started))
