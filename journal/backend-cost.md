@@ -152,7 +152,7 @@ after `ring` cost 1 ns while the bytes were in the first cache.
 
 Under Pelican's real traffic the profile is flat: waking 15%, sending 19%, receiving 8%, and no function of ours over 3%.
 
-## The ratios at three commits
+## The ratios at four commits
 
 A lone server over the best peer, as the median (range) of three runs on idle Zen 3 guests. 03ee914 and 590f6e6 ran in turn on one guest, and 03ee914 had only quiche beside it.
 
@@ -168,6 +168,20 @@ A lone server over the best peer, as the median (range) of three runs on idle Ze
 
 We had taken f9ffcc3's saturated echo for a goal met with room to spare. That guest's host was busy, and it slowed quiche far more than Homing. On a Zen 4 guest, at 5a20282,
 eight workers gave 8.0 (6.6-8.9) times one.
+
+157798c then ran in turn with 590f6e6 on a third guest, without quinn, the turns, the floor or the 60 ms path. 590f6e6 had only quiche beside it.
+No change between them was aimed at these rows, so we claim no gain, and the manual keeps the fuller series.
+
+| | 590f6e6 | 157798c | 157798c in a fleet |
+|---|---|---|---|
+| Echo at 10,000/s | 0.39 (0.36-0.45) | 0.38 (0.32-0.40) | 0.28 (0.27-0.30) |
+| Echo, saturated | 0.53 (0.49-0.64) | 0.39 (0.37-0.58) | 0.33 (0.30-0.34) |
+| Move and echo | 0.48 (0.46-0.52) | 0.44 (0.43-0.46) | 0.42 (0.41-0.46) |
+| Upload | 0.85 (0.85-0.94) | 0.66 (0.57-0.78) | 0.49 (0.46-0.57) |
+| ... with GSO | 0.78 (0.72-0.84) | 0.64 (0.63-0.75) | 0.81 (0.74-0.90) |
+| Full handshake | 0.74 (0.62-0.83) | 0.69 (0.69-0.79) | 0.70 (0.67-0.71) |
+
+At 157798c memory was 0.23, the cost grew by 15% (10-22) from 5,000 sessions to 50,000, and eight workers did 6.3 (5.5-6.9) times one's work, against 6.6 for eight processes.
 
 ## Scaling
 
