@@ -30,6 +30,12 @@ impl Connection {
         self.sending()?.write_room(id)
     }
 
+    /// The stream's offsets from its first unacknowledged byte to its first unsent one, or `None`
+    /// once it has ended. The next acknowledgement of its bytes brings `Writable` or `Finished`.
+    pub fn watch_delivery(&mut self, id: StreamId) -> Option<std::ops::Range<u64>> {
+        self.sending().ok()?.watch(id)
+    }
+
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         self.sending()?.finish(id)
     }

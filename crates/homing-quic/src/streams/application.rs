@@ -44,6 +44,13 @@ impl Streams {
         Ok(len)
     }
 
+    pub fn watch(&mut self, id: StreamId) -> Option<std::ops::Range<u64>> {
+        let index = self.find(id)?;
+        let send = &mut self.table[index].send;
+        send.watched = send.is_live();
+        send.watched.then(|| send.buffer.outstanding())
+    }
+
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         let index = self.open_for_writing(id)?;
         let send = &mut self.table[index].send;

@@ -83,6 +83,8 @@ impl Streams {
                 let finished = send.settle(offset..offset + u64::from(len), fin, fate);
                 if finished {
                     self.events.push(Event::Finished(id));
+                } else if !lost && std::mem::take(&mut send.watched) {
+                    self.events.push(Event::Writable(id));
                 }
             }
             SentFrame::ResetStream(_) if lost => {

@@ -35,6 +35,8 @@ pub(super) struct SendHalf {
     pub priority: i8,
     pub queued: bool,
     pub writer_waiting: bool,
+    /// The writer wants to hear of the next acknowledgement.
+    pub watched: bool,
 }
 
 impl SendHalf {
@@ -54,6 +56,7 @@ impl SendHalf {
             priority: 0,
             queued: false,
             writer_waiting: false,
+            watched: false,
         }
     }
 
