@@ -107,8 +107,7 @@ impl Exchange {
             echo: self.echo,
             body: Body::Request(self.request),
         };
-        let keys = std::iter::once(self.keys.current).chain(self.keys.other);
-        keys.map(|key| message.seal(&key, 0)).collect()
+        message.seal(&self.keys, 0).collect()
     }
 
     pub fn receive(&mut self, datagram: &[u8]) -> Progress {

@@ -1,16 +1,17 @@
 //! Messages between nodes: postcard, under a tunnel header whose MAC covers all of it.
 //!
-//! New variants go at the end of an enum, and older nodes drop them. Any other change needs a new
+//! New variants go at the end of an enum, and older nodes drop them. New fields go in [`Extras`],
+//! which follows the message, and which release 0.1 ignores. Any other change needs a new
 //! [`VERSION`].
 
 use std::net::SocketAddr;
 
-use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey};
+use homing_route::tunnel::{HEADER_LEN, Header, TunnelKeys};
 use serde::{Deserialize, Serialize};
 
-use crate::Report;
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
+use crate::{Neighbours, Note, Report, State};
 
 const VERSION: u8 = 1;
 
@@ -64,6 +65,25 @@ pub(crate) struct Beat {
     pub urgent: bool,
     /// An incarnation of the receiver that has been declared dead.
     pub condemned: Option<u32>,
+    #[serde(skip)]
+    pub extras: Extras,
+}
+
+/// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extras {
+    /// From a worker, its application's note.
+    pub note: Option<Note>,
+    /// From a ready balancer to a worker, the rest of the fleet.
+    pub outlook: Option<Outlook>,
+}
+
+/// What a balancer tells a worker of the other workers that it hears.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outlook {
+    pub neighbours: Neighbours,
+    pub ready_workers: u32,
+    pub impaired_workers: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,18 +106,61 @@ pub(crate) enum Finding {
     },
 }
 
+impl Body {
+    fn reports(&mut self) -> Vec<&mut Report> {
+        match self {
+            Self::Beat(beat) => vec![&mut beat.report],
+            Self::Response(Response::Status(status)) => vec![&mut status.report],
+            Self::Response(Response::Nodes { nodes, .. }) => {
+                nodes.iter_mut().map(|node| &mut node.report).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl Message {
     /// `payload` is what follows an authentic control header.
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        postcard::from_bytes(payload.strip_prefix(&[VERSION])?).ok()
+        let (mut message, rest): (Self, _) =
+            postcard::take_from_bytes(payload.strip_prefix(&[VERSION])?).ok()?;
+        let (impaired, extras): (Vec<usize>, _) = postcard::from_bytes(rest).unwrap_or_default();
+        let mut reports = message.body.reports();
+        for index in impaired {
+            reports.get_mut(index)?.state = State::Impaired;
+        }
+        if let Body::Beat(beat) = &mut message.body {
+            beat.extras = extras;
+        }
+        Some(message)
     }
 
-    pub fn seal(&self, key: &TunnelKey, epoch: u32) -> Vec<u8> {
-        let mut datagram = Vec::with_capacity(192);
+    /// One datagram under each of `keys`.
+    ///
+    /// Release 0.1 would drop a message with [`State::Impaired`] in it. That state therefore travels
+    /// as [`State::Full`], which 0.1 places sessions on in the same way, and the trailer says where.
+    pub fn seal(mut self, keys: &TunnelKeys, epoch: u32) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let mut impaired = Vec::new();
+        for (index, report) in self.body.reports().into_iter().enumerate() {
+            if report.state == State::Impaired {
+                report.state = State::Full;
+                impaired.push(index);
+            }
+        }
+        let extras = match &mut self.body {
+            Body::Beat(beat) => std::mem::take(&mut beat.extras),
+            _ => Extras::default(),
+        };
+        let mut datagram = Vec::with_capacity(256);
         datagram.resize(HEADER_LEN, 0);
         datagram.push(VERSION);
-        let mut datagram = postcard::to_extend(self, datagram).expect("plain data always encodes");
-        Header::control(epoch).seal_in_place(key, &mut datagram);
-        datagram
+        let datagram = postcard::to_extend(&(self, impaired, extras), datagram)
+            .expect("plain data always encodes");
+        let keys = std::iter::once(keys.current).chain(keys.other);
+        keys.map(move |key| {
+            let mut datagram = datagram.clone();
+            Header::control(epoch).seal_in_place(&key, &mut datagram);
+            datagram
+        })
     }
 }

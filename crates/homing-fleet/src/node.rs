@@ -11,7 +11,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use crate::epoch::Epoch;
 use crate::keys::Keys;
-use crate::message::{Beat, Body, Message, Stamp};
+use crate::message::{Beat, Body, Extras, Message, Stamp};
 use crate::stored::Stored;
 use crate::timing::FRESH;
 use crate::{AddressError, Event, Report, Role, SecretUse, Secrets, State};
@@ -183,6 +183,7 @@ impl Node {
             balancers: Vec::new(),
             urgent: false,
             condemned: None,
+            extras: Extras::default(),
         }
     }
 
@@ -254,9 +255,8 @@ impl Node {
             echo,
             body,
         };
-        let keys = self.keys.tunnel;
-        for key in std::iter::once(keys.current).chain(keys.other) {
-            self.queue(to, message.seal(&key, self.epoch.number()));
+        for datagram in message.seal(&self.keys.tunnel, self.epoch.number()) {
+            self.queue(to, datagram);
         }
     }
 

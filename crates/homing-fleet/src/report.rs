@@ -50,12 +50,20 @@ pub enum State {
     Draining,
     /// Drained. The process may exit once it has sent what is queued.
     Stopped,
+    /// A worker whose application cannot do all of its job. It gets sessions only while no worker
+    /// is ready.
+    Impaired,
 }
 
 impl State {
     /// A node can be told to drain before it has caught up, so draining shows nothing.
     pub(crate) fn has_caught_up(self) -> bool {
         !matches!(self, Self::Starting | Self::Draining | Self::Stopped)
+    }
+
+    /// Whether a worker in this state keeps its sessions and is not about to stop.
+    pub(crate) fn is_serving(self) -> bool {
+        matches!(self, Self::Ready | Self::Full | Self::Impaired)
     }
 
     pub const fn name(self) -> &'static str {
@@ -67,6 +75,7 @@ impl State {
             Self::LacksSecret => "lacks-secret",
             Self::Draining => "draining",
             Self::Stopped => "stopped",
+            Self::Impaired => "impaired",
         }
     }
 }

@@ -167,6 +167,8 @@ impl Balancer {
         }
         let member = self.members.by_address.entry(worker).or_default();
         let before = member.take_report(report);
+        self.changed |= member.note != beat.extras.note;
+        member.note.clone_from(&beat.extras.note);
         // Two empty balancers can make each other ready before any worker has found them.
         self.history.fleet_ran |=
             before.is_none() && beat.veteran && (report.epoch > 0 || report.sessions > 0);
@@ -176,6 +178,10 @@ impl Balancer {
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
             return self.declare_process_dead(now, worker, Cause::Goodbye);
+        }
+        // Of two backends that start together, the second must be told of the first.
+        if before.is_none() {
+            self.directory.add(worker, member);
         }
         let balancers = self.gossip(report.state == State::Starting);
         self.beat_worker(now, worker, |beat| beat.balancers = balancers);
@@ -257,6 +263,10 @@ impl Balancer {
             .map(|member| member.contact.stamp)
             .unwrap_or_default();
         let mut beat = self.node.beat(now, self.report());
+        if let Some(member) = member.filter(|_| self.is_ready()) {
+            let random = self.node.rng.next_u32();
+            beat.extras.outlook = Some(self.directory.outlook(worker, member, random));
+        }
         edit(&mut beat);
         self.node.send(
             now,

@@ -10,7 +10,7 @@ use homing_route::Owner;
 use crate::message::Stamp;
 use crate::node::Contact;
 use crate::timing::{SUSPECT_AFTER, UNANSWERED};
-use crate::{Report, Role, SecretUse, Secrets, State};
+use crate::{Note, Report, Role, SecretUse, Secrets, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
@@ -46,6 +46,7 @@ pub(super) struct Member {
     /// The stamp on its last sign of life that came by way of another balancer.
     last_sign: Stamp,
     pub doubt: Option<Doubt>,
+    pub note: Option<Note>,
 }
 
 /// Evidence is gathered by address, but a verdict names an incarnation, and one that was known

@@ -2,6 +2,7 @@
 //! thread, which decides from that view alone.
 
 mod detour;
+mod directory;
 mod forwarder;
 mod guard;
 mod hearing;
@@ -92,6 +93,7 @@ pub struct Balancer {
     loads_changed: bool,
     /// From the members, as of the last tick.
     census: members::Census,
+    directory: directory::Directory,
     rotation_overdue: bool,
     stop_at: Time,
 }
@@ -130,6 +132,7 @@ impl Balancer {
             changed: false,
             loads_changed: false,
             census: members::Census::default(),
+            directory: directory::Directory::default(),
             rotation_overdue: false,
             stop_at: Time::NEVER,
         })
@@ -236,6 +239,7 @@ impl Balancer {
             &self.members,
             self.stranded_epoch(now),
         ));
+        self.directory = directory::Directory::new(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }
 

@@ -68,6 +68,9 @@ impl View {
         };
         let mut workers = in_state(State::Ready, Member::is_heard);
         if workers.is_empty() {
+            workers = in_state(State::Impaired, Member::is_heard);
+        }
+        if workers.is_empty() {
             // A full worker refuses a session, which is better than silence.
             workers = in_state(State::Full, Member::is_heard);
         }

@@ -12,18 +12,14 @@ use homing_route::tunnel::{Header, Kind};
 use super::Worker;
 use crate::State;
 use crate::probe::Probe;
-use crate::timing::{BEACON, BEAT, SUSPECT_AFTER};
+use crate::timing::{BEACON, BEAT};
 
 impl Worker {
-    pub(super) fn beacon_due(&self) -> Time {
-        self.next_beacon.max(self.last_heard + SUSPECT_AFTER)
-    }
-
     /// One balancer at a time, however many there are: the one that hears it tells the others.
     /// It may be unable to, so it also gets a sign to pass on to one of them.
     pub(super) fn send_beacon(&mut self, now: Time) {
         let at_stake = self.listener.stats().sessions > 0 && self.state() != State::Stopped;
-        self.next_beacon = now + if at_stake { BEACON } else { BEAT };
+        self.control.next_beacon = now + if at_stake { BEACON } else { BEAT };
         if at_stake && let Some((balancer, other)) = self.links.next_in_turn() {
             self.show_life(balancer);
             if let Some(other) = other {

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use homing_quic::Time;
+use homing_route::tunnel::Kind;
 use rand_chacha::rand_core::RngCore;
 
 use super::Worker;
+use super::impairment::Impairment;
 use crate::admin::{Request, Response, Status};
-use crate::message::{Beat, Body, Message};
+use crate::message::{Beat, Body, Message, Outlook};
 use crate::node::Contact;
-use crate::timing::{BEAT, EAGER_BEAT, MAYBE_CONDEMNED, UNANSWERED};
-use crate::{Event, Report, Role, State};
+use crate::probe::{Hop, Probe};
+use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED, SUSPECT_AFTER, UNANSWERED};
+use crate::{Event, Neighbours, Note, Report, Role, State};
 
 /// By how many keys a worker's sessions are behind, the time between moving one to new IDs and the
 /// next. Every worker starts at once and a whole pool of IDs fills a packet, so a routine rotation
@@ -22,7 +25,96 @@ const RENEWAL_GAPS_US: [u64; 5] = [200_000, 50_000, 10_000, 2_000, 500];
 const NEW_SECRET_GAP_US: u64 = 20_000;
 const LONGEST_RENEWAL: Duration = Duration::from_secs(3600);
 
+/// A worker's side of its exchanges with the balancers.
+pub(super) struct Control {
+    pub next_beat: Time,
+    /// When the last heartbeats will be overdue for an answer.
+    pub next_check: Time,
+    /// When a balancer last answered a heartbeat.
+    pub answered: Time,
+    /// When the last heartbeat that drew an answer was sent. The answer may have waited out a pause.
+    pub last_heard: Time,
+    pub next_beacon: Time,
+    /// The incarnation that it left after a long silence, which a late answer may yet condemn.
+    pub former: Option<u32>,
+    note: Option<Note>,
+    /// The fullest recent account of the fleet, and when it came.
+    outlook: Option<(Time, Outlook)>,
+    pub impairment: Impairment,
+}
+
+impl Control {
+    pub fn new(now: Time) -> Self {
+        Self {
+            next_beat: now,
+            next_check: Time::NEVER,
+            answered: now,
+            last_heard: now,
+            next_beacon: now,
+            former: None,
+            note: None,
+            outlook: None,
+            impairment: Impairment::default(),
+        }
+    }
+
+    pub fn next_timeout(&self) -> Time {
+        (self.next_beat.min(self.next_check))
+            .min(self.beacon_due())
+            .min(self.impairment.next_step)
+    }
+
+    fn beacon_due(&self) -> Time {
+        self.next_beacon.max(self.last_heard + SUSPECT_AFTER)
+    }
+
+    pub fn outlook(&self, now: Time) -> Option<&Outlook> {
+        let (came, outlook) = self.outlook.as_ref()?;
+        (now - *came <= FRESH).then_some(outlook)
+    }
+
+    /// A balancer that is cut off from some backends must not hide them, so an outlook gives way
+    /// to a narrower one only after two heartbeats.
+    fn take_outlook(&mut self, now: Time, outlook: &Outlook) {
+        let gives_way = |(came, last): &(Time, Outlook)| {
+            now - *came > 2 * BEAT || outlook.neighbours.backends >= last.neighbours.backends
+        };
+        if self.outlook.as_ref().is_none_or(gives_way) {
+            self.outlook = Some((now, outlook.clone()));
+        }
+    }
+}
+
 impl Worker {
+    /// The part of `handle_timeout` that shows the balancers that this worker lives. After a pause
+    /// the rest can take long, so call this and `poll_fleet_transmit` first.
+    pub fn handle_fleet_timeout(&mut self, now: Time) {
+        if now >= self.control.next_check {
+            self.check_links(now);
+        }
+        if now >= self.control.next_beat {
+            self.beat_all(now);
+        }
+        if now >= self.control.beacon_due() {
+            self.send_beacon(now);
+        }
+        if now >= self.control.impairment.next_step {
+            self.shed_sessions(now);
+        }
+    }
+
+    /// Publishes the application's note to the other backends, or withdraws it.
+    pub fn set_note(&mut self, now: Time, note: Option<Note>) {
+        if self.control.note != note {
+            (self.control.note, self.control.next_beat) = (note, now);
+        }
+    }
+
+    /// The other backends. `None` unless a ready balancer has described them in the last 3 s.
+    pub fn neighbours(&self, now: Time) -> Option<Neighbours> {
+        Some(self.control.outlook(now)?.neighbours.clone())
+    }
+
     /// What this worker's heartbeats say of it.
     pub fn report(&self) -> Report {
         let issuer = self.listener.issuer();
@@ -46,7 +138,27 @@ impl Worker {
         report
     }
 
-    pub(super) fn receive_control(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+    /// Takes an authentic datagram that carries no phone's packet for this worker.
+    pub(super) fn receive_from_node(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        kind: Kind,
+        datagram: &mut [u8],
+    ) {
+        match kind {
+            Kind::Control => self.receive_control(now, from, datagram),
+            Kind::Probe => {
+                match Probe::pass_on(&self.node.keys, Some(self.node.address), datagram) {
+                    Some(Hop::To(to)) => self.node.queue(to, datagram.to_vec()),
+                    Some(Hop::Home | Hop::End { .. }) | None => self.stats.malformed += 1,
+                }
+            }
+            _ => self.stats.malformed += 1,
+        }
+    }
+
+    fn receive_control(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         match self.node.open(now, datagram) {
             Some(message) => match (message.from, &message.body) {
                 (None, Body::Request(request)) => self.answer(now, from, &message, *request),
@@ -76,7 +188,10 @@ impl Worker {
         self.links.get_mut(link).contact = contact;
         match beat {
             Some(beat) => {
-                self.last_heard = self.last_heard.max(Time::from_micros(message.echo.micros));
+                self.control.last_heard = self
+                    .control
+                    .last_heard
+                    .max(Time::from_micros(message.echo.micros));
                 self.hear_beat(now, link, beat);
             }
             None => self.beat_one(now, link),
@@ -86,16 +201,20 @@ impl Worker {
     fn hear_beat(&mut self, now: Time, link: u16, beat: &Beat) {
         self.links.answered(link, beat.report);
         self.node.epoch.merge(now, beat.report.epoch, &beat.news);
+        if let Some(outlook) = &beat.extras.outlook {
+            self.control.take_outlook(now, outlook);
+        }
         for &address in &beat.balancers {
             if let Some((new, true)) = self.links.add(now, address) {
                 self.beat_one(now, new);
             }
         }
         let present = self.listener.issuer().owner().incarnation;
-        let condemned = (beat.condemned).is_some_and(|it| it == present || Some(it) == self.former);
-        let silence = now - std::mem::replace(&mut self.answered, now);
+        let condemned =
+            (beat.condemned).is_some_and(|it| it == present || Some(it) == self.control.former);
+        let silence = now - std::mem::replace(&mut self.control.answered, now);
         if condemned && self.state() != State::Stopped {
-            self.former = None;
+            self.control.former = None;
             // Its reset tokens are out, so anyone could end its sessions.
             self.listener.abandon_all(now);
             self.listener.issuer_mut().forget_all();
@@ -103,14 +222,14 @@ impl Worker {
             self.reincarnate(now);
             self.beat_all(now);
         } else if self.state() == State::Starting && beat.report.state.has_caught_up() {
-            self.node.set_state(State::Ready);
+            self.node.set_state(self.serving_state());
             self.node.choose_secret(self.links.secrets(now));
             self.mint_under_keys(now);
             self.beat_all(now);
-        } else if silence >= MAYBE_CONDEMNED && matches!(self.state(), State::Ready | State::Full) {
+        } else if silence >= MAYBE_CONDEMNED && self.state().is_serving() {
             // A balancer that is away just now may know of a verdict that this one has forgotten.
             // New sessions must not fall under it.
-            self.former = Some(present);
+            self.control.former = Some(present);
             self.reincarnate(now);
             self.beat_all(now);
         } else if beat.urgent {
@@ -139,11 +258,19 @@ impl Worker {
             .send(now, from, message.stamp, Body::Response(response));
     }
 
+    fn serving_state(&self) -> State {
+        if self.listener.stats().sessions >= self.server.max_sessions as u64 {
+            State::Full
+        } else if self.control.impairment.is_on() {
+            State::Impaired
+        } else {
+            State::Ready
+        }
+    }
+
     pub(super) fn beat_all(&mut self, now: Time) {
-        if matches!(self.state(), State::Ready | State::Full) {
-            let full = self.listener.stats().sessions >= self.server.max_sessions as u64;
-            self.node
-                .set_state(if full { State::Full } else { State::Ready });
+        if self.state().is_serving() {
+            self.node.set_state(self.serving_state());
         }
         self.intake
             .count(now, self.listener.stats().sessions_started);
@@ -162,15 +289,16 @@ impl Worker {
         } else {
             BEAT
         };
-        self.next_beat = now + (gap - gap / 1024 * (self.node.rng.next_u32() % 128));
+        self.control.next_beat = now + (gap - gap / 1024 * (self.node.rng.next_u32() % 128));
     }
 
     fn beat_one(&mut self, now: Time, link: u16) {
-        let beat = Beat {
+        let mut beat = Beat {
             // A balancer that forwards may be unknown to another, which must not judge without it.
             balancers: self.links.sample(self.node.rng.next_u32()),
             ..self.node.beat(now, self.report())
         };
+        beat.extras.note = self.control.note.clone();
         let link = self.links.get_mut(link);
         let (address, echo, quiet) = (link.address, link.contact.stamp, link.is_quiet(now));
         link.asked.get_or_insert(now);
@@ -179,11 +307,11 @@ impl Worker {
             self.show_life(address);
         }
         self.node.send(now, address, echo, Body::Beat(beat));
-        self.next_check = self.next_check.min(now + UNANSWERED);
+        self.control.next_check = self.control.next_check.min(now + UNANSWERED);
     }
 
     pub(super) fn check_links(&mut self, now: Time) {
-        self.next_check = Time::NEVER;
+        self.control.next_check = Time::NEVER;
         // Most often one datagram was lost, and replies need not stay away until the next heartbeat.
         for link in self.links.check(now, &self.config.seeds) {
             self.beat_one(now, link);

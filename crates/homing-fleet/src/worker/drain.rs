@@ -10,7 +10,7 @@ use crate::State;
 /// The application error code of a session that a drain closed.
 pub const DRAINED: u64 = 0;
 
-const STEP: Duration = Duration::from_millis(20);
+pub(super) const STEP: Duration = Duration::from_millis(20);
 
 /// For balancers to stop placing sessions here, before the first is asked to go elsewhere.
 const HEAD_START: Duration = Duration::from_millis(60);
@@ -24,7 +24,7 @@ const PASS: Duration = Duration::from_millis(250);
 
 /// Sessions are asked at 500 a second, or faster if that would not end within this part of the
 /// grace period. The rest of it is for their uploads.
-const ASKING_GAP: Duration = Duration::from_millis(2);
+pub(super) const ASKING_GAP: Duration = Duration::from_millis(2);
 const ASKING_PART: u32 = 2;
 
 /// A phone whose NAT rebinds before its turn cannot be asked, so each is first told when the turns
@@ -150,12 +150,16 @@ impl Worker {
             drain.next_pass = drain.asking.ends + PASS;
         }
         for id in drain.asking.take_step(now, STEP) {
-            // Another vendor's client cannot be asked, so its session ends once it is idle.
-            let session = self.listener.session_mut(id);
-            if session.is_some_and(|session| !session.ask_to_move() && session.open_streams() == 0)
-            {
-                self.close_drained(now, id);
-            }
+            self.send_away(now, id);
+        }
+    }
+
+    /// Asks a session to move. Another vendor's client cannot be asked, so its session is closed
+    /// if it is idle.
+    pub(super) fn send_away(&mut self, now: Time, id: SessionId) {
+        let session = self.listener.session_mut(id);
+        if session.is_some_and(|session| !session.ask_to_move() && session.open_streams() == 0) {
+            self.close_drained(now, id);
         }
     }
 
@@ -187,7 +191,7 @@ impl Worker {
         self.listener.stats().handshakes_in_progress == 0 && self.open_sessions().next().is_none()
     }
 
-    fn open_sessions(&self) -> impl Iterator<Item = SessionId> {
+    pub(super) fn open_sessions(&self) -> impl Iterator<Item = SessionId> {
         let open = self
             .listener
             .sessions()

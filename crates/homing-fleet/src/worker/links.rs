@@ -174,12 +174,6 @@ impl Links {
         self.set_usable(index, usable);
     }
 
-    pub fn mark_quiet(&mut self, address: SocketAddr) {
-        if let Some(&index) = self.by_address.get(&address) {
-            self.set_usable(index, false);
-        }
-    }
-
     fn set_usable(&mut self, index: u16, usable: bool) {
         if std::mem::replace(&mut self.get_mut(index).usable, usable) != usable {
             self.usable.retain(|other| *other != index);

@@ -3,6 +3,7 @@
 mod beacon;
 mod control;
 mod drain;
+mod impairment;
 mod intake;
 mod issuer;
 mod links;
@@ -19,10 +20,9 @@ use rand_chacha::rand_core::RngCore;
 
 pub use self::drain::DRAINED;
 pub use self::issuer::Issuer;
-use self::{drain::Drain, intake::Intake, links::Links};
+use self::{control::Control, drain::Drain, intake::Intake, links::Links};
 use crate::keys::Keys;
 use crate::node::Node;
-use crate::probe::{Hop, Probe};
 use crate::ticket::Ticketer;
 use crate::{AddressError, Event, Secrets, State};
 
@@ -94,16 +94,7 @@ pub struct Worker {
     /// The keys that the issuer and the ticketer were last given.
     followed: Arc<Keys>,
     server: ServerConfig,
-    next_beat: Time,
-    /// When the last heartbeats will be overdue for an answer.
-    next_check: Time,
-    /// When a balancer last answered a heartbeat.
-    answered: Time,
-    /// When the last heartbeat that drew an answer was sent. The answer may have waited out a pause.
-    last_heard: Time,
-    next_beacon: Time,
-    /// The incarnation that it left after a long silence, which a late answer may yet condemn.
-    former: Option<u32>,
+    control: Control,
     intake: Intake,
     drain: Option<Drain>,
     resets: VecDeque<Reset>,
@@ -149,12 +140,7 @@ impl Worker {
             node,
             links,
             ticketer,
-            next_beat: now,
-            next_check: Time::NEVER,
-            answered: now,
-            last_heard: now,
-            next_beacon: now,
-            former: None,
+            control: Control::new(now),
             intake: Intake::default(),
             drain: None,
             resets: VecDeque::new(),
@@ -173,14 +159,7 @@ impl Worker {
             Kind::ToBackend => {
                 self.receive_tunnelled(now, from, &header, &mut [&mut datagram[HEADER_LEN..]])
             }
-            Kind::Control => self.receive_control(now, from, datagram),
-            Kind::Probe => {
-                match Probe::pass_on(&self.node.keys, Some(self.node.address), datagram) {
-                    Some(Hop::To(to)) => self.node.queue(to, datagram.to_vec()),
-                    Some(Hop::Home | Hop::End { .. }) | None => self.stats.malformed += 1,
-                }
-            }
-            Kind::ToPhone | Kind::Relayed => self.stats.malformed += 1,
+            kind => self.receive_from_node(now, from, kind, datagram),
         }
     }
 
@@ -305,8 +284,7 @@ impl Worker {
     pub fn next_timeout(&self) -> Time {
         let drain = self.drain.as_ref().map_or(Time::NEVER, Drain::next_step);
         let sessions = self.listener.next_timeout().unwrap_or(Time::NEVER);
-        let fleet = self.next_beat.min(self.next_check).min(self.beacon_due());
-        sessions.min(fleet).min(drain)
+        sessions.min(self.control.next_timeout()).min(drain)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -318,20 +296,6 @@ impl Worker {
             .is_some_and(|drain| now >= drain.next_step())
         {
             self.step_drain(now);
-        }
-    }
-
-    /// The part of `handle_timeout` that shows the balancers that this worker lives. After a pause
-    /// the rest can take long, so call this and `poll_fleet_transmit` first.
-    pub fn handle_fleet_timeout(&mut self, now: Time) {
-        if now >= self.next_check {
-            self.check_links(now);
-        }
-        if now >= self.next_beat {
-            self.beat_all(now);
-        }
-        if now >= self.beacon_due() {
-            self.send_beacon(now);
         }
     }
 
@@ -392,11 +356,6 @@ impl Worker {
             self.links.add(now, seed);
         }
         self.config.seeds = seeds;
-    }
-
-    /// The network reported that nothing listens at `address`. Optional: it only saves a wait.
-    pub fn port_closed(&mut self, _now: Time, address: SocketAddr) {
-        self.links.mark_quiet(address);
     }
 
     /// Stops taking sessions and asks those here to move. The state becomes [`State::Stopped`]

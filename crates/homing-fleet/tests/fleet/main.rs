@@ -8,6 +8,7 @@ mod epochs;
 mod floods;
 mod forgery;
 mod formats;
+mod neighbours;
 mod partitions;
 mod placement;
 mod relays;

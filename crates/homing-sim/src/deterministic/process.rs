@@ -67,7 +67,7 @@ impl Process {
     pub fn port_closed(&mut self, now: Time, address: SocketAddr) {
         match self {
             Self::Balancer(balancer) => balancer.control.port_closed(now, address),
-            Self::Backend(backend) => backend.worker.port_closed(now, address),
+            Self::Backend(_) => {}
         }
     }
 

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use homing_fleet::{Secrets, State};
+use homing_fleet::{Neighbours, Note, Secrets, State};
 use homing_quic::{ServerConfig, Time};
 use tokio::sync::watch;
 
@@ -88,7 +88,7 @@ impl Server {
         &self.addresses
     }
 
-    /// Every worker has caught up with the fleet, and none is draining.
+    /// Every worker has caught up with the fleet, and none is draining or impaired.
     pub fn is_ready(&self) -> bool {
         all_ready(&self.workers.states.borrow())
     }
@@ -147,6 +147,29 @@ impl Server {
     pub fn set_seeds(&self, seeds: &[SocketAddr]) {
         self.workers
             .each_member(|worker, now| worker.set_seeds(now, seeds.to_vec()));
+    }
+
+    /// Publishes a note to the other backends' applications, or withdraws it.
+    pub fn set_note(&self, note: Option<Note>) {
+        self.workers
+            .each_member(|worker, now| worker.set_note(now, note.clone()));
+    }
+
+    /// The other backends and some of their notes. `None` unless a ready balancer has described
+    /// them in the last 3 s. A server with no fleet has no neighbours.
+    pub fn neighbours(&self) -> Option<Neighbours> {
+        let hub = &self.workers.hubs[0];
+        match &hub.state.lock().core.engine {
+            Engine::Member(worker) => worker.neighbours(hub.clock.now()),
+            Engine::Alone(_) => Some(Neighbours::default()),
+        }
+    }
+
+    /// Says whether the application cannot do all of its job. While another backend is ready, an
+    /// impaired one gets no new sessions and gradually asks its own to move. Otherwise it serves on.
+    pub fn set_impaired(&self, impaired: bool) {
+        self.workers
+            .each_member(|worker, now| worker.set_impaired(now, impaired));
     }
 
     /// Replaces [`FleetConfig::drain_grace`].

@@ -181,10 +181,8 @@ impl Rig {
     }
 
     pub(super) fn report_closed(&mut self, sent: &Datagram) {
-        match self.find(sent.from) {
-            Some((true, index)) => self.balancers[index].core.port_closed(self.now, sent.to),
-            Some((false, index)) => self.workers[index].core.port_closed(self.now, sent.to),
-            None => {}
+        if let Some((true, index)) = self.find(sent.from) {
+            self.balancers[index].core.port_closed(self.now, sent.to);
         }
     }
 

@@ -1,0 +1,79 @@
+//! Notes between backends, and backends that are impaired.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use homing_fleet::admin::{Request, Response};
+use homing_fleet::{Neighbours, Note, State};
+
+use crate::rig::*;
+
+fn impair(rig: &mut Rig, workers: impl IntoIterator<Item = usize>, impaired: bool) {
+    for index in workers {
+        rig.workers[index].core.set_impaired(rig.now, impaired);
+    }
+}
+
+#[test]
+fn a_backend_is_shown_every_other_living_backends_note_and_never_its_own() {
+    let mut rig = Rig::new(2, 9);
+    for index in 0..8 {
+        let note = Note::new(&[index as u8; Note::MAX_LEN]);
+        rig.workers[index].core.set_note(rig.now, note);
+    }
+    rig.workers[7].life = Life::Killed;
+    rig.run(secs(3));
+    let seen = RefCell::new(BTreeSet::new());
+    rig.until(secs(30), "every note has come", |rig| {
+        let neighbours = rig.workers[0].core.neighbours(rig.now).unwrap();
+        assert_eq!((neighbours.backends, neighbours.noted), (7, 6));
+        assert_eq!(neighbours.notes.len(), Neighbours::SAMPLE);
+        let mut seen = seen.borrow_mut();
+        seen.extend(neighbours.notes.iter().map(|note| note[0]));
+        *seen == (1..7).collect()
+    });
+    rig.cut_off([worker(0)]);
+    rig.run(secs(4));
+    assert_eq!(rig.workers[0].core.neighbours(rig.now), None);
+    assert_eq!(Note::new(&[0; Note::MAX_LEN + 1]), None);
+}
+
+#[test]
+fn an_impaired_backend_sends_its_phones_away_and_gets_none_until_it_recovers() {
+    let mut rig = Rig::busy(2, 3, 30);
+    impair(&mut rig, [0], true);
+    rig.run(secs(2));
+    for phone in &rig.phones {
+        assert_eq!(phone.asked_to_move.is_some(), phone.owner == Some(0));
+    }
+    let answer = rig.ask(&secrets(), balancer(0), Request::Nodes { after: None });
+    let Some(Response::Nodes { nodes, .. }) = answer else {
+        panic!("{answer:?}");
+    };
+    for node in nodes {
+        let impaired = node.report.state == State::Impaired;
+        assert_eq!(impaired, node.address == worker(0));
+    }
+    rig.connect(30);
+    assert!(rig.phones[30..].iter().all(|phone| phone.owner != Some(0)));
+    impair(&mut rig, [0], false);
+    rig.connect(30);
+    rig.run(secs(3));
+    assert!(rig.phones[60..].iter().any(|phone| phone.owner == Some(0)));
+    assert!(rig.phones[30..].iter().all(|it| it.asked_to_move.is_none()));
+    rig.assert_flowing();
+}
+
+#[test]
+fn backends_that_are_all_impaired_keep_their_phones_and_take_more() {
+    let mut rig = Rig::busy(2, 3, 12);
+    impair(&mut rig, 0..3, true);
+    rig.run(secs(5));
+    rig.connect(12);
+    assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_none()));
+    impair(&mut rig, [2], false);
+    rig.run(secs(3));
+    for phone in &rig.phones {
+        assert_eq!(phone.asked_to_move.is_some(), phone.owner != Some(2));
+    }
+}
