@@ -13,7 +13,7 @@ use crate::node::{self, Role, Tls};
 pub struct CheckArgs {
     #[command(flatten)]
     config: ConfigArgs,
-    /// Check only what this kind of node needs, as on a balancer that holds no TLS key
+    /// Check what this kind of node needs [default: a backend, unless no TLS file is here]
     #[arg(long)]
     role: Option<Role>,
 }
@@ -48,10 +48,21 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         };
         ensure!(!tunnel.ip().is_unspecified(), fault());
     }
-    if args.role != Some(Role::Balancer) {
-        lines.extend(backend(&config)?);
+    match args.role {
+        Some(Role::Balancer) => {}
+        None if !holds_tls_files(&config) => lines.push(
+            "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
+        ),
+        _ => lines.extend(backend(&config)?),
     }
     Ok(lines.join("\n"))
+}
+
+fn holds_tls_files(config: &Config) -> bool {
+    let files = [&config.backend.certificate, &config.backend.key];
+    // A file that cannot be looked for may be there, and the check then says what is wrong.
+    let may_exist = |file| config.origin.path(file).try_exists().unwrap_or(true);
+    files.into_iter().any(may_exist)
 }
 
 fn backend(config: &Config) -> Result<[String; 2]> {
@@ -71,12 +82,8 @@ fn backend(config: &Config) -> Result<[String; 2]> {
         node::courier_settings(config, &courier)?;
     }
     let tls = Tls::load(config)?;
+    tls.dates?;
     let left_s = tls.expiry_s - host::unix_time().cast_signed();
-    ensure!(
-        left_s > 0,
-        "{}: the certificate has expired",
-        config.origin.at("backend.certificate")
-    );
     let protocols: Vec<_> = tls
         .server
         .alpn_protocols

@@ -47,7 +47,7 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
     let listener = TcpListener::bind(args.listen)
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
-    crate::print(format!(
+    let _ = crate::print(format!(
         "Forwarding {} to {}",
         listener.local_addr()?,
         config.server

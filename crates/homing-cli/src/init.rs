@@ -9,6 +9,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
 };
+use rustls::pki_types::{DnsName, ServerName};
 use time::{Duration, OffsetDateTime};
 
 use crate::config::{HostPort, PortRange};
@@ -31,8 +32,20 @@ pub struct InitArgs {
     #[arg(long, value_name = "CIDR", default_value = "127.0.0.1/32")]
     pub backend_network: IpNet,
     /// A name or address for the server's certificate (repeatable)
-    #[arg(long, default_value = "localhost")]
+    #[arg(long, default_value = "localhost", value_parser = parse_name)]
     pub name: Vec<String>,
+}
+
+/// A name that a client can match: a DNS name, a wildcard for one, or an IP address.
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    let name = text.strip_suffix('.').unwrap_or(text);
+    let matchable = match name.strip_prefix("*.") {
+        Some(domain) => DnsName::try_from(domain).is_ok(),
+        None => ServerName::try_from(name).is_ok(),
+    };
+    matchable.then(|| name.to_owned()).ok_or(
+        "expected a DNS name in ASCII or an IP address, such as courier.example, with no scheme or port",
+    )
 }
 
 pub fn run(args: &InitArgs) -> Result<String> {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_parser::prelude::{ASN1Time, X509Certificate};
 
 use crate::files::{self, unmarked};
 
@@ -39,11 +40,34 @@ pub fn key(path: &Path) -> Result<PrivateKeyDer<'static>> {
         .with_context(|| format!("{} holds no unencrypted PEM private key", path.display()))
 }
 
+/// Fails if a phone whose clock is right would refuse the chain for its dates.
+pub fn ensure_current(chain: &[CertificateDer<'_>]) -> Result<()> {
+    for der in chain {
+        let certificate = parse(der)?;
+        let (subject, dates) = (certificate.subject(), certificate.validity());
+        let now = ASN1Time::now();
+        ensure!(
+            now <= dates.not_after,
+            "the certificate of {subject} expired on {}",
+            dates.not_after
+        );
+        ensure!(
+            dates.not_before <= now,
+            "the certificate of {subject} is not valid until {}",
+            dates.not_before
+        );
+    }
+    Ok(())
+}
+
+fn parse<'a>(der: &'a CertificateDer<'_>) -> Result<X509Certificate<'a>> {
+    let parsed = x509_parser::parse_x509_certificate(der);
+    Ok(parsed.context("not an X.509 certificate")?.1)
+}
+
 /// When the first certificate of the chain to expire does so, in Unix time.
 pub fn expiry_s(chain: &[CertificateDer<'_>]) -> Result<i64> {
     chain.iter().try_fold(i64::MAX, |soonest, der| {
-        let (_, certificate) =
-            x509_parser::parse_x509_certificate(der).context("not an X.509 certificate")?;
-        Ok(soonest.min(certificate.validity().not_after.timestamp()))
+        Ok(soonest.min(parse(der)?.validity().not_after.timestamp()))
     })
 }

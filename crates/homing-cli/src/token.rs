@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use homing_courier::{Name, TokenKey};
-use humantime_serde::re::humantime::parse_duration;
 use zeroize::Zeroizing;
 
-use crate::config::{Config, ConfigArgs};
+use crate::config::{Config, ConfigArgs, parse_duration};
 use crate::{files, host};
 
 #[derive(clap::Args)]

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 pub use load::{ConfigArgs, Origin, Override};
-pub use values::{HostPort, Level, PortRange};
+pub use values::{HostPort, Level, PortRange, parse_duration};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,8 +81,8 @@ pub struct Balancer {
     pub pin: Option<bool>,
     pub xdp: Option<String>,
     pub shared: bool,
-    #[serde(with = "humantime_serde")]
-    pub drain: Duration,
+    #[serde(deserialize_with = "values::some_duration")]
+    pub drain: Option<Duration>,
 }
 
 impl Default for Balancer {
@@ -94,7 +94,7 @@ impl Default for Balancer {
             pin: None,
             xdp: None,
             shared: false,
-            drain: Duration::from_secs(2),
+            drain: None,
         }
     }
 }
@@ -106,7 +106,7 @@ pub struct Backend {
     pub threads: Option<NonZeroU16>,
     pub certificate: PathBuf,
     pub key: PathBuf,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "values::duration")]
     pub drain: Duration,
     pub max_sessions: NonZeroU32,
     pub always_retry: bool,

@@ -11,7 +11,7 @@ use homing_route::BackendRange;
 
 use super::{Config, Courier};
 use crate::node::Role;
-use crate::{files, host};
+use crate::{Program, files, host};
 
 impl Config {
     pub fn secrets(&self) -> Result<Secrets> {
@@ -61,7 +61,8 @@ impl Config {
 
     /// The courier application is served when it is asked for, or when nothing else is.
     pub fn served_courier(&self) -> Option<Courier> {
-        let by_default = self.forward.is_none() && self.http3.is_none();
+        let has_own = Program::running().protocols().next().is_some();
+        let by_default = self.forward.is_none() && self.http3.is_none() && !has_own;
         self.courier
             .clone()
             .or_else(|| by_default.then(Courier::default))

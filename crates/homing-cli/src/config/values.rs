@@ -16,14 +16,45 @@ pub fn at_least_one<'de, D: Deserializer<'de>>(value: D) -> Result<Vec<HostPort>
     list.ok_or_else(|| Error::custom("expected at least one HOST:PORT"))
 }
 
+/// Reads every duration, in the file and on the command line.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    const LONGEST: Duration = Duration::from_secs(100 * 366 * 86_400);
+    let mut units = text.split(|c: char| !c.is_alphabetic());
+    if units.any(|unit| unit == "M") {
+        return Err(format!(
+            "{text:?} is ambiguous, since M may mean minutes or months: write min or months"
+        ));
+    }
+    match humantime_serde::re::humantime::parse_duration(text) {
+        Ok(duration) if duration <= LONGEST => Ok(duration),
+        Ok(_) => Err(format!("{text:?} is over 100 years")),
+        Err(cause) => Err(format!(
+            "expected a duration, such as 30s or 10min, but found {text:?}: {cause}"
+        )),
+    }
+}
+
+pub fn duration<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
+    match toml::Value::deserialize(value)? {
+        toml::Value::String(text) => parse_duration(&text).map_err(Error::custom),
+        other => Err(Error::custom(format!(
+            "expected a duration, such as \"30s\" or \"10min\", but found {other}"
+        ))),
+    }
+}
+
+pub fn some_duration<'de, D: Deserializer<'de>>(value: D) -> Result<Option<Duration>, D::Error> {
+    duration(value).map(Some)
+}
+
 pub fn at_least_a_second<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
-    let duration: Option<Duration> = Some(humantime_serde::deserialize(value)?);
+    let duration = some_duration(value)?;
     let duration = duration.filter(|duration| duration.as_secs() >= 1);
     duration.ok_or_else(|| Error::custom("expected a duration of 1s or more"))
 }
 
 pub fn at_most_50_ms<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
-    let duration: Option<Duration> = Some(humantime_serde::deserialize(value)?);
+    let duration = some_duration(value)?;
     let duration = duration.filter(|duration| *duration <= Duration::from_millis(50));
     duration.ok_or_else(|| Error::custom("expected a duration of 50ms or less"))
 }

@@ -1,5 +1,6 @@
 //! The HTTP endpoints for liveness, readiness and metrics.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,11 +13,12 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::metrics::Metrics;
 
 const MAX_CONNECTIONS: usize = 128;
+const MAX_REQUEST_BYTES: usize = 16 * 1024;
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -30,29 +32,33 @@ pub trait Observed: Send + Sync + 'static {
 }
 
 pub async fn serve(listener: TcpListener, node: Arc<impl Observed>) {
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let mut connections = VecDeque::<JoinHandle<()>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Out of descriptors, most likely: retrying at once would spin.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let Ok(slot) = Arc::clone(&slots).try_acquire_owned() else {
-            continue;
-        };
+        connections.retain(|connection| !connection.is_finished());
+        // The oldest makes way, since a health check is new and is soon over.
+        if connections.len() == MAX_CONNECTIONS {
+            connections.pop_front().inspect(|oldest| oldest.abort());
+        }
         let node = Arc::clone(&node);
         let service = hyper::service::service_fn(move |request| {
             std::future::ready(Ok::<_, Infallible>(answer(&request, &*node)))
         });
-        tokio::spawn(async move {
+        connections.push_back(tokio::spawn(async move {
             // The timer closes a connection that sends no request for 30 s.
             let mut server = hyper::server::conn::http1::Builder::new();
             let _ = server
                 .timer(TokioTimer::new())
+                .max_buf_size(MAX_REQUEST_BYTES)
                 .serve_connection(TokioIo::new(stream), service)
                 .await;
-            drop(slot);
-        });
+        }));
+        // A request that is already here is answered before a crowd behind it can push it out.
+        tokio::task::yield_now().await;
     }
 }
 

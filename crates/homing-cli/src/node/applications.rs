@@ -7,7 +7,7 @@ use homing_courier::{Courier, PhotoStore};
 use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
 
 use crate::config::{self, Config};
-use crate::{host, pem};
+use crate::{Program, host, pem};
 
 /// The close code for a session that may not use the application that it asked for.
 const REFUSED: u64 = 0x2f;
@@ -64,6 +64,9 @@ impl Applications {
         if has_outlived_its_certificate(&session) {
             return session.close(REFUSED, "the client certificate has expired");
         }
+        if let Some(handler) = Program::running().handler(&session.alpn()) {
+            return handler(session);
+        }
         let may_forward = || self.tcp_is_anonymous || session.client_certificate().is_some();
         match (&session.alpn()[..], self) {
             (
@@ -114,7 +117,8 @@ pub fn protocols(config: &Config) -> Vec<&'static [u8]> {
         config.forward.as_ref().map(|_| TCP_ALPN),
         config.http3.as_ref().map(|_| HTTP3_ALPN),
     ];
-    served.into_iter().flatten().collect()
+    let own = Program::running().protocols();
+    own.chain(served.into_iter().flatten()).collect()
 }
 
 pub fn courier_settings(config: &Config, courier: &config::Courier) -> Result<protocol::Config> {

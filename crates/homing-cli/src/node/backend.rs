@@ -38,8 +38,18 @@ struct Offer {
 }
 
 impl Offer {
-    fn load(config: &Config) -> Result<Self> {
+    fn load(config: &Config, in_force: Option<&Self>) -> Result<Self> {
         let mut tls = Tls::load(config)?;
+        if let Err(error) = std::mem::replace(&mut tls.dates, Ok(())) {
+            // With no other chain to keep, the node goes on: its own clock may be what is wrong.
+            if in_force.is_some_and(|offer| offer.expiry_s != tls.expiry_s) {
+                return Err(error);
+            }
+            tracing::error!(
+                cause = format!("{error:#}"),
+                "phones may refuse this backend"
+            );
+        }
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
             tls.log_keys_to(&path)
                 .with_context(|| config.origin.at("log.tls_keys"))?;
@@ -81,7 +91,7 @@ impl Service for Backend {
     const ROLE: Role = Role::Backend;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
-        let first = Offer::load(config)?;
+        let first = Offer::load(config, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
             ..WorkerConfig::new(config.tunnel(Self::ROLE)?, config.range()?, seeds)
@@ -130,7 +140,7 @@ impl Service for Backend {
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {
-        let offer = Arc::new(Offer::load(config)?);
+        let offer = Arc::new(Offer::load(config, Some(&self.offer.load()))?);
         self.offer.store(Arc::clone(&offer));
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);

@@ -13,6 +13,10 @@ use crate::config::{Config, Override};
 use crate::host::cores;
 
 const WATCH: Duration = Duration::from_millis(100);
+/// A draining balancer that has had no phone's packet for this long is no longer routed to.
+const QUIET: Duration = Duration::from_secs(2);
+/// Cloud load balancers take up to a minute to act on failed health checks.
+const LONGEST_DRAIN: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 pub struct BalancerArgs {
@@ -120,7 +124,19 @@ impl Service for Balancer {
     /// It goes on forwarding, unready, until the router has noticed.
     async fn drain(&self, config: &Config) {
         self.start_drain();
-        tokio::time::sleep(config.balancer.drain).await;
+        // No router is involved where balancers share an address.
+        let shared = config.balancer.shared.then_some(QUIET);
+        if let Some(fixed) = config.balancer.drain.or(shared) {
+            return tokio::time::sleep(fixed).await;
+        }
+        let from_phones = || self.counters().get("to_backend_packets");
+        let quiet = async {
+            let mut before = None;
+            while before.replace(from_phones()) != before {
+                tokio::time::sleep(QUIET).await;
+            }
+        };
+        let _ = tokio::time::timeout(LONGEST_DRAIN, quiet).await;
     }
 
     async fn stop(&self) -> Result<()> {

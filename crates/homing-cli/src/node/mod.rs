@@ -149,10 +149,19 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
     tokio::select! {
         () = node.service.drain(&settings.config) => {}
         () = signals.stop() => {}
+        () = put_off_the_stop_timeout() => {}
     }
     node.service.stop().await?;
     tracing::info!(%tunnel, "stopped");
     Ok(())
+}
+
+/// Keeps systemd from killing a node whose drain is longer than its unit's `TimeoutStopSec`.
+async fn put_off_the_stop_timeout() {
+    loop {
+        let _ = sd_notify::notify(&[NotifyState::ExtendTimeoutUsec(10_000_000)]);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 impl<S: Service> Node<S> {

@@ -17,6 +17,8 @@ pub struct Tls {
     pub server: rustls::ServerConfig,
     /// When the chain expires, in Unix time.
     pub expiry_s: i64,
+    /// Why the chain is out of date by this machine's clock, if it is.
+    pub dates: Result<()>,
     /// A resumed session skips client authentication, so a ticket is tied to these roots.
     pub client_roots: Vec<u8>,
 }
@@ -31,6 +33,7 @@ impl Tls {
         let chain =
             pem::certificates(&chain_path).with_context(|| origin.at("backend.certificate"))?;
         let expiry_s = pem::expiry_s(&chain).with_context(|| origin.at("backend.certificate"))?;
+        let dates = pem::ensure_current(&chain).with_context(|| origin.at("backend.certificate"));
         let key = pem::key(&key_path).with_context(|| origin.at("backend.key"))?;
         let protocols = applications::protocols(config);
 
@@ -68,6 +71,7 @@ impl Tls {
         Ok(Self {
             server,
             expiry_s,
+            dates,
             client_roots,
         })
     }

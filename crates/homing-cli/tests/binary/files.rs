@@ -148,3 +148,45 @@ async fn check_names_settings_that_cannot_work() {
         assert!(error.contains(cause), "{set}: {error}");
     }
 }
+
+#[tokio::test]
+async fn a_capital_m_in_any_duration_is_refused_as_ambiguous() {
+    let dir = initialised().await;
+    for args in [
+        ["token", "ann", "--valid=30M"],
+        ["check", "--set", "backend.drain=30M"],
+        ["check", "--set", "balancer.drain=1h 30 M"],
+        ["check", "--set", "fleet.rotate_every=1h30M5s"],
+    ] {
+        let error = refusal(dir.path(), &args).await;
+        assert!(error.contains("minutes or months"), "{error}");
+    }
+    for valid in ["--valid=30m", "--valid=30min", "--valid=2months"] {
+        let output = homing(dir.path(), &["token", "ann", valid]).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn init_takes_only_names_that_a_client_can_match() {
+    let dir = TempDir::new().unwrap();
+    for name in ["", "https://a.example", "a.example:443", "a b", "[::1]"] {
+        let error = refusal(dir.path(), &["init", "--name", name]).await;
+        assert!(error.contains("no scheme or port"), "{name}: {error}");
+    }
+    let names = ["init", "--name=*.a.example", "--name=::1", "--name=A.b."];
+    assert!(homing(dir.path(), &names).await.status.success());
+}
+
+#[tokio::test]
+async fn a_plain_check_passes_with_only_a_balancers_files() {
+    let dir = initialised().await;
+    let remove = |name| fs::remove_file(dir.path().join(name)).unwrap();
+    remove("server.key");
+    assert!(refusal(dir.path(), &["check"]).await.contains("server.key"));
+    remove("server.pem");
+    remove("token.key");
+    let output = homing(dir.path(), &["check"]).await;
+    assert!(output.status.success(), "{output:?}");
+    refusal(dir.path(), &["check", "--role", "backend"]).await;
+}

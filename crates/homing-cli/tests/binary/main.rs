@@ -4,6 +4,7 @@ mod files;
 mod interop;
 mod lifecycle;
 mod observing;
+mod own_program;
 mod reloading;
 mod serving;
 mod support;

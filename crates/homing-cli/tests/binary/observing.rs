@@ -196,3 +196,12 @@ fn no_command_panics_when_its_reader_has_gone() {
         assert_eq!(status.unwrap().code(), Some(code), "{args}");
     }
 }
+
+#[tokio::test]
+async fn idle_connections_do_not_keep_a_health_check_out() {
+    let fleet = Fleet::up(ONE_OF_EACH).await;
+    let balancer = &fleet.manifest.nodes[0];
+    let connect = |_| std::net::TcpStream::connect(balancer.option("--admin")).unwrap();
+    let _idle: Vec<_> = (0..300).map(connect).collect();
+    assert!(balancer.is_ready().await);
+}

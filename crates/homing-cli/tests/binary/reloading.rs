@@ -30,6 +30,25 @@ async fn a_reload_brings_in_a_new_certificate_and_keeps_sessions() {
 }
 
 #[tokio::test]
+async fn a_reload_keeps_the_old_certificate_if_the_new_one_is_out_of_date() {
+    let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    for (year, cause) in [(2001, "expired on"), (2201, "is not valid until")] {
+        let mut params = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+        params.not_before = rcgen::date_time_ymd(year, 1, 1);
+        params.not_after = rcgen::date_time_ymd(year, 2, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = params.self_signed(&key).unwrap();
+        fs::write(fleet.dir().join("server.pem"), certificate.pem()).unwrap();
+        fs::write(fleet.dir().join("server.key"), key.serialize_pem()).unwrap();
+        backend.signal(nix::sys::signal::Signal::SIGHUP);
+        until(cause, async || fleet.log().contains(cause)).await;
+        stock::session(&fleet).await;
+    }
+    assert_eq!(backend.metric("homing_config_failed_reloads").await, 2.0);
+}
+
+#[tokio::test]
 async fn a_reload_can_add_an_application_and_reports_what_needs_a_restart() {
     let fleet = Fleet::up(&[]).await;
     assert!(!stock::is_served(&stock::endpoint(&fleet), fleet.manifest.public).await);

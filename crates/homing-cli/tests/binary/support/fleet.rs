@@ -86,13 +86,17 @@ struct Processes {
 
 impl Fleet {
     pub async fn up(args: &[&str]) -> Self {
+        Self::up_with(HOMING.as_ref(), args).await
+    }
+
+    pub async fn up_with(program: &Path, args: &[&str]) -> Self {
         let mut processes = Processes {
             children: RefCell::default(),
             dir: TempDir::new().unwrap(),
         };
         let dir = processes.dir.path().to_owned();
         processes.spawn(
-            Command::new(HOMING)
+            Command::new(program)
                 .arg("up")
                 .arg("--dir")
                 .arg(&dir)

@@ -32,8 +32,12 @@ pub fn endpoint(fleet: &Fleet) -> Endpoint {
     endpoint_with(tls.with_no_client_auth())
 }
 
-pub fn endpoint_with(mut tls: rustls::ClientConfig) -> Endpoint {
-    tls.alpn_protocols = vec![ALPN.to_vec()];
+pub fn endpoint_with(tls: rustls::ClientConfig) -> Endpoint {
+    endpoint_for(ALPN, tls)
+}
+
+pub fn endpoint_for(alpn: &[u8], mut tls: rustls::ClientConfig) -> Endpoint {
+    tls.alpn_protocols = vec![alpn.to_vec()];
     let crypto = QuicClientConfig::try_from(tls).unwrap();
     let mut endpoint = Endpoint::client(any_port()).unwrap();
     endpoint.set_default_client_config(quinn::ClientConfig::new(Arc::new(crypto)));
