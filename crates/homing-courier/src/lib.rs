@@ -16,12 +16,22 @@ mod token;
 #[cfg(feature = "client")]
 pub use client::{ClientError, CourierClient, Updates};
 pub use name::{InvalidName, Name};
-pub use protocol::{ALPN, Config, Fault, Load, Refusal, UpdateError};
+pub use protocol::{
+    ALPN, Config, Fault, Load, Mark, Origin, Refusal, UpdateError, UpdateId, UpdateOutcome,
+};
 #[cfg(feature = "server")]
-pub use server::{Courier, Notice};
+pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Visit};
 #[cfg(feature = "server")]
 pub use store::{Draft, PhotoStore, StoreError};
 pub use token::{TokenError, TokenKey};
+
+/// Tells one run of a program from every other.
+#[cfg(feature = "server")]
+fn random_number() -> u64 {
+    let mut bytes = [0; 8];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
+    u64::from_le_bytes(bytes)
+}
 
 /// Compiles the manual's examples.
 #[cfg(all(doctest, feature = "client", feature = "server"))]

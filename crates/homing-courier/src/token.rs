@@ -3,6 +3,7 @@
 use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use zeroize::Zeroizing;
 
 use crate::Name;
 
@@ -25,6 +26,18 @@ impl TokenKey {
         Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
     }
 
+    /// Reads a key file: one key on each line, as 64 hexadecimal digits. It must hold at least one.
+    pub fn parse_all(file: &[u8]) -> Option<Vec<Self>> {
+        let lines = file.split(u8::is_ascii_whitespace);
+        let keys = lines.filter(|line| !line.is_empty()).map(|line| {
+            let mut secret = Zeroizing::new([0; 32]);
+            hex::decode_to_slice(line, &mut *secret).ok()?;
+            Some(Self::new(&secret))
+        });
+        keys.collect::<Option<Vec<_>>>()
+            .filter(|keys| !keys.is_empty())
+    }
+
     /// A token that opens sessions for `driver` until `expiry_s`, in Unix time.
     pub fn sign(&self, driver: &Name, expiry_s: u64) -> String {
         let claim = format!("v1.{}.{expiry_s}", BASE64.encode(driver.as_bytes()));
@@ -44,9 +57,9 @@ impl TokenKey {
     }
 }
 
-/// The driver that a token names, whoever signed it.
-pub(crate) fn claimed_driver(token: &str) -> Option<Name> {
-    Some(parse_claim(token.rsplit_once('.')?.0)?.0)
+/// The driver and the expiry that a token names, whoever signed it.
+pub(crate) fn claim(token: &str) -> Option<(Name, u64)> {
+    parse_claim(token.rsplit_once('.')?.0)
 }
 
 fn parse_claim(claim: &str) -> Option<(Name, u64)> {
@@ -69,6 +82,17 @@ mod tests {
         assert_eq!(key.sign(&driver, 2_000_000_000), SAMPLE);
         assert_eq!(key.verify(SAMPLE, 1_999_999_999), Ok(driver));
         assert_eq!(key.verify(SAMPLE, 2_000_000_000), Err(TokenError::Expired));
+    }
+
+    #[test]
+    fn a_key_file_holds_one_key_or_more_and_nothing_else() {
+        let (old, new) = ("07".repeat(32), "08".repeat(32));
+        let keys = TokenKey::parse_all(format!("{new}\r\n\n{old}\n").as_bytes()).unwrap();
+        let accepts = keys.iter().map(|key| key.verify(SAMPLE, 0).is_ok());
+        assert_eq!(accepts.collect::<Vec<_>>(), [false, true]);
+        for file in ["", "\n", &old[1..], &old.repeat(2), &format!("{old}\nx")] {
+            assert!(TokenKey::parse_all(file.as_bytes()).is_none(), "{file}");
+        }
     }
 
     #[test]

@@ -1,20 +1,26 @@
 //! The backend's side of one session.
 
+use std::sync::Arc;
+
+use bytes::Buf;
 use homing::quic::{Connection, Dir, Event, StreamId};
 
+use super::lease::Lease;
 use super::load::Schedule;
 use super::outbox::Outbox;
 use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
+use super::unanswered::Unanswered;
 use super::upload::{Sender, Upload};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
-use super::{Fault, MAX_MESSAGE_BYTES, Owner, Refusal};
-use crate::{Name, TokenError, TokenKey};
+use super::{Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateId, UpdateOutcome};
+use crate::{Name, TokenError, TokenKey, token};
 
 /// Longer than the two minutes that a phone may spend without coverage.
 const HELLO_TIMEOUT_US: u64 = 150_000_000;
-const MAX_QUEUED_UPDATE_BYTES: usize = 256 * 1024;
+/// The most that is buffered for a stranger. Only a load test's plan makes a hello longer.
+const MAX_HELLO_BYTES: usize = 512;
 
 /// What all the sessions of a backend share.
 #[derive(Clone, Debug)]
@@ -45,10 +51,11 @@ impl Config {
         }
     }
 
-    fn verify(&self, token: &str, now_us: u64) -> Result<Name, Fault> {
+    /// Returns the token's driver and expiry.
+    fn verify(&self, token: &str, now_us: u64) -> Result<(Name, u64), Fault> {
         for key in &self.token_keys {
             match key.verify(token, now_us / 1_000_000) {
-                Ok(driver) => return Ok(driver),
+                Ok(_) => return token::claim(token).ok_or(Fault::InvalidToken),
                 Err(TokenError::Expired) => return Err(Fault::ExpiredToken),
                 Err(TokenError::Malformed | TokenError::WrongSignature) => {}
             }
@@ -57,10 +64,8 @@ impl Config {
     }
 }
 
-/// Takes what a session receives. `()` is a desk that drops pings and has no photo store.
+/// Takes the photos that a session receives. `()` is a desk that has no photo store.
 pub trait Desk {
-    fn ping(&mut self, _driver: &Name, _ping: &[u8]) {}
-
     fn begin_photo(
         &mut self,
         _stream: StreamId,
@@ -95,11 +100,29 @@ pub enum UpdateError {
     NoSession,
 }
 
+/// What a session has to tell the operator's code. A load test's messages make no reports.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    Ping(Arc<[u8]>, Option<Mark>),
+    /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
+    Answer(UpdateOutcome),
+    /// A delivery's photo, of this size, is durable.
+    Photo(Name, u64),
+}
+
 /// On an `Err`, close the session with the fault's code.
 #[derive(Debug)]
 pub struct BackendSession {
     started_us: u64,
     driver: Option<Name>,
+    /// The driver whom a refused token named.
+    claimant: Option<Name>,
+    /// Until the hello has been accepted, it never expires.
+    lease: Lease,
+    origin: Option<Origin>,
+    next_ping: u64,
+    unanswered: Unanswered,
+    reports: Vec<Report>,
     deframer: Deframer,
     outbox: Outbox,
     probe: Probe,
@@ -129,6 +152,12 @@ impl BackendSession {
         Self {
             started_us: now_us,
             driver: None,
+            claimant: None,
+            lease: Lease::new(u64::MAX, now_us),
+            origin: None,
+            next_ping: 0,
+            unanswered: Unanswered::default(),
+            reports: Vec::new(),
             deframer: Deframer::default(),
             outbox: Outbox::default(),
             probe: Probe::default(),
@@ -140,6 +169,25 @@ impl BackendSession {
     /// Known once the hello has been accepted.
     pub fn driver(&self) -> Option<&Name> {
         self.driver.as_ref()
+    }
+
+    /// The driver whom the hello named, if its token was refused. Anyone can claim any name.
+    pub fn claimant(&self) -> Option<&Name> {
+        self.claimant.as_ref()
+    }
+
+    /// The latest expiry among the tokens that the phone has shown.
+    pub fn expiry_s(&self) -> u64 {
+        self.lease.expiry_s()
+    }
+
+    pub fn origin(&self) -> Option<Origin> {
+        self.origin
+    }
+
+    /// Call this after every other call, even one that failed.
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        std::mem::take(&mut self.reports)
     }
 
     /// Whether the phone asked for a load test.
@@ -156,21 +204,24 @@ impl BackendSession {
         now_us: u64,
     ) -> Result<(), Fault> {
         match event {
-            Event::Acceptable(Dir::Bidi) => {
-                while let Some(stream) = session.accept(Dir::Bidi) {
-                    self.accept(session, stream);
-                    self.handle_event(session, desk, config, Event::Readable(stream), now_us)?;
-                }
+            // What the transport has acknowledged is read even after a close.
+            Event::Readable(CONTROL_STREAM) | Event::Closed => {
+                self.read_control(session, desk, config, now_us)?
             }
             Event::Acceptable(Dir::Uni) | Event::Stopped(CONTROL_STREAM | PROBE_STREAM, _) => {
                 return Err(Fault::Malformed);
             }
-            Event::Readable(CONTROL_STREAM) => self.read_control(session, desk, config, now_us)?,
+            Event::Acceptable(Dir::Bidi) if self.driver.is_none() => {
+                self.read_control(session, desk, config, now_us)?
+            }
+            _ if self.driver.is_none() => {}
+            _ if self.lease.has_expired(now_us) => return Err(Fault::ExpiredToken),
+            Event::Acceptable(Dir::Bidi) => self.accept_streams(session, desk, config, now_us),
             Event::Writable(CONTROL_STREAM) => self.write_control(session, now_us),
             Event::Readable(PROBE_STREAM) | Event::Writable(PROBE_STREAM) => {
                 self.echo_probes(session, now_us)
             }
-            Event::Readable(stream) => self.read_photos(session, desk, config, Some(stream)),
+            Event::Readable(stream) => self.read_photo(session, desk, config, stream),
             Event::Writable(stream) | Event::Stopped(stream, _) => {
                 self.with_upload(stream, |upload| upload.flush(session))
             }
@@ -184,36 +235,59 @@ impl BackendSession {
         if self.driver.is_none() {
             return Some(self.started_us + HELLO_TIMEOUT_US);
         }
-        let schedule = self.test.as_ref()?.schedule.as_ref()?;
-        let due_us = self.started_us.saturating_add(schedule.peek_us()?);
-        self.outbox.is_empty().then_some(due_us)
+        let schedule = self.test.as_ref().and_then(|test| test.schedule.as_ref());
+        let update_us = (schedule.and_then(Schedule::peek_us))
+            .filter(|_| self.outbox.is_empty())
+            .map(|after_us| self.started_us.saturating_add(after_us));
+        update_us.into_iter().chain(self.lease.deadline_us()).min()
     }
 
     pub fn handle_timeout(&mut self, session: &mut Connection, now_us: u64) -> Result<(), Fault> {
         if self.driver.is_none() && now_us >= self.started_us + HELLO_TIMEOUT_US {
             return Err(Fault::NoHello);
         }
+        if self.lease.has_expired(now_us) {
+            return Err(Fault::ExpiredToken);
+        }
+        if self.lease.take_request(now_us) && self.origin.is_some() {
+            self.outbox.push_message(kind::TOKEN_WANTED, &[]);
+        }
         self.write_control(session, now_us);
         Ok(())
     }
 
+    /// Says whether a [`Report::Answer`] will follow, unless the session ends first. A phone that
+    /// has not given its [`Origin`] gets the update, but cannot answer.
     pub fn send_update(
         &mut self,
         session: &mut Connection,
+        id: UpdateId,
         update: &[u8],
-    ) -> Result<(), UpdateError> {
-        if self.driver.is_none() {
-            return Err(UpdateError::NoSession);
-        }
+        now_us: u64,
+    ) -> Result<bool, UpdateError> {
         if update.len() > MAX_MESSAGE_BYTES {
             return Err(UpdateError::TooLarge);
         }
-        if self.outbox.held_bytes() + update.len() > MAX_QUEUED_UPDATE_BYTES {
+        if self.driver.is_none() || session.close_reason().is_some() {
+            return Err(UpdateError::NoSession);
+        }
+        if let Some(outstanding) = session.watch_delivery(CONTROL_STREAM) {
+            self.unanswered.acknowledged(outstanding.start);
+        }
+        self.unanswered.check_room(update.len(), now_us)?;
+        // A phone could answer updates that it has never taken from the stream.
+        if self.outbox.held_bytes() > MAX_MESSAGE_BYTES * 4 {
             return Err(UpdateError::Backlog);
         }
+        let answers = self.origin.is_some();
+        if answers {
+            self.outbox.push_message(kind::UPDATE_ID, &id.encode());
+        }
         self.outbox.push_message(kind::UPDATE, update);
+        let end = (!answers).then_some(self.outbox.end());
+        self.unanswered.push(update.len(), end, now_us);
         self.outbox.flush(session, CONTROL_STREAM);
-        Ok(())
+        Ok(answers)
     }
 
     /// Sends the receipt of a photo that is durable, or refuses one, whole or not.
@@ -223,22 +297,32 @@ impl BackendSession {
         stream: StreamId,
         outcome: Result<(), Refusal>,
     ) {
-        self.with_upload(stream, |upload| upload.conclude(session, outcome));
+        let mut stored = None;
+        self.with_upload(stream, |upload| stored = upload.conclude(session, outcome));
+        self.reports
+            .extend(stored.map(|(delivery, size)| Report::Photo(delivery, size)));
     }
 
-    fn accept(&mut self, session: &mut Connection, stream: StreamId) {
-        let is_probes = stream == PROBE_STREAM;
-        session.set_priority(
-            stream,
-            if is_probes {
-                priority::PROBE
-            } else {
-                priority::MESSAGE
-            },
-        );
-        if stream > PROBE_STREAM {
-            self.uploads.reserve_exact(1);
-            self.uploads.push(Upload::new(stream));
+    /// Streams are left with the transport until the hello, so a stranger's cost nothing here.
+    fn accept_streams(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        config: &Config,
+        now_us: u64,
+    ) {
+        while let Some(stream) = session.accept(Dir::Bidi) {
+            if stream == PROBE_STREAM {
+                session.set_priority(stream, priority::PROBE);
+                self.echo_probes(session, now_us);
+                continue;
+            }
+            session.set_priority(stream, priority::MESSAGE);
+            if stream != CONTROL_STREAM {
+                self.uploads.reserve_exact(1);
+                self.uploads.push(Upload::new(stream));
+                self.read_photo(session, desk, config, stream);
+            }
         }
     }
 
@@ -252,30 +336,53 @@ impl BackendSession {
         let was_greeted = self.driver.is_some();
 
         let mut deframer = std::mem::take(&mut self.deframer);
-        deframer.read(session, |piece| self.take(piece, desk, config, now_us))?;
+        deframer.read(session, |piece| self.take(piece, config, now_us))?;
         self.deframer = deframer;
-        if !was_greeted && self.driver.is_some() {
-            // These may have overtaken the hello.
-            self.echo_probes(session, now_us);
-            self.read_photos(session, desk, config, None);
+        match (was_greeted, &self.driver) {
+            (false, Some(_)) => self.accept_streams(session, desk, config, now_us),
+            (_, None)
+                if config.load.is_none() && self.deframer.awaited_bytes() > MAX_HELLO_BYTES =>
+            {
+                return Err(Fault::Malformed);
+            }
+            _ => {}
         }
         self.write_control(session, now_us);
         Ok(())
     }
 
-    fn take(
-        &mut self,
-        piece: Piece<'_>,
-        desk: &mut impl Desk,
-        config: &Config,
-        now_us: u64,
-    ) -> Result<(), Fault> {
+    fn take(&mut self, mut piece: Piece<'_>, config: &Config, now_us: u64) -> Result<(), Fault> {
         match (piece.kind, &self.driver, &mut self.test) {
             (kind::HELLO, None, _) => self.greet(piece.bytes, config, now_us)?,
             (kind::HELLO, ..) | (_, None, _) | (kind::TEST_PING, _, None) => {
                 return Err(Fault::Malformed);
             }
-            (kind::PING, Some(driver), _) => desk.ping(driver, piece.bytes),
+            (kind::ORIGIN, ..) => self.origin = Some(Origin::decode(piece.bytes)?),
+            (kind::PING_NUMBER, ..) => self.next_ping = piece.bytes.try_get_u64()?,
+            (kind::PING, ..) => {
+                let mark = self.origin.map(|origin| Mark {
+                    instance: origin.instance,
+                    sequence: self.next_ping,
+                });
+                self.next_ping = self.next_ping.wrapping_add(1);
+                self.reports.push(Report::Ping(piece.bytes.into(), mark));
+            }
+            (kind::UPDATE_ANSWER, ..) => {
+                let outcome = UpdateOutcome::from_code(piece.bytes.try_get_u8()?);
+                if !self.unanswered.answered() {
+                    return Err(Fault::Malformed);
+                }
+                self.reports.push(Report::Answer(outcome));
+            }
+            // A bad token changes nothing: the session lasts as long as the one that it has.
+            (kind::TOKEN, Some(driver), _) => {
+                if let Ok(token) = str::from_utf8(piece.bytes)
+                    && let Ok((named, expiry_s)) = config.verify(token, now_us)
+                    && named == *driver
+                {
+                    self.lease.extend(expiry_s, now_us);
+                }
+            }
             (kind::TEST_PING, _, Some(test)) => {
                 if let Err(offset) = test.pings.check(piece.bytes) {
                     test.report_wrong_byte(&mut self.outbox, Flow::Ping, offset);
@@ -289,7 +396,9 @@ impl BackendSession {
 
     fn greet(&mut self, hello: &[u8], config: &Config, now_us: u64) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
-        let driver = config.verify(token, now_us)?;
+        let (driver, expiry_s) = config.verify(token, now_us).inspect_err(|_| {
+            self.claimant = token::claim(token).map(|(driver, _)| driver);
+        })?;
         let mut welcome = Vec::new();
         if let Some(plan) = plan {
             let Load {
@@ -314,6 +423,7 @@ impl BackendSession {
         }
         self.outbox.push_message(kind::WELCOME, &welcome);
         self.started_us = now_us;
+        self.lease = Lease::new(expiry_s, now_us);
         self.driver = Some(driver);
         Ok(())
     }
@@ -326,9 +436,6 @@ impl BackendSession {
     }
 
     fn echo_probes(&mut self, session: &mut Connection, now_us: u64) {
-        if self.driver.is_none() {
-            return;
-        }
         let probe = &mut self.probe;
         loop {
             while usize::from(probe.read) < PROBE_BYTES {
@@ -360,12 +467,12 @@ impl BackendSession {
         }
     }
 
-    fn read_photos(
+    fn read_photo(
         &mut self,
         session: &mut Connection,
         desk: &mut impl Desk,
         config: &Config,
-        only: Option<StreamId>,
+        stream: StreamId,
     ) {
         let Some(driver) = &self.driver else { return };
         let sender = Sender {
@@ -374,7 +481,7 @@ impl BackendSession {
             under_test: self.test.is_some(),
         };
         for upload in &mut self.uploads {
-            if only.is_none_or(|stream| stream == upload.stream) {
+            if upload.stream == stream {
                 upload.receive(session, desk, &sender);
             }
         }

@@ -1,3 +1,5 @@
+//! The bytes that wait for room in a stream.
+
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
@@ -11,7 +13,10 @@ const CHUNK_BYTES: usize = 4096;
 
 /// What waits for room in one stream. It holds no memory while empty.
 #[derive(Debug, Default)]
-pub(super) struct Outbox(VecDeque<Part>);
+pub(super) struct Outbox {
+    parts: VecDeque<Part>,
+    end: u64,
+}
 
 #[derive(Debug)]
 enum Part {
@@ -21,11 +26,11 @@ enum Part {
 
 impl Outbox {
     pub fn push(&mut self, bytes: impl Into<Bytes>) {
-        self.0.push_back(Part::Bytes(bytes.into()));
+        self.push_part(Part::Bytes(bytes.into()));
     }
 
     pub fn push_test(&mut self, contents: Pattern, length: u64) {
-        self.0.push_back(Part::Test(contents, length));
+        self.push_part(Part::Test(contents, length));
     }
 
     pub fn push_message(&mut self, kind: u8, body: &[u8]) {
@@ -37,8 +42,13 @@ impl Outbox {
         self.push_test(contents.skip(length.into()), length.into());
     }
 
+    /// The stream's length, once everything here has been written.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.parts.is_empty()
     }
 
     /// The memory held, roughly.
@@ -47,7 +57,7 @@ impl Outbox {
             Part::Bytes(bytes) => size_of::<Part>() + bytes.len(),
             Part::Test(..) => size_of::<Part>(),
         };
-        self.0.iter().map(held).sum()
+        self.parts.iter().map(held).sum()
     }
 
     /// Writes what the stream will take, and says whether nothing is left to write.
@@ -62,13 +72,18 @@ impl Outbox {
             let offered = self.peek(&mut chunk[..room]);
             self.advance(session.write(stream, &chunk[..offered]).unwrap_or(0));
         }
-        self.0 = VecDeque::new();
+        self.parts = VecDeque::new();
         true
+    }
+
+    fn push_part(&mut self, part: Part) {
+        self.end += part.len();
+        self.parts.push_back(part);
     }
 
     fn peek(&self, chunk: &mut [u8]) -> usize {
         let mut filled = 0;
-        for part in &self.0 {
+        for part in &self.parts {
             let room = &mut chunk[filled..];
             if room.is_empty() {
                 break;
@@ -84,10 +99,10 @@ impl Outbox {
     }
 
     fn advance(&mut self, mut bytes: usize) {
-        while let Some(part) = self.0.pop_front_if(|part| part.len() <= bytes as u64) {
+        while let Some(part) = self.parts.pop_front_if(|part| part.len() <= bytes as u64) {
             bytes -= part.len() as usize;
         }
-        match self.0.front_mut() {
+        match self.parts.front_mut() {
             Some(Part::Bytes(rest)) => rest.advance(bytes),
             Some(Part::Test(contents, length)) => {
                 contents.skip(bytes as u64);

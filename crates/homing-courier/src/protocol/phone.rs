@@ -78,7 +78,7 @@ struct Photo {
 impl PhoneSession {
     /// Queues the hello. It is written on `Connected`, or by [`Self::flush`].
     pub fn new(token: &str, plan: Option<&LoadPlan>) -> Result<Self, Fault> {
-        let driver = token::claimed_driver(token).ok_or(Fault::InvalidToken)?;
+        let (driver, _) = token::claim(token).ok_or(Fault::InvalidToken)?;
         let session = plan.map_or(0, |plan| plan.session);
         let pattern = |flow| Pattern::of_session(&driver, session, flow);
         let mut control = Outbox::default();

@@ -18,7 +18,7 @@ pub(super) struct Upload {
 enum Stage {
     Header(Vec<u8>),
     Body(Body),
-    Storing([u8; RECEIPT_BYTES]),
+    Storing(Label),
     Confirming(Outbox),
     Done,
 }
@@ -26,9 +26,17 @@ enum Stage {
 #[derive(Debug)]
 struct Body {
     missing_bytes: u64,
-    receipt: [u8; RECEIPT_BYTES],
+    label: Label,
     expected: Option<Pattern>,
     kept: bool,
+}
+
+/// What the header said of a photo, and the receipt that follows from it.
+#[derive(Clone, Debug)]
+struct Label {
+    delivery: Name,
+    size: u64,
+    receipt: [u8; RECEIPT_BYTES],
 }
 
 /// Whose photos these are, and what to do with them.
@@ -62,13 +70,20 @@ impl Upload {
         }
     }
 
-    pub fn conclude(&mut self, session: &mut Connection, outcome: Result<(), Refusal>) {
+    /// Returns the delivery and the size of a photo that gets its receipt.
+    pub fn conclude(
+        &mut self,
+        session: &mut Connection,
+        outcome: Result<(), Refusal>,
+    ) -> Option<(Name, u64)> {
         match (outcome, &self.stage) {
-            (Ok(()), Stage::Storing(receipt)) => {
+            (Ok(()), Stage::Storing(label)) => {
+                let stored = (label.delivery.clone(), label.size);
                 let mut outbox = Outbox::default();
-                outbox.push(receipt.to_vec());
+                outbox.push(label.receipt.to_vec());
                 self.stage = Stage::Confirming(outbox);
                 self.flush(session);
+                return Some(stored);
             }
             (Ok(()), _) => {}
             (Err(refusal), _) => {
@@ -76,6 +91,7 @@ impl Upload {
                 self.stage = Stage::Done;
             }
         }
+        None
     }
 
     pub fn flush(&mut self, session: &mut Connection) {
@@ -136,7 +152,11 @@ impl Upload {
         }
         Ok(Body {
             missing_bytes: size,
-            receipt: wire::receipt(driver, delivery, size),
+            label: Label {
+                delivery: delivery.clone(),
+                size,
+                receipt: wire::receipt(driver, delivery, size),
+            },
             expected: under_test.then(|| Pattern::of_photo(driver, delivery)),
             kept,
         })
@@ -167,7 +187,7 @@ impl Upload {
                     // Reading the end frees the stream's receiving half.
                     _ = session.read(self.stream, &mut [0]);
                     let kept = body.kept;
-                    self.stage = Stage::Storing(body.receipt);
+                    self.stage = Stage::Storing(body.label.clone());
                     if kept {
                         desk.end_photo(self.stream);
                     } else {

@@ -35,6 +35,12 @@ pub(super) mod kind {
     pub const WELCOME: u8 = 0x02;
     pub const PING: u8 = 0x03;
     pub const UPDATE: u8 = 0x04;
+    pub const ORIGIN: u8 = 0x05;
+    pub const PING_NUMBER: u8 = 0x06;
+    pub const UPDATE_ID: u8 = 0x07;
+    pub const UPDATE_ANSWER: u8 = 0x08;
+    pub const TOKEN_WANTED: u8 = 0x09;
+    pub const TOKEN: u8 = 0x0a;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
     pub const STAMP: u8 = 0x12;
@@ -222,6 +228,15 @@ impl Deframer {
             session.consume(CONTROL_STREAM, length);
         }
         Ok(())
+    }
+
+    /// The length that the message now being read has announced.
+    pub fn awaited_bytes(&self) -> usize {
+        let [_, length @ ..] = self.header;
+        match usize::from(self.header_filled) {
+            HEADER_BYTES => u32::from_be_bytes(length) as usize,
+            _ => 0,
+        }
     }
 
     fn feed(

@@ -1,4 +1,4 @@
-//! Takes one session's pings and photos. The disk is touched only on blocking threads.
+//! Takes one session's photos. The disk is touched only on blocking threads.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use homing::StreamId;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::{Notice, Shared};
+use super::Shared;
 use crate::protocol::Desk;
 use crate::{Draft, Name, PhotoStore, Refusal, StoreError};
 
@@ -18,7 +18,7 @@ const BATCH_BYTES: usize = 128 * 1024;
 type Turn = dyn Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + Send;
 
 pub(super) struct Clerk {
-    pub shared: Arc<Shared>,
+    shared: Arc<Shared>,
     photos: Vec<Photo>,
 }
 
@@ -57,11 +57,7 @@ impl Clerk {
                 continue;
             };
             let stream = photo.stream;
-            if let Progress::Done(outcome) = progress {
-                if outcome.is_ok() {
-                    let (driver, delivery) = (*photo.names).clone();
-                    self.shared.announce(|| Notice::Photo { driver, delivery });
-                }
+            if let Progress::Done(_) = progress {
                 self.abandon_photo(stream);
             }
             return Poll::Ready((stream, progress));
@@ -75,13 +71,6 @@ impl Clerk {
 }
 
 impl Desk for Clerk {
-    fn ping(&mut self, driver: &Name, ping: &[u8]) {
-        self.shared.announce(|| Notice::Ping {
-            driver: driver.clone(),
-            ping: ping.into(),
-        });
-    }
-
     fn begin_photo(
         &mut self,
         stream: StreamId,

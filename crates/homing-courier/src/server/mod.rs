@@ -1,23 +1,25 @@
 //! The backend: one task for each session, and none for a stream.
 
+mod activity;
 mod clerk;
+mod line;
+mod roster;
+mod task;
 
-use std::collections::HashMap;
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
-use homing::quic::{Connection, Event};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast};
-use tokio::time::{Instant, Sleep};
 
-use self::clerk::{Clerk, Progress};
-use crate::protocol::BackendSession;
-use crate::{Config, Fault, Name, PhotoStore, UpdateError};
+pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
+pub use self::line::PendingUpdate;
+use self::line::{Clock, Line};
+use self::roster::Roster;
+use self::task::SessionTask;
+use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
 
@@ -28,53 +30,44 @@ const MAX_WRITES: usize = 256;
 #[derive(Clone)]
 pub struct Courier(Arc<Shared>);
 
+type Observer = Box<dyn Fn(&Activity) + Send + Sync>;
+
 struct Shared {
-    config: Mutex<Arc<Config>>,
+    config: ArcSwap<Config>,
     store: Option<PhotoStore>,
     writes: Arc<Semaphore>,
+    observer: ArcSwapOption<Observer>,
     notices: broadcast::Sender<Notice>,
-    /// Each driver's newest session.
-    drivers: Mutex<HashMap<Name, Arc<Line>>>,
-}
-
-/// What the operator's code hears through [`Courier::notices`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Notice {
-    /// The driver has a new session here. Updates sent to an earlier one may not have arrived.
-    Connected {
-        driver: Name,
-    },
-    Ping {
-        driver: Name,
-        ping: Arc<[u8]>,
-    },
-    /// The photo is durable, at [`PhotoStore::path`]. A repeat is announced again.
-    Photo {
-        driver: Name,
-        delivery: Name,
-    },
-}
-
-struct Line {
-    session: Session,
-    protocol: Mutex<BackendSession>,
+    roster: Mutex<Roster>,
+    /// The sender and the next sequence number of the updates that this backend numbers itself.
+    sender: u64,
+    next_sequence: AtomicU64,
 }
 
 impl Courier {
     /// Without a store, every photo is refused, except test photos that `config.load` discards.
     pub fn new(config: Config, store: Option<PhotoStore>) -> Self {
         Self(Arc::new(Shared {
-            config: Mutex::new(Arc::new(config)),
+            config: ArcSwap::from_pointee(config),
             store,
             writes: Arc::new(Semaphore::new(MAX_WRITES)),
+            observer: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
-            drivers: Mutex::default(),
+            roster: Mutex::default(),
+            sender: crate::random_number(),
+            next_sequence: AtomicU64::new(0),
         }))
     }
 
-    /// Applies to new sessions.
+    /// Applies to every token and photo from now on, in open sessions too.
     pub fn set_config(&self, config: Config) {
-        *self.0.config.lock() = Arc::new(config);
+        self.0.config.store(Arc::new(config));
+    }
+
+    /// Has `observer` called with every activity from now on, in place of any earlier observer.
+    /// It runs on the session's task, so it must not block. It may call this `Courier`.
+    pub fn set_observer(&self, observer: impl Fn(&Activity) + Send + Sync + 'static) {
+        self.0.observer.store(Some(Arc::new(Box::new(observer))));
     }
 
     /// Notices from now on. A receiver that falls 4,096 behind is told how many it has lost.
@@ -82,161 +75,74 @@ impl Courier {
         self.0.notices.subscribe()
     }
 
-    /// Queues a route update on the driver's newest session with this backend.
-    pub fn send_update(&self, driver: &Name, update: &[u8]) -> Result<(), UpdateError> {
-        let line = self.0.drivers.lock().get(driver).cloned();
-        let line = line.ok_or(UpdateError::NoSession)?;
-        line.act(|protocol, session| protocol.send_update(session, update))
+    /// Every session whose token has been accepted.
+    pub fn present(&self) -> Vec<(Name, Visit)> {
+        let roster = self.0.roster.lock();
+        let visits = roster.visits();
+        visits.map(|(name, visit)| (name.clone(), visit)).collect()
+    }
+
+    /// The driver's newest session with this backend.
+    pub fn visit(&self, driver: &Name) -> Option<Visit> {
+        Some(self.0.roster.lock().sessions(driver).last()?.0)
+    }
+
+    /// Sends a route update on the driver's newest session here, under an ID of this backend's.
+    /// After an error, nothing has been sent.
+    pub fn send_update(&self, driver: &Name, update: &[u8]) -> Result<PendingUpdate, UpdateError> {
+        let id = || UpdateId {
+            sender: self.0.sender,
+            sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
+        };
+        self.newest_line(driver)?.send_update(id, update)
+    }
+
+    /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
+    pub fn send_numbered_update(
+        &self,
+        driver: &Name,
+        id: UpdateId,
+        update: &[u8],
+    ) -> Result<PendingUpdate, UpdateError> {
+        self.newest_line(driver)?.send_update(|| id, update)
+    }
+
+    /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
+    /// sessions that rest on them. Returns how many it closed. A later call replaces this one.
+    ///
+    /// A token does not say when it was signed. To void all that exist and allow later ones, give
+    /// the present time plus their lifetime.
+    pub fn revoke(&self, driver: &Name, until_s: u64) -> usize {
+        let mut roster = self.0.roster.lock();
+        roster.revoke(driver, until_s, Clock::start().now_us() / 1_000_000);
+        let mut sessions = roster.sessions(driver).to_vec();
+        drop(roster);
+        sessions.retain(|(_, line)| line.state.lock().protocol.expiry_s() <= until_s);
+        sessions.iter().for_each(|(_, line)| line.revoke());
+        sessions.len()
     }
 
     /// Serves a session until it ends.
     pub async fn serve(self, session: Session) {
-        let clock = Clock::start();
-        let protocol = Mutex::new(BackendSession::new(clock.now_us()));
-        let config = self.0.config.lock().clone();
-        let mut task = SessionTask {
-            line: Arc::new(Line { session, protocol }),
-            clerk: Clerk::new(self.0),
-            config,
-            clock,
-            listed: false,
-            armed_us: None,
-        };
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        if let Err(fault) = poll_fn(|cx| task.poll(cx, timer.as_mut())).await {
-            task.line.session.close(fault.code(), &fault.to_string());
-        }
+        SessionTask::new(self.0, session).run().await;
+    }
+
+    fn newest_line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
+        let roster = self.0.roster.lock();
+        let newest = roster.sessions(driver).last();
+        Ok(newest.ok_or(UpdateError::NoSession)?.1.clone())
     }
 }
 
 impl Shared {
-    fn announce(&self, notice: impl FnOnce() -> Notice) {
-        if self.notices.receiver_count() > 0 {
-            _ = self.notices.send(notice());
+    fn announce(&self, activity: Activity) {
+        if let Some(observer) = &*self.observer.load() {
+            observer(&activity);
         }
-    }
-}
-
-impl Line {
-    fn act<R>(&self, act: impl FnOnce(&mut BackendSession, &mut Connection) -> R) -> R {
-        let mut protocol = self.protocol.lock();
-        self.session
-            .with_connection(|session| act(&mut protocol, session))
-    }
-
-    fn driver(&self) -> Option<Name> {
-        self.protocol.lock().driver().cloned()
-    }
-}
-
-struct SessionTask {
-    line: Arc<Line>,
-    clerk: Clerk,
-    config: Arc<Config>,
-    clock: Clock,
-    listed: bool,
-    /// The deadline that the timer is set for.
-    armed_us: Option<u64>,
-}
-
-impl SessionTask {
-    fn poll(
-        &mut self,
-        cx: &mut Context<'_>,
-        mut timer: Pin<&mut Sleep>,
-    ) -> Poll<Result<(), Fault>> {
-        loop {
-            if let Poll::Ready(event) = self.line.session.poll_event(cx) {
-                match event {
-                    Event::Closed => return Poll::Ready(Ok(())),
-                    Event::Path(_) | Event::Finished(_) => {}
-                    _ => self.handle(event)?,
-                }
-            } else if let Poll::Ready((stream, progress)) = self.clerk.poll(cx) {
-                match progress {
-                    Progress::Room => self.handle(Event::Readable(stream))?,
-                    Progress::Done(outcome) => self
-                        .line
-                        .act(|protocol, session| protocol.photo_stored(session, stream, outcome)),
-                }
-            } else if self.poll_deadline(cx, timer.as_mut()).is_ready() {
-                self.line.act(|protocol, session| {
-                    protocol.handle_timeout(session, self.clock.now_us())
-                })?;
-            } else {
-                return Poll::Pending;
-            }
-        }
-    }
-
-    fn handle(&mut self, event: Event) -> Result<(), Fault> {
-        let Self {
-            line,
-            clerk,
-            config,
-            clock,
-            ..
-        } = self;
-        line.act(|protocol, session| {
-            protocol.handle_event(session, clerk, config, event, clock.now_us())
-        })?;
-        if !self.listed
-            && let Some(driver) = line.driver()
+        if self.notices.receiver_count() > 0
+            && let Some(notice) = activity.into_notice()
         {
-            self.listed = true;
-            // Dropped outside the lock, since it may be a session's last handle.
-            let _earlier = clerk
-                .shared
-                .drivers
-                .lock()
-                .insert(driver.clone(), line.clone());
-            clerk.shared.announce(|| Notice::Connected { driver });
+            _ = self.notices.send(notice);
         }
-        Ok(())
-    }
-
-    fn poll_deadline(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
-        let Some(deadline_us) = self.line.protocol.lock().deadline_us() else {
-            return Poll::Pending;
-        };
-        if self.armed_us.replace(deadline_us) != Some(deadline_us) {
-            let wait = Duration::from_micros(deadline_us.saturating_sub(self.clock.now_us()));
-            timer.as_mut().reset(Instant::now() + wait);
-        }
-        timer.poll(cx).map(|()| self.armed_us = None)
-    }
-}
-
-impl Drop for SessionTask {
-    fn drop(&mut self) {
-        let Some(driver) = self.line.driver() else {
-            return;
-        };
-        let mut drivers = self.clerk.shared.drivers.lock();
-        if drivers
-            .get(&driver)
-            .is_some_and(|newest| Arc::ptr_eq(newest, &self.line))
-        {
-            drivers.remove(&driver);
-        }
-    }
-}
-
-/// Unix time, read once for each session, so that a step of the wall clock moves no deadline.
-struct Clock {
-    unix: Duration,
-    started: Instant,
-}
-
-impl Clock {
-    fn start() -> Self {
-        Self {
-            unix: UNIX_EPOCH.elapsed().unwrap_or_default(),
-            started: Instant::now(),
-        }
-    }
-
-    fn now_us(&self) -> u64 {
-        (self.unix + self.started.elapsed()).as_micros() as u64
     }
 }

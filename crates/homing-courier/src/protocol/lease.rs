@@ -1,0 +1,62 @@
+//! How long a session's token lasts, and when to ask the phone for a fresh one.
+
+/// The first request comes this long before the expiry, which outlasts a spell without coverage.
+const NOTICE_US: u64 = 300_000_000;
+/// The requests stop once they would come faster than this.
+const LEAST_GAP_US: u64 = 250_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lease {
+    expiry_s: u64,
+    ask_at_us: u64,
+}
+
+impl Lease {
+    pub fn new(expiry_s: u64, now_us: u64) -> Self {
+        let mut lease = Self {
+            expiry_s,
+            ask_at_us: 0,
+        };
+        lease.plan_request(now_us);
+        lease
+    }
+
+    pub fn expiry_s(&self) -> u64 {
+        self.expiry_s
+    }
+
+    pub fn extend(&mut self, expiry_s: u64, now_us: u64) {
+        if expiry_s > self.expiry_s {
+            *self = Self::new(expiry_s, now_us);
+        }
+    }
+
+    pub fn has_expired(&self, now_us: u64) -> bool {
+        now_us >= self.expiry_us()
+    }
+
+    /// The time of the next request, or else of the expiry.
+    pub fn deadline_us(&self) -> Option<u64> {
+        (self.expiry_us() < u64::MAX).then_some(self.ask_at_us)
+    }
+
+    /// Says whether to ask for a fresh token now.
+    pub fn take_request(&mut self, now_us: u64) -> bool {
+        let is_due = now_us >= self.ask_at_us;
+        if is_due {
+            self.plan_request(now_us);
+        }
+        is_due
+    }
+
+    /// Each request halves the time that is left, so a login service that fails is tried again.
+    fn plan_request(&mut self, now_us: u64) {
+        let left_us = self.expiry_us().saturating_sub(now_us);
+        let notice_us = Some(NOTICE_US.min(left_us / 2)).filter(|&gap| gap >= LEAST_GAP_US);
+        self.ask_at_us = self.expiry_us() - notice_us.unwrap_or(0);
+    }
+
+    fn expiry_us(&self) -> u64 {
+        self.expiry_s.saturating_mul(1_000_000)
+    }
+}

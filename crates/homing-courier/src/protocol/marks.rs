@@ -1,0 +1,83 @@
+//! The numbers that tell a repeat from a new message, whichever session carries it.
+
+use bytes::{Buf, BufMut};
+
+use super::Fault;
+
+/// Says which run of the phone's application opened a session, and in what order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Origin {
+    /// A random number, drawn each time the application starts.
+    pub instance: u64,
+    /// A later session of the same instance has a higher number.
+    pub session: u32,
+}
+
+/// Names a ping. Two pings of a driver with the same mark are one ping, sent twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Mark {
+    pub instance: u64,
+    /// It counts the instance's pings from 0, so a gap shows that the phone dropped some.
+    pub sequence: u64,
+}
+
+/// Names an update. A phone shows each to its application at most once, and one sender's in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct UpdateId {
+    /// Any number that tells this sender from others.
+    pub sender: u64,
+    /// It rises with each of the sender's updates to a driver, and may leave gaps.
+    pub sequence: u64,
+}
+
+/// What became of an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpdateOutcome {
+    /// The phone's application has read it, now or when it was sent before.
+    Read = 0,
+    /// The application has read a later update of the same sender, and will never read this one.
+    Overtaken = 1,
+    /// Nobody can say. It is safe to send the update again under the same ID, through any backend.
+    Unknown = 2,
+}
+
+impl Origin {
+    pub(super) fn encode(self) -> Vec<u8> {
+        let mut body = Vec::new();
+        body.put_u64(self.instance);
+        body.put_u32(self.session);
+        body
+    }
+
+    pub(super) fn decode(mut body: &[u8]) -> Result<Self, Fault> {
+        Ok(Self {
+            instance: body.try_get_u64()?,
+            session: body.try_get_u32()?,
+        })
+    }
+}
+
+impl UpdateId {
+    pub(crate) const BYTES: usize = 16;
+
+    pub(crate) fn encode(self) -> [u8; Self::BYTES] {
+        (u128::from(self.sender) << 64 | u128::from(self.sequence)).to_be_bytes()
+    }
+
+    pub(crate) fn decode(mut body: &[u8]) -> Result<Self, Fault> {
+        Ok(Self {
+            sender: body.try_get_u64()?,
+            sequence: body.try_get_u64()?,
+        })
+    }
+}
+
+impl UpdateOutcome {
+    pub(super) fn from_code(code: u8) -> Self {
+        match code {
+            0 => Self::Read,
+            1 => Self::Overtaken,
+            _ => Self::Unknown,
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The part of a session that both its task and the operator's code reach.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, UNIX_EPOCH};
+
+use homing::quic::Connection;
+use homing::{CloseReason, Session};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::Departure;
+use crate::protocol::BackendSession;
+use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
+
+pub(super) struct Line {
+    pub session: Session,
+    pub clock: Clock,
+    pub state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub protocol: BackendSession,
+    /// Those who wait for the phone's answers, in the order of their updates.
+    waiting: VecDeque<oneshot::Sender<UpdateOutcome>>,
+    /// Why this end closed the session.
+    closed_for: Option<Box<Departure>>,
+}
+
+/// An update that has been sent. Await it to learn its outcome, or drop it.
+///
+/// It waits for as long as the session lasts, which is minutes for a phone that is out of reach.
+#[derive(Debug)]
+pub struct PendingUpdate {
+    id: UpdateId,
+    outcome: oneshot::Receiver<UpdateOutcome>,
+}
+
+impl PendingUpdate {
+    /// The ID under which to send it again after [`UpdateOutcome::Unknown`].
+    pub fn id(&self) -> UpdateId {
+        self.id
+    }
+}
+
+impl PartialEq for PendingUpdate {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Future for PendingUpdate {
+    type Output = UpdateOutcome;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<UpdateOutcome> {
+        let outcome = Pin::new(&mut self.outcome).poll(cx);
+        outcome.map(|outcome| outcome.unwrap_or(UpdateOutcome::Unknown))
+    }
+}
+
+impl Line {
+    pub fn new(session: Session) -> Self {
+        let clock = Clock::start();
+        let state = Mutex::new(State {
+            protocol: BackendSession::new(clock.now_us()),
+            waiting: VecDeque::new(),
+            closed_for: None,
+        });
+        Self {
+            session,
+            clock,
+            state,
+        }
+    }
+
+    /// Runs `act` with the protocol, the connection and the time.
+    pub fn act<R>(&self, act: impl FnOnce(&mut BackendSession, &mut Connection, u64) -> R) -> R {
+        let protocol = &mut self.state.lock().protocol;
+        self.session
+            .with_connection(|session| act(protocol, session, self.clock.now_us()))
+    }
+
+    /// `id` is called under the session's lock, so that IDs drawn from a counter go out in order.
+    pub fn send_update(
+        &self,
+        id: impl FnOnce() -> UpdateId,
+        update: &[u8],
+    ) -> Result<PendingUpdate, UpdateError> {
+        let state = &mut *self.state.lock();
+        let (id, now_us) = (id(), self.clock.now_us());
+        let answers = (self.session)
+            .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
+        let (answer, outcome) = oneshot::channel();
+        state.waiting.extend(answers.then_some(answer));
+        Ok(PendingUpdate { id, outcome })
+    }
+
+    pub fn answer(&self, outcome: UpdateOutcome) {
+        let waiting = &mut self.state.lock().waiting;
+        if let Some(answer) = waiting.pop_front() {
+            _ = answer.send(outcome);
+        }
+        if waiting.is_empty() {
+            waiting.shrink_to_fit();
+        }
+    }
+
+    pub fn refuse(&self, fault: Fault) {
+        self.close(fault, Departure::Refused(fault));
+    }
+
+    pub fn revoke(&self) {
+        self.close(Fault::InvalidToken, Departure::Revoked);
+    }
+
+    pub fn departure(&self) -> Departure {
+        if let Some(cause) = &self.state.lock().closed_for {
+            return (**cause).clone();
+        }
+        match self.session.close_reason() {
+            Some(CloseReason::Application { code: 0, .. }) if self.session.is_draining() => {
+                Departure::Moved
+            }
+            Some(CloseReason::Application { code: 0, .. }) => Departure::Left,
+            Some(CloseReason::Local { code: 0 }) | None => Departure::Stopped,
+            Some(reason) => Departure::Lost(reason),
+        }
+    }
+
+    fn close(&self, fault: Fault, cause: Departure) {
+        let mut state = self.state.lock();
+        if self.session.close_reason().is_none() {
+            self.session.close(fault.code(), &cause.to_string());
+            state.closed_for = Some(Box::new(cause));
+        }
+    }
+}
+
+/// Unix time, read once for each session, so that a step of the wall clock moves no deadline.
+pub(super) struct Clock {
+    unix: Duration,
+    started: Instant,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self {
+            unix: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            started: Instant::now(),
+        }
+    }
+
+    pub fn now_us(&self) -> u64 {
+        (self.unix + self.started.elapsed()).as_micros() as u64
+    }
+}

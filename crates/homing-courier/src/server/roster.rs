@@ -1,0 +1,58 @@
+//! Which drivers have sessions with this backend, and whose tokens are revoked.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use super::Visit;
+use super::line::Line;
+use crate::Name;
+
+#[derive(Default)]
+pub(super) struct Roster {
+    /// Each driver's sessions. The newest is last.
+    present: HashMap<Name, Vec<(Visit, Arc<Line>)>>,
+    /// A driver's tokens are refused if they expire at or before this Unix time.
+    revoked: HashMap<Name, u64>,
+}
+
+impl Roster {
+    /// Lists a session, and says whether its token may be used.
+    pub fn admit(&mut self, driver: &Name, expiry_s: u64, visit: Visit, line: &Arc<Line>) -> bool {
+        if (self.revoked.get(driver)).is_some_and(|&until_s| expiry_s <= until_s) {
+            return false;
+        }
+        let sessions = self.present.entry(driver.clone()).or_default();
+        sessions.reserve_exact(1);
+        sessions.push((visit, line.clone()));
+        true
+    }
+
+    /// Strikes a session off, and says whether it was the driver's last.
+    pub fn remove(&mut self, driver: &Name, line: &Arc<Line>) -> bool {
+        if let Some(sessions) = self.present.get_mut(driver) {
+            sessions.retain(|(_, listed)| !Arc::ptr_eq(listed, line));
+            if !sessions.is_empty() {
+                return false;
+            }
+        }
+        self.present.remove(driver);
+        true
+    }
+
+    pub fn sessions(&self, driver: &Name) -> &[(Visit, Arc<Line>)] {
+        self.present.get(driver).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn visits(&self) -> impl Iterator<Item = (&Name, Visit)> {
+        let drivers = self.present.iter();
+        drivers.flat_map(|(driver, all)| all.iter().map(move |(visit, _)| (driver, *visit)))
+    }
+
+    pub fn revoke(&mut self, driver: &Name, until_s: u64, now_s: u64) {
+        // A revocation is of no use once the tokens that it covers have expired.
+        if self.revoked.len() == self.revoked.capacity() {
+            self.revoked.retain(|_, until_s| *until_s > now_s);
+        }
+        self.revoked.insert(driver.clone(), until_s);
+    }
+}
