@@ -159,7 +159,9 @@ pub fn demo(args: DemoArgs) -> ExitCode {
 }
 
 fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Result<ExitCode> {
-    let firewall = has_cut(&scenario).then(Firewall::isolate).transpose()?;
+    let firewall = needs_firewall(&scenario)
+        .then(Firewall::isolate)
+        .transpose()?;
     let connects = |group: &Group| f64::from(group.count) / group.ramp.as_secs_f64().max(1.0);
     let by_connects = scenario.groups.iter().map(connects).sum::<f64>() / CONNECTS_A_SHARD;
     let by_load = scenario
@@ -199,8 +201,8 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
         "{host} is in none of --balancers, --backends and --phones"
     );
     ensure!(
-        args.outside_faults.is_some() || !has_cut(&scenario),
-        "across machines the simulator makes no `cut`: make it yourself, with --outside-faults"
+        args.outside_faults.is_some() || !needs_firewall(&scenario),
+        "across machines the simulator makes no `cut` or `degrade`: make it yourself, with --outside-faults"
     );
     let shards = args.rig.shards.unwrap_or(4) * args.phones.len() as u32;
     let layout = Layout::new(
@@ -298,8 +300,8 @@ fn exit(result: anyhow::Result<ExitCode>) -> ExitCode {
     })
 }
 
-fn has_cut(scenario: &Scenario) -> bool {
-    let cuts = |kind: &EventKind| matches!(kind, EventKind::Fault(fault) if matches!(fault.kind, FaultKind::Cut { .. }));
+fn needs_firewall(scenario: &Scenario) -> bool {
+    let cuts = |kind: &EventKind| matches!(kind, EventKind::Fault(fault) if matches!(fault.kind, FaultKind::Cut { .. } | FaultKind::Degrade(_)));
     scenario.events.iter().any(|event| cuts(&event.kind))
 }
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use homing_sim::check::Promise;
-use homing_sim::deterministic::{Settings, Simulation, play, replay_command, scenario_text, sweep};
+use homing_sim::deterministic::{
+    DEGRADED, Settings, Simulation, failure, play, replay_command, scenario_text, sweep,
+};
 use homing_sim::scenario::Scenario;
 
 const SMALL: &str = r#"
@@ -68,6 +70,13 @@ fn seeds_that_once_found_faults_pass() {
             dense,
             ..Settings::default()
         };
+        // These seeds were found before any degraded a node, so each also runs as it was then.
+        if let Some((text, _)) = scenario_text(seed, dense).split_once(DEGRADED) {
+            let simulation = Simulation::new(Arc::new(scenario(text)), &settings).unwrap();
+            let (mut results, _) = simulation.run().unwrap();
+            results.keep_only_used_ids();
+            assert_eq!(failure(&results), None, "{text}");
+        }
         let failures = sweep(seed..seed + 1, 1, &settings, |_, _| {}).failures;
         assert_eq!(failures, [], "{}", replay_command(seed, &settings));
     }

@@ -29,6 +29,14 @@ impl Distribution {
         self.infinite += 1;
     }
 
+    /// Records a wait, which is `None` if it never ended.
+    pub fn record_wait(&mut self, wait: Option<Duration>) {
+        match wait {
+            Some(wait) => self.record(wait),
+            None => self.record_infinite(),
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         other
             .micros()

@@ -79,6 +79,8 @@ pub enum Fault {
     CutFromConfig,
     /// A backend that exchanges nothing with this one balancer.
     CutFromBalancer(u32),
+    /// Up and ready, but its traffic is delayed or lost in part.
+    Degraded,
 }
 
 /// A rate that the scenario schedules.
@@ -115,6 +117,8 @@ pub struct Note {
     pub(super) elicits: bool,
     /// It carries the probe of the handover in progress, or its echo.
     pub(super) has_probe: bool,
+    /// From a phone: it is the first, or among the first, to carry a ping.
+    pub(super) has_ping: bool,
     /// From the fleet: where it was sent.
     pub(super) to: Option<SocketAddrV4>,
     /// From the fleet: it may hold challenges or IDs, so it is read again if it arrives.

@@ -106,6 +106,20 @@ impl FaultLog {
             .any(|span| span.fault != Fault::CutFromConfig)
     }
 
+    /// Whether a packet that this balancer takes `at` this time meets a failed or degraded node on
+    /// its way to an owner that has held its session since `opened`.
+    pub fn in_the_way(&self, balancer: u32, owner: u32, opened: Duration, at: Duration) -> bool {
+        let ails = |span: &Span| match span.fault {
+            Fault::Stopping | Fault::CutFromConfig => false,
+            Fault::CutFromBalancer(number) if number != balancer => false,
+            // A process that has been replaced is as dead to its sessions as before.
+            Fault::Dead => true,
+            _ => span.until >= at,
+        };
+        self.during(Node::Balancer(balancer), at, at).any(ails)
+            || self.during(Node::Backend(owner), opened, at).any(ails)
+    }
+
     /// Whether a backend died, stopped, or was silent for longer than P3 covers, in this time.
     pub fn lost(&self, backend: u32, from: Duration, until: Duration) -> bool {
         let mut silence: Option<(Duration, Duration)> = None;
@@ -123,7 +137,7 @@ impl FaultLog {
                     ended.min(until).saturating_sub(began) > SILENCE_SURVIVED
                 }
                 Fault::CutFromBalancer(_) => self.out_of_reach(backend, span, until),
-                Fault::CutFromConfig => false,
+                Fault::CutFromConfig | Fault::Degraded => false,
             })
     }
 
@@ -162,7 +176,9 @@ impl FaultLog {
             let cuts = self.during(Node::Backend(backend), cut.from, until);
             let cuts = cuts.filter(move |span| own.contains(&span.fault));
             let outages = self.during(Node::Balancer(number), cut.from, until);
-            cuts.chain(outages.filter(|span| span.fault != Fault::CutFromConfig))
+            let blocks =
+                |span: &&Span| !matches!(span.fault, Fault::CutFromConfig | Fault::Degraded);
+            cuts.chain(outages.filter(blocks))
         };
         let blocked = |number, from: Duration| {
             let mut spans: Vec<_> = obstacles(number).collect();

@@ -24,7 +24,11 @@ const AT_ONCE: Duration = Duration::from_millis(1);
 
 pub(super) struct Handover {
     pub serial: u32,
-    pub probe: u64,
+    probe: u64,
+    /// The later sessions that its probe was written on again, and its name on each.
+    pub resent: Vec<(u32, u64)>,
+    /// Its own session, if that has ended and the echo is to come on the next.
+    pub ended_session: Option<Box<Session>>,
     group: GroupId,
     kind: MoveKind,
     path: NewPath,
@@ -79,6 +83,8 @@ impl Handover {
         Self {
             serial,
             probe,
+            resent: Vec::new(),
+            ended_session: None,
             group,
             kind,
             path,
@@ -100,6 +106,16 @@ impl Handover {
             holes: Holes::default(),
             may_lack_ids: false,
         }
+    }
+
+    /// Whether the echo of this probe on this session stops its clock.
+    pub fn awaits(&self, serial: u32, probe: u64) -> bool {
+        (self.serial, self.probe) == (serial, probe) || self.resent.contains(&(serial, probe))
+    }
+
+    /// Whether its clock runs on when its session ends `at` this time.
+    pub fn outlives(&self, at: Duration, session: &Session, faults: &FaultLog) -> bool {
+        !self.resent.is_empty() || self.interrupted(at, session, faults)
     }
 
     /// Whether a STREAM frame holds the last byte of the probe or, coming back, of its echo.
@@ -208,13 +224,28 @@ impl Handover {
             class.overtaken += 1;
             return;
         }
-        if self.interrupted(at, session, faults) {
-            class.interrupted += 1;
-            results.interrupted_stall.record(stall);
-            return;
-        }
         let finished = matches!(outcome, Outcome::Echoed | Outcome::NextMove);
         let excess = stall.saturating_sub(self.path.base_rtt);
+        let describe = || {
+            let via = session
+                .balancer
+                .map(|number| format!(" by balancer {number}"));
+            let (via, stall) = (via.unwrap_or_default(), Millis(stall));
+            format!("{session}{via}: {outcome:?} after {stall}, {self}")
+        };
+        let rank = if finished { excess } else { Duration::MAX };
+        if !self.blackout {
+            results.every_excess.record_wait(finished.then_some(excess));
+        }
+        if self.interrupted(at, session, faults) {
+            class.interrupted += 1;
+            results
+                .interrupted_stall
+                .record_wait(finished.then_some(stall));
+            return results
+                .slowest_interrupted
+                .offer(rank, self.began, describe);
+        }
         class.met_loss += u64::from(self.losses > 0);
         let has_holes = self.holes.count() != (0, 0);
         class.met_loss_in_fleet += u64::from(has_holes);
@@ -232,14 +263,6 @@ impl Handover {
             class.excess.record_infinite();
             class.beyond_network.record_infinite();
         }
-        let describe = || {
-            let via = session
-                .balancer
-                .map(|number| format!(" by balancer {number}"));
-            let (via, stall) = (via.unwrap_or_default(), Millis(stall));
-            format!("{session}{via}: {outcome:?} after {stall}, {self}")
-        };
-        let rank = if finished { excess } else { Duration::MAX };
         results.slowest_handovers.offer(rank, self.began, describe);
         if self.losses == 0 && !(held && self.may_lack_ids) {
             let fault = self.lateness(at);

@@ -95,6 +95,7 @@ impl Ids {
         results.issued_ids = self.issued;
         results.used_ids = self.used.into_keys().collect();
         results.used_ids.sort_unstable();
+        results.traffic.ids_used = results.used_ids.len() as u64;
     }
 }
 

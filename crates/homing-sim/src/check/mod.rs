@@ -13,6 +13,7 @@ mod handover;
 mod holes;
 mod ids;
 mod photos;
+mod pings;
 pub mod results;
 mod session;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use faults::FaultLog;
 use handover::{Handover, Outcome};
 use ids::Ids;
 use photos::Uploads;
+use pings::Pings;
 use session::Session;
 
 /// P9: a client with the default pool of IDs survives this many paths in a row that never answer.
@@ -63,6 +65,9 @@ pub struct Judge {
     /// If it was on a stopping backend, until when its photos could use the grace period.
     last_end_usable_until: Option<Duration>,
     uploads: Uploads,
+    /// When the load ends. Later pings only keep the sessions talking, and are not timed.
+    load_end: Option<Duration>,
+    pings_awaited: usize,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -70,13 +75,14 @@ pub struct Judge {
 struct Phone {
     number: u32,
     group: GroupId,
-    /// A second one is open only while a backend drains.
+    /// A second one is open only while a backend drains or is silent.
     sessions: SmallVec<[Session; 1]>,
     /// Serials only rise, so the late packets of a session that has ended cannot open it again.
     last_opened: Option<u32>,
     /// A move whose probe has not been written yet.
     moving: Option<MoveKind>,
     handover: Option<Box<Handover>>,
+    pings: Pings,
     /// When the last handover began, until an update written since then has been read.
     stale_since: Option<Duration>,
     /// When it lost its only session, until it has another.
@@ -96,6 +102,11 @@ impl Judge {
     /// The fleet has this many nodes at time 0.
     pub fn expect_fleet(&mut self, balancers: u32, backends: u32) {
         self.faults.size = Some((balancers, backends));
+    }
+
+    /// The scenario's load ends `at` this time.
+    pub fn expect_end(&mut self, at: Duration) {
+        self.load_end = Some(at);
     }
 
     /// Links inside the fleet were made to lose packets. A handover whose packet numbers show such
@@ -123,6 +134,7 @@ impl Judge {
             last_opened: None,
             moving: None,
             handover: None,
+            pings: Pings::default(),
             stale_since: None,
             offline_since: None,
         });
@@ -164,7 +176,9 @@ impl Judge {
     /// A connection ended, whether or not it ever finished its handshake.
     pub fn session_ended(&mut self, at: Duration, id: SessionId, ending: Ending) {
         let phone = &mut self.phones[id.phone as usize];
-        if let Some((_, Some(_))) = phone.watch(id.serial) {
+        if let Some((session, Some(handover))) = phone.watch(id.serial)
+            && !handover.outlives(at, session, &self.faults)
+        {
             phone.end_handover(at, Outcome::SessionEnded, &self.faults, &mut self.results);
         }
         if let Some(index) = phone
@@ -180,6 +194,9 @@ impl Judge {
             self.last_end_was_in_reach = session.had_time_to_leave(at, &self.faults);
             self.last_end_usable_until = session.usable_until(at, &self.faults);
             session.judge_end(at, &ending, &self.faults, &mut self.results);
+            if let Some(handover) = phone.handover.as_mut().filter(|it| it.serial == id.serial) {
+                handover.ended_session = Some(Box::new(session));
+            }
         }
     }
 
@@ -231,12 +248,38 @@ impl Judge {
         }
     }
 
+    /// The application wrote the latest move's probe again, on a later session.
+    pub fn probe_resent(&mut self, id: SessionId, probe: u64) {
+        if let Some(handover) = &mut self.phones[id.phone as usize].handover {
+            handover.resent.push((id.serial, probe));
+        }
+    }
+
     pub fn probe_echoed(&mut self, at: Duration, id: SessionId, probe: u64) {
         self.results.verdicts[Promise::P1 as usize].checked += 1;
         let phone = &mut self.phones[id.phone as usize];
-        if matches!(phone.watch(id.serial), Some((_, Some(handover))) if handover.probe == probe) {
+        if (phone.handover.as_ref()).is_some_and(|handover| handover.awaits(id.serial, probe)) {
             phone.end_handover(at, Outcome::Echoed, &self.faults, &mut self.results);
         }
+    }
+
+    /// The application wrote a ping. Each of a phone's has a higher number than the last.
+    pub fn ping_written(&mut self, at: Duration, phone: u32, number: u64) {
+        if self.load_end.is_none_or(|end| at < end) {
+            self.phones[phone as usize].pings.write(at, number);
+            self.pings_awaited += 1;
+        }
+    }
+
+    /// The phone knows that a backend has its pings up to this one.
+    pub fn ping_acknowledged(&mut self, at: Duration, phone: u32, number: u64) {
+        let pings = &mut self.phones[phone as usize].pings;
+        self.pings_awaited -= pings.acknowledge(at, number, &mut self.results);
+    }
+
+    /// Whether a ping that is being timed has yet to be acknowledged.
+    pub fn awaits_pings(&self) -> bool {
+        self.pings_awaited > 0
     }
 
     /// The application read a whole route update. A session's updates count from 0.
@@ -365,6 +408,7 @@ impl Judge {
         for phone in &mut self.phones {
             phone.end_handover(at, Outcome::RunEnded, &self.faults, &mut self.results);
             self.results.untimed_moves += u64::from(phone.moving.is_some());
+            phone.pings.give_up(&mut self.results);
             if phone.offline_since.is_some() {
                 self.results.reconnect.record_infinite();
             }
@@ -379,12 +423,15 @@ impl Judge {
 }
 
 impl Phone {
-    fn open(&mut self, at: Duration, serial: u32, shallow_pool: bool) {
-        if self.last_opened < Some(serial) {
+    /// Says whether the connection is new.
+    fn open(&mut self, at: Duration, serial: u32, shallow_pool: bool) -> bool {
+        let is_new = self.last_opened < Some(serial);
+        if is_new {
             self.last_opened = Some(serial);
             self.sessions
                 .push(Session::new(at, self.number, serial, shallow_pool));
         }
+        is_new
     }
 
     /// An open session, and the handover in progress on it.
@@ -409,7 +456,8 @@ impl Phone {
         results: &mut Results,
     ) {
         if let Some(handover) = self.handover.take()
-            && let Some((session, _)) = self.watch(handover.serial)
+            && let Some(session) = (handover.ended_session.as_deref())
+                .or_else(|| self.sessions.iter().find(|it| it.serial == handover.serial))
         {
             handover.judge(at, outcome, session, faults, results);
         }

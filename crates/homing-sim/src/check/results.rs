@@ -69,7 +69,13 @@ pub struct Results {
     /// Moves whose handover was never timed: the next move or the end came before the probe.
     pub untimed_moves: u64,
     pub interrupted_stall: Distribution,
+    /// The excess of all handovers, but for those on a network that loses everything.
+    pub every_excess: Distribution,
     pub slowest_handovers: Slowest,
+    pub slowest_interrupted: Slowest,
+    /// From a ping's writing until the phone knows that a backend has it.
+    pub ping: Distribution,
+    pub ping_met_fault: Distribution,
     /// From a handover's start until the phone reads an update that was written after it.
     pub fresh_update: Distribution,
     pub update_delay: Distribution,
@@ -130,13 +136,20 @@ pub struct Sessions {
     pub gaps_too_late: u64,
 }
 
-/// UDP payload that reached the public address and left it, the attacker's apart.
+/// UDP payload that reached the public address and left it, the attacker's apart, and what else
+/// costs phones their battery.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
     pub datagrams_in: u64,
     pub bytes_in: u64,
     pub datagrams_out: u64,
     pub bytes_out: u64,
+    /// All that phones sent, whether or not it arrived.
+    pub datagrams_sent: u64,
+    /// The handshakes that phones began.
+    pub handshakes: u64,
+    /// The connection IDs that phones sent packets with.
+    pub ids_used: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -222,7 +235,11 @@ impl Results {
         }
         self.untimed_moves += other.untimed_moves;
         self.interrupted_stall.merge(&other.interrupted_stall);
+        self.every_excess.merge(&other.every_excess);
         self.slowest_handovers.merge(other.slowest_handovers);
+        self.slowest_interrupted.merge(other.slowest_interrupted);
+        self.ping.merge(&other.ping);
+        self.ping_met_fault.merge(&other.ping_met_fault);
         self.fresh_update.merge(&other.fresh_update);
         self.update_delay.merge(&other.update_delay);
         self.close.merge(&other.close);
@@ -373,6 +390,9 @@ impl Traffic {
         self.datagrams_in += other.datagrams_in;
         self.bytes_in += other.bytes_in;
         self.datagrams_out += other.datagrams_out;
+        self.datagrams_sent += other.datagrams_sent;
+        self.handshakes += other.handshakes;
+        self.ids_used += other.ids_used;
         self.bytes_out += other.bytes_out;
     }
 }

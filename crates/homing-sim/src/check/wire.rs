@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use homing_courier::protocol::CONTROL_STREAM;
 use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Connection, ConnectionId, Direction};
 
@@ -61,7 +62,9 @@ impl Judge {
             ..Note::default()
         };
         let phone = &mut self.phones[id.phone as usize];
-        phone.open(at, id.serial, self.shallow_pool);
+        self.results.traffic.datagrams_sent += 1;
+        self.results.traffic.handshakes += u64::from(phone.open(at, id.serial, self.shallow_pool));
+        let awaits_ping = phone.pings.any_unseen();
         let Some((session, handover)) = phone.watch(id.serial) else {
             return note;
         };
@@ -78,6 +81,7 @@ impl Judge {
             answers.push(None);
         }
         if handover.is_some()
+            || awaits_ping
             || !session.challenges.is_empty()
             || datagram.len() < LONGER_THAN_AN_ACK
         {
@@ -93,6 +97,7 @@ impl Judge {
                     Frame::Stream {
                         id, offset, data, ..
                     } => {
+                        note.has_ping |= awaits_ping && id == CONTROL_STREAM;
                         note.has_probe |= handover
                             .as_ref()
                             .is_some_and(|handover| handover.is_in(id, offset, data))
@@ -157,7 +162,17 @@ impl Judge {
             .iter()
             .flatten()
             .for_each(|&address| self.addresses.validate(address, id));
-        let Some((session, handover)) = self.phones[id.phone as usize].watch(id.serial) else {
+        let phone = &mut self.phones[id.phone as usize];
+        if note.has_ping
+            && !forged
+            && let Some((session, _)) = phone.watch(id.serial)
+        {
+            // Before the greeting the owner is not known, and no backend has this number.
+            let (owner, opened) = (session.owner.unwrap_or(u32::MAX), session.opened);
+            let met = balancer.is_none_or(|it| self.faults.in_the_way(it, owner, opened, at));
+            phone.pings.reached_router(note.sent, met);
+        }
+        let Some((session, handover)) = phone.watch(id.serial) else {
             return;
         };
         if note.proves[0].is_some() {

@@ -17,6 +17,7 @@ use super::network::Network;
 use super::process::{Output, Process, carry_out};
 use crate::check::Node;
 use crate::router;
+use crate::scenario::Degradation;
 
 /// Datagrams that a frozen process's sockets hold.
 const SOCKET_BUFFER: usize = 4096;
@@ -269,9 +270,17 @@ impl Fleet {
                 .network
                 .hand_over(self.clock, sender, Arrival::PortClosed(to));
         }
-        let arrival = Arrival::FromNode(address(sender), datagram);
-        self.network
-            .send(self.clock, (sender, receiver), arrival, &mut self.random);
+        let ends = [sender, receiver].map(|node| match node {
+            Node::Balancer(number) => &self.balancers[number as usize].degradations,
+            Node::Backend(number) => &self.backends[number as usize].degradations,
+        });
+        if let Some(delay) = Degradation::cross(ends.into_iter().flatten(), &mut self.random) {
+            let (arrival, ends) = (
+                Arrival::FromNode(address(sender), datagram),
+                (sender, receiver),
+            );
+            (self.network).send(self.clock, ends, delay, arrival, &mut self.random);
+        }
     }
 
     /// P4, exactly: the owner of an ID is the running worker that minted it, under a key still in use.

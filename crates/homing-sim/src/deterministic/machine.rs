@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 
 use super::process::{BackendProcess, BalancerProcess, Process};
 use crate::check::Node;
-use crate::scenario::{self, CutFrom};
+use crate::scenario::{self, CutFrom, Degradation};
 
 pub(super) const PUBLIC: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 443);
@@ -43,6 +43,7 @@ pub(super) struct Machine {
     /// How many events hold it frozen.
     pub pauses: u32,
     pub cuts: Vec<CutFrom>,
+    pub degradations: Vec<Degradation>,
     /// What has come while it is frozen.
     pub backlog: Vec<Arrival>,
     /// When its process next has work.
@@ -67,6 +68,7 @@ impl Machine {
             disk_at_time_zero: None,
             pauses: 0,
             cuts: Vec::new(),
+            degradations: Vec::new(),
             backlog: Vec::new(),
             wake: Duration::MAX,
             started: (Duration::ZERO, Time::ZERO),

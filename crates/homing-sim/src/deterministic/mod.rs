@@ -21,8 +21,8 @@ use clap::{ArgGroup, value_parser};
 use homing_quic::TransportConfig;
 
 pub use self::fleet::Traffic;
-pub use self::random::scenario_text;
-pub use self::seeds::{Sweep, sweep};
+pub use self::random::{DEGRADED, scenario_text};
+pub use self::seeds::{Sweep, failure, sweep};
 pub use self::simulation::{Settings, Simulation};
 use crate::check::Promise;
 use crate::command::Output;

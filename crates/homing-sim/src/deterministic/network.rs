@@ -33,19 +33,20 @@ impl Network {
         }
     }
 
-    /// Carries a datagram from one node to another.
+    /// Carries a datagram from one node to another, with `delay` beyond the link's own.
     pub fn send(
         &mut self,
         now: Duration,
         (from, to): (Node, Node),
+        delay: Duration,
         arrival: Arrival,
         random: &mut SmallRng,
     ) {
         let FleetLinks { rtt, loss, .. } = self.links;
         if is_balancer(from) == is_balancer(to) {
-            self.enter(now, Duration::ZERO, to, arrival);
+            self.enter(now, delay, to, arrival);
         } else if loss == 0.0 || !random.random_bool(loss) {
-            self.enter(now, rtt / 2, to, arrival);
+            self.enter(now, delay + rtt / 2, to, arrival);
         }
     }
 
@@ -106,7 +107,7 @@ mod tests {
         let (mut network, mut random) = (Network::new(links), SmallRng::seed_from_u64(1));
         for _ in 0..count {
             let arrival = Arrival::FromNode(PUBLIC, Vec::new());
-            network.send(Duration::ZERO, ends, arrival, &mut random);
+            network.send(Duration::ZERO, ends, Duration::ZERO, arrival, &mut random);
         }
         network.in_flight.keys().map(|&(at, _)| at).collect()
     }

@@ -142,8 +142,9 @@ impl Operator {
             }
             (FaultKind::Pause, _) => machine.pauses += 1,
             (FaultKind::Cut { from }, _) => machine.cuts.push(from),
+            (FaultKind::Degrade(degradation), _) => machine.degradations.push(degradation),
         }
-        if let (FaultKind::Pause | FaultKind::Cut { .. }, Some(lasts)) = (hit.kind, hit.lasts) {
+        if let (None, Some(lasts)) = (hit.disk(), hit.lasts) {
             self.plan(now + lasts, Task::End(hit));
         }
         judge.fault_began(now, hit.node, hit.fault());
@@ -184,11 +185,8 @@ impl Operator {
                 return fleet.start(hit.node);
             }
             FaultKind::Pause => machine.pauses -= 1,
-            FaultKind::Cut { from } => {
-                if let Some(index) = machine.cuts.iter().position(|&cut| cut == from) {
-                    machine.cuts.remove(index);
-                }
-            }
+            FaultKind::Cut { from } => schedule::lift(&mut machine.cuts, &from),
+            FaultKind::Degrade(it) => schedule::lift(&mut machine.degradations, &it),
         }
         judge.fault_ended(now, hit.node, hit.fault());
         fleet.changed(hit.node);

@@ -31,8 +31,15 @@ pub fn scenario_text(seed: u64, dense: bool) -> String {
     if compound {
         draw.compound_fault();
     }
+    if draw.chance(0.15) {
+        draw.text += DEGRADED;
+        draw.degrade();
+    }
     draw.text
 }
+
+/// What comes before a scenario's last event, if that degrades a node.
+pub const DEGRADED: &str = "\n# A node is up and unwell.";
 
 struct Draw {
     random: SmallRng,
@@ -237,6 +244,18 @@ impl Draw {
             let balancer = self.below(self.balancers);
             self.word("from", &format!("balancer {balancer}"));
         }
+    }
+
+    fn degrade(&mut self) {
+        self.event("degrade");
+        let (target, nodes) =
+            self.pick(&[("balancer", self.balancers), ("backend", self.backends)]);
+        self.word("target", target);
+        let first = self.below(nodes);
+        self.set("first", first);
+        self.one_of("delay", &["0ms", "20ms", "150ms", "400ms"]);
+        self.one_of("loss", &["0%", "5%", "30%"]);
+        self.one_of("for", &["500ms", "2s", "8s", "25s"]);
     }
 
     /// Faults that outlast the verdict of death together, which single draws seldom line up.

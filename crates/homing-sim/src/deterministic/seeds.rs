@@ -57,7 +57,7 @@ pub fn sweep(
 
 /// Why a random scenario's results are a failure, if they are. Besides keeping every promise, a
 /// run must finish its work, since its faults end and it has long to settle.
-pub(super) fn failure(results: &Results) -> Option<String> {
+pub fn failure(results: &Results) -> Option<String> {
     let first = |promise| {
         Some(format!(
             "{promise:?} at {:.3?}: {}",

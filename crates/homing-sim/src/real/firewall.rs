@@ -1,4 +1,4 @@
-//! Cuts, as firewall rules in a network namespace that only this run uses.
+//! Cuts and detours through the delay line, as firewall rules in a network namespace that only this run uses.
 
 use std::fs;
 use std::net::SocketAddrV4;
@@ -9,6 +9,7 @@ use homing_route::tunnel::Kind;
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{getgid, getuid};
 
+use super::delay_line;
 use super::install::finish;
 use super::layout::Layout;
 use crate::check::Node;
@@ -20,8 +21,7 @@ pub struct Firewall(());
 impl Firewall {
     /// Moves this process into a new network namespace. Call it before starting any thread.
     pub fn isolate() -> anyhow::Result<Self> {
-        const NEED: &str =
-            "a `cut` needs a network namespace: run as root, or allow user namespaces";
+        const NEED: &str = "a `cut` or a `degrade` needs a network namespace: run as root, or allow user namespaces";
         let (user, group) = (getuid(), getgid());
         if !user.is_root() {
             unshare(CloneFlags::CLONE_NEWUSER).context(NEED)?;
@@ -37,16 +37,47 @@ impl Firewall {
         Ok(Self(()))
     }
 
-    /// Replaces the cuts in force, in one step.
-    pub fn set(&self, layout: &Layout, cuts: &[(Node, CutFrom)]) -> anyhow::Result<()> {
+    /// Replaces the rules in force, in one step.
+    pub fn set(
+        &self,
+        layout: &Layout,
+        cuts: &[(Node, CutFrom)],
+        degraded: impl Iterator<Item = Node>,
+    ) -> anyhow::Result<()> {
         let mut script = String::from("flush chain ip homing cuts");
         for &(node, from) in cuts {
             for rule in rules(layout, layout.tunnel(node), from) {
                 script += &format!("; add rule ip homing cuts {rule} drop");
             }
         }
+        for rule in detours(layout, degraded) {
+            script += &format!("; add rule ip homing cuts {rule} accept");
+        }
         nft(&script)
     }
+}
+
+/// Gives what leaves the delay line its sender's port again, and sends the degraded nodes' traffic
+/// with other nodes there.
+fn detours(layout: &Layout, degraded: impl Iterator<Item = Node>) -> Vec<String> {
+    let line = delay_line::PORT;
+    let roles = [
+        (Node::Balancer(0), &layout.balancer_hosts),
+        (Node::Backend(0), &layout.backend_hosts),
+    ];
+    let [balancers, backends] = roles.map(|(node, _)| layout.tunnel(node).port());
+    let restore = roles.map(|(node, hosts)| {
+        let (first, last, port) = (hosts[0], hosts[hosts.len() - 1], layout.tunnel(node).port());
+        format!("ip saddr {first}-{last} udp sport {line} udp sport set {port}")
+    });
+    let ports = format!("{{ {balancers}, {backends} }}");
+    let divert = degraded.flat_map(|node| {
+        let ip = *layout.tunnel(node).ip();
+        ["saddr", "daddr"].map(|end| {
+            format!("ip {end} {ip} udp sport {ports} udp dport {ports} udp dport set {line}")
+        })
+    });
+    restore.into_iter().chain(divert).collect()
 }
 
 /// Packets are dropped on arrival, so that their sender sees no error.
@@ -73,5 +104,5 @@ fn rules(layout: &Layout, node: SocketAddrV4, from: CutFrom) -> [String; 2] {
 }
 
 fn nft(script: &str) -> anyhow::Result<()> {
-    finish(Command::new("nft").arg(script)).context("a `cut` needs nftables")
+    finish(Command::new("nft").arg(script)).context("a `cut` or a `degrade` needs nftables")
 }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use nix::sys::signal::Signal;
 
+use super::delay_line::DelayLine;
 use super::firewall::Firewall;
 use super::install::Install;
 use super::process::{Group, Process};
 use super::schedule::{self, Hit, Notice};
 use super::{Faults, Part, Plan};
 use crate::check::{Fault, Node};
-use crate::scenario::{CutFrom, Disk, FaultKind};
+use crate::scenario::{CutFrom, Degradation, Disk, FaultKind};
 
 pub struct Fleet<'a> {
     plan: &'a Plan,
@@ -24,6 +25,8 @@ pub struct Fleet<'a> {
     agenda: BTreeMap<(Duration, bool, usize), Step>,
     scheduled: usize,
     cuts: Vec<(Node, CutFrom)>,
+    degraded: Vec<(Node, Degradation)>,
+    delay_line: Option<DelayLine>,
     /// What has happened since the caller last emptied this.
     pub notices: Vec<Notice>,
     /// Nodes that ended when nobody had asked them to.
@@ -63,6 +66,9 @@ impl<'a> Fleet<'a> {
             agenda: BTreeMap::new(),
             scheduled: 0,
             cuts: Vec::new(),
+            degraded: Vec::new(),
+            delay_line: (firewall.map(|_| DelayLine::start(&plan.layout, plan.scenario.seed)))
+                .transpose()?,
             notices: Vec::new(),
             crashes: Vec::new(),
         };
@@ -118,7 +124,7 @@ impl<'a> Fleet<'a> {
 
     /// Keeps a copy of each disk that a fault will put back.
     pub fn snapshot_disks(&self) -> anyhow::Result<()> {
-        let old = |hit: &Hit| disk(hit) == Some(Disk::Old);
+        let old = |hit: &Hit| hit.disk() == Some(Disk::Old);
         let hits = schedule::hits(&self.plan.scenario);
         for member in &self.members {
             if hits.iter().any(|hit| hit.node == member.node && old(hit)) {
@@ -130,7 +136,7 @@ impl<'a> Fleet<'a> {
 
     /// Does all that is due.
     pub fn advance(&mut self, now: Duration) -> anyhow::Result<()> {
-        let cuts_before = self.cuts.clone();
+        let before = (self.cuts.clone(), self.degraded.clone());
         while let Some(entry) = self.agenda.first_entry()
             && entry.key().0 <= now
         {
@@ -138,11 +144,13 @@ impl<'a> Fleet<'a> {
             self.take(now, step)?;
         }
         self.collect_exits(now);
-        if self.cuts != cuts_before {
-            let Some(firewall) = self.firewall else {
-                bail!("a `cut` is made only in a run on one machine");
+        if self.cuts != before.0 || self.degraded != before.1 {
+            let (Some(firewall), Some(delay_line)) = (self.firewall, &self.delay_line) else {
+                bail!("a `cut` or a `degrade` is made only in a run on one machine");
             };
-            firewall.set(&self.plan.layout, &self.cuts)?;
+            delay_line.set(self.degraded.clone());
+            let degraded = self.degraded.iter().map(|(node, _)| *node);
+            firewall.set(&self.plan.layout, &self.cuts, degraded)?;
         }
         Ok(())
     }
@@ -175,8 +183,9 @@ impl<'a> Fleet<'a> {
                 member.process.signal(Signal::SIGSTOP);
             }
             FaultKind::Cut { from } => self.cuts.push((hit.node, from)),
+            FaultKind::Degrade(degradation) => self.degraded.push((hit.node, degradation)),
         }
-        if disk(&hit).is_some() {
+        if hit.disk().is_some() {
             let member = self.member(hit.node);
             member.kept_down += 1;
             member.ending.push(hit);
@@ -225,18 +234,15 @@ impl<'a> Fleet<'a> {
                 }
             }
             FaultKind::Pause => member.kept_paused -= 1,
-            FaultKind::Cut { from } => {
-                let place = self.cuts.iter().position(|cut| *cut == (hit.node, from));
-                self.cuts
-                    .remove(place.expect("a cut ends only after it began"));
-            }
+            FaultKind::Cut { from } => schedule::lift(&mut self.cuts, &(hit.node, from)),
+            FaultKind::Degrade(it) => schedule::lift(&mut self.degraded, &(hit.node, it)),
         }
         let member = self.member(hit.node);
         member.process.signal(match member.kept_paused {
             0 => Signal::SIGCONT,
             _ => Signal::SIGSTOP,
         });
-        let fault = disk(&hit).map_or(hit.fault(), |_| Fault::Dead);
+        let fault = hit.disk().map_or(hit.fault(), |_| Fault::Dead);
         self.tell(now, hit.node, fault, false);
         Ok(())
     }
@@ -259,14 +265,6 @@ impl<'a> Fleet<'a> {
             fault,
             began,
         });
-    }
-}
-
-/// The disk that a node comes back with, if the hit ends its process.
-fn disk(hit: &Hit) -> Option<Disk> {
-    match hit.kind {
-        FaultKind::Kill { disk } | FaultKind::Stop { disk, .. } => Some(disk),
-        FaultKind::Pause | FaultKind::Cut { .. } => None,
     }
 }
 

@@ -8,6 +8,7 @@ mod bundle;
 mod clock;
 mod conductor;
 mod cost;
+mod delay_line;
 mod edge;
 mod firewall;
 mod fleet;

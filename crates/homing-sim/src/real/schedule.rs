@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::check::{Fault, Node};
-use crate::scenario::{CutFrom, EventKind, FaultKind, Role, Scenario, Target};
+use crate::scenario::{CutFrom, Disk, EventKind, FaultKind, Role, Scenario, Target};
 
 /// One fault on one node.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,6 +37,15 @@ impl Hit {
             FaultKind::Cut {
                 from: CutFrom::Balancer(n),
             } => Fault::CutFromBalancer(n),
+            FaultKind::Degrade(_) => Fault::Degraded,
+        }
+    }
+
+    /// The disk that the node comes back with, if the hit ends its process.
+    pub fn disk(&self) -> Option<Disk> {
+        match self.kind {
+            FaultKind::Kill { disk } | FaultKind::Stop { disk, .. } => Some(disk),
+            FaultKind::Pause | FaultKind::Cut { .. } | FaultKind::Degrade(_) => None,
         }
     }
 
@@ -62,6 +71,12 @@ impl Hit {
         );
         notices
     }
+}
+
+/// Ends one of the faults in force. Another like it may overlap, and stays.
+pub fn lift<T: PartialEq>(in_force: &mut Vec<T>, fault: &T) {
+    let place = in_force.iter().position(|it| it == fault);
+    in_force.remove(place.expect("a fault ends only after it began"));
 }
 
 /// What an operator sets a node's drain to, so that it says goodbye before its supervisor kills it.

@@ -201,6 +201,7 @@ fn describe(scenario: &Scenario, event: &EventKind) -> String {
                 FaultKind::Stop { .. } => "stop",
                 FaultKind::Pause => "pause",
                 FaultKind::Cut { .. } => "cut off",
+                FaultKind::Degrade(_) => "degrade",
             };
             match fault.target {
                 Target::Config => {

@@ -61,6 +61,7 @@ pub struct Report {
     pub sessions: SessionFigures,
     pub photos: PhotoFigures,
     pub handover: HandoverFigures,
+    pub ping_ms: PingFigures,
     pub update_delay_ms: Percentiles,
     pub close_ms: Percentiles,
     pub slowest_closes: Vec<Incident>,
@@ -113,11 +114,21 @@ pub struct HandoverFigures {
     /// Moves onto a standby path.
     pub standby: HandoverClass,
     pub interrupted_ms: Percentiles,
+    /// The excess of all handovers, the interrupted ones included.
+    pub every_ms: Percentiles,
     /// Until the phone reads an update written after the move. It means little unless updates are frequent.
     pub fresh_update_ms: Percentiles,
     /// Moves that the next move or the end of the run came too soon to time.
     pub untimed: u64,
     pub slowest: Vec<Incident>,
+    pub slowest_interrupted: Vec<Incident>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PingFigures {
+    pub all: Percentiles,
+    /// Those whose first packet met a failed or degraded node.
+    pub met_fault: Percentiles,
 }
 
 #[derive(Debug, Serialize)]
@@ -220,6 +231,10 @@ impl Report {
                 unfinished: results.photos.unfinished(),
             },
             handover: HandoverFigures::new(scenario, &results),
+            ping_ms: PingFigures {
+                all: (&results.ping).into(),
+                met_fault: (&results.ping_met_fault).into(),
+            },
             update_delay_ms: (&results.update_delay).into(),
             close_ms: (&results.close).into(),
             slowest_closes: incidents(&results.slowest_closes),
@@ -262,9 +277,11 @@ impl HandoverFigures {
             mid_upload: figures(&|class| class.mid_upload),
             standby: figures(&|class| class.standby),
             interrupted_ms: (&results.interrupted_stall).into(),
+            every_ms: (&results.every_excess).into(),
             fresh_update_ms: (&results.fresh_update).into(),
             untimed: results.untimed_moves,
             slowest: incidents(&results.slowest_handovers),
+            slowest_interrupted: incidents(&results.slowest_interrupted),
         }
     }
 }

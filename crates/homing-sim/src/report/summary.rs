@@ -122,6 +122,9 @@ impl Report {
             ("Handover stall", &self.handover.all.stall_ms),
             ("Forced excess", &self.handover.all.forced_excess_ms),
             ("Interrupted stall", &self.handover.interrupted_ms),
+            ("Excess, with those", &self.handover.every_ms),
+            ("Ping", &self.ping_ms.all),
+            ("Ping at a fault", &self.ping_ms.met_fault),
             ("Update delay", &self.update_delay_ms),
             ("Photo upload", &self.photo_ms),
             ("Explicit close", &self.close_ms),
@@ -200,6 +203,8 @@ impl Report {
             .map(|(promise, first)| (format!("First violations of {promise:?}"), &first[..]))
             .collect();
         lists.push(("Slowest handovers".to_owned(), &self.handover.slowest));
+        let interrupted = &self.handover.slowest_interrupted;
+        lists.push(("Slowest interrupted handovers".to_owned(), interrupted));
         lists.push(("Slowest closes".to_owned(), &self.slowest_closes));
         lists.push(("Avoidable gaps".to_owned(), &self.avoidable_gaps));
         lists.retain(|(_, list)| !list.is_empty());

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use super::{Conditions, GroupId, MoveKind, NetworkId, Range};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -108,12 +110,32 @@ pub struct Fault {
     pub lasts: Option<Duration>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FaultKind {
     Kill { disk: Disk },
     Stop { disk: Disk, grace: Duration },
     Pause,
     Cut { from: CutFrom },
+    Degrade(Degradation),
+}
+
+/// What a node that is up and unwell does to its traffic with other nodes, each way.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Degradation {
+    pub delay: Duration,
+    /// From 0 to 1.
+    pub loss: f64,
+}
+
+impl Degradation {
+    /// The delay of a datagram that meets all of these, or `None` if one loses it.
+    pub fn cross<'a>(
+        all: impl IntoIterator<Item = &'a Self>,
+        random: &mut impl Rng,
+    ) -> Option<Duration> {
+        let cross = |it: &Self| (!random.random_bool(it.loss)).then_some(it.delay);
+        all.into_iter().map(cross).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

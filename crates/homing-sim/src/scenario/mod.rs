@@ -9,8 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use event::{
-    Attack, AttackKind, Burst, BurstKind, CutFrom, Disk, Event, EventKind, Fault, FaultKind,
-    NetworkChange, Role, Storm, Target,
+    Attack, AttackKind, Burst, BurstKind, CutFrom, Degradation, Disk, Event, EventKind, Fault,
+    FaultKind, NetworkChange, Role, Storm, Target,
 };
 pub use parse::ScenarioError;
 

@@ -176,7 +176,8 @@ impl Shard {
         let Scenario {
             duration, settle, ..
         } = *self.stage.scenario;
-        now >= duration + settle || (now >= duration && self.stage.waiting_phones == 0)
+        let has_settled = self.stage.waiting_phones == 0 && !self.stage.judge.awaits_pings();
+        now >= duration + settle || (now >= duration && has_settled)
     }
 
     /// Gives its tables their final size. In real time, growing a large one stalls every phone.

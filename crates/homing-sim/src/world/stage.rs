@@ -113,6 +113,7 @@ impl Stage {
         let mut tls = rustls::ClientConfig::clone(&config.client.tls);
         tls.resumption = Resumption::store(tickets.clone());
         let mut judge = Judge::new();
+        judge.expect_end(scenario.duration);
         judge.expect_fleet(scenario.fleet.balancers, scenario.fleet.backends);
         for hit in crate::real::schedule::hits(&scenario) {
             if let crate::scenario::FaultKind::Stop { grace, .. } = hit.kind {

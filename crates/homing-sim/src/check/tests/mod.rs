@@ -1,6 +1,7 @@
 //! Each checker passes a correct exchange, and catches a planted fault.
 
 mod run;
+mod waits;
 
 use self::run::*;
 use super::*;

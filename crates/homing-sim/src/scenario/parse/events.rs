@@ -7,8 +7,8 @@ use super::value::{
 };
 use super::{CONDITION_KEYS, MOST_ADDRESSES, MOST_NODES, conditions, group_named, network_named};
 use crate::scenario::{
-    Attack, AttackKind, Burst, BurstKind, CutFrom, Disk, Event, EventKind, Fault, FaultKind,
-    MoveKind, NetworkChange, Role, Scenario, Storm, Target,
+    Attack, AttackKind, Burst, BurstKind, CutFrom, Degradation, Disk, Event, EventKind, Fault,
+    FaultKind, MoveKind, NetworkChange, Role, Scenario, Storm, Target,
 };
 
 const COMMON_KEYS: &[&str] = &["at", "do"];
@@ -26,6 +26,7 @@ const READERS: &[(&str, Reader)] = &[
     ("stop", stop),
     ("pause", pause),
     ("cut", cut),
+    ("degrade", degrade),
     ("add", add),
     ("rotate_key", rotate_key),
 ];
@@ -240,6 +241,18 @@ fn cut(table: &Table, _: &Scenario) -> Parsed<EventKind> {
         return Err(table.mistake("from", "only a backend can be cut off from one balancer"));
     }
     fault(table, FaultKind::Cut { from })
+}
+
+fn degrade(table: &Table, _: &Scenario) -> Parsed<EventKind> {
+    table.allow(&[COMMON_KEYS, FAULT_KEYS, &["delay", "loss"]])?;
+    if target(table)? == Target::Config {
+        return Err(table.mistake("target", "only a balancer or a backend can be degraded"));
+    }
+    let degradation = Degradation {
+        delay: table.or("delay", Duration::ZERO, duration)?,
+        loss: table.or("loss", 0.0, percent)?,
+    };
+    fault(table, FaultKind::Degrade(degradation))
 }
 
 fn disk(table: &Table) -> Parsed<Disk> {

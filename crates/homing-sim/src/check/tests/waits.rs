@@ -1,0 +1,76 @@
+//! The waits under failure are timed as the scenario format says.
+
+use super::run::*;
+use crate::check::*;
+
+/// One byte of the pings' stream.
+const REPORT: &[u8] = &[0x0a, 0, 1, 0xff];
+const NEXT: SessionId = SessionId { serial: 1, ..PHONE };
+
+fn longest(all: &Distribution) -> (u64, f64) {
+    (all.count(), all.quantile_ms(1.0).round())
+}
+
+#[test]
+fn a_ping_met_a_fault_only_if_its_first_packet_did() {
+    let ping = |before: Option<(Node, Fault)>, after: Option<Node>| {
+        let mut run = Run::new();
+        if let Some((node, fault)) = before {
+            run.begin(node, fault);
+        }
+        run.judge.ping_written(run.now, 0, 0);
+        run.send(REPORT);
+        if let Some(node) = after {
+            run.wait(1).begin(node, Fault::Cut).send(REPORT);
+        }
+        run.judge.ping_acknowledged(run.now, 0, 0);
+        assert!(!run.judge.awaits_pings());
+        let results = run.results();
+        (longest(&results.ping), results.ping_met_fault.count())
+    };
+    assert_eq!(ping(None, None), ((1, 20.0), 0));
+    assert_eq!(ping(Some((OWNER, Fault::Paused)), None).1, 1);
+    assert_eq!(ping(Some((Node::Balancer(0), Fault::Degraded)), None).1, 1);
+    assert_eq!(ping(Some((Node::Balancer(1), Fault::Dead)), None).1, 0);
+    assert_eq!(ping(Some((OWNER, Fault::Stopping)), None).1, 0);
+    assert_eq!(ping(None, Some(OWNER)), ((1, 41.0), 0));
+}
+
+#[test]
+fn a_ping_that_is_never_acknowledged_waits_for_ever() {
+    let mut run = Run::new();
+    (0..3).for_each(|number| run.judge.ping_written(run.now, 0, number));
+    run.judge.ping_acknowledged(run.now, 0, 1);
+    assert!(run.judge.awaits_pings());
+    let pings = run.results().ping;
+    assert_eq!((longest(&pings), pings.quantile_ms(0.6)), ((3, 1e9), 0.0));
+}
+
+#[test]
+fn an_interrupted_stall_runs_until_an_echo_on_the_next_session() {
+    let stall = |echoed: bool| {
+        let mut run = Run::new();
+        run.move_away().begin(OWNER, Fault::Dead).send(PROBE);
+        run.end(Ending::Reset).wait(480);
+        run.judge.session_started(run.now, NEXT, 4);
+        run.judge.probe_resent(NEXT, 1 << 32);
+        run.wait(40);
+        if echoed {
+            run.judge.probe_echoed(run.now, NEXT, 1 << 32);
+        }
+        let results = run.wait(1000).results();
+        [&results.interrupted_stall, &results.every_excess].map(longest)
+    };
+    assert_eq!(stall(true), [(1, 540.0), (1, 500.0)]);
+    assert_eq!(stall(false), [(1, 1e9); 2]);
+}
+
+#[test]
+fn every_handover_counts_but_one_on_a_network_that_loses_everything() {
+    let counted = |why| {
+        let mut run = Run::new();
+        run.move_away().lose(why).hand_over(500, 0);
+        run.results().every_excess.count()
+    };
+    assert_eq!([Loss::Random, Loss::Blackout].map(counted), [1, 0]);
+}
