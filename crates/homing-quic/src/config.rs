@@ -80,6 +80,9 @@ pub struct ServerConfig {
     pub max_handshakes: usize,
     /// Past this many handshakes from unproven addresses, a new one gets a Retry. 0 means always.
     pub retry_above: usize,
+    /// The bytes that a worker's sessions may hold in their buffers. Past half of it uploads wait,
+    /// and past all of it the sessions that hold most are closed. See also `Account`.
+    pub memory: usize,
 }
 
 #[cfg(feature = "server")]
@@ -91,6 +94,7 @@ impl ServerConfig {
             max_sessions: 250_000,
             max_handshakes: 4096,
             retry_above: 256,
+            memory: 256 << 20,
         }
     }
 }

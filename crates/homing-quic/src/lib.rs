@@ -33,7 +33,9 @@ mod wire;
 
 pub use compact_keys::provider;
 pub use config::*;
-pub use connection::Connection;
+#[cfg(feature = "server")]
+pub use connection::Account;
+pub use connection::{Connection, Load};
 pub use dialer::Dialer;
 pub use error::*;
 pub use event::*;

@@ -7,7 +7,7 @@ use rustls::{HandshakeKind, Side};
 
 use super::idle::Idle;
 use super::{Connection, Identity};
-use crate::handshake::{Handshake, HandshakeIds, id_limit, local_parameters};
+use crate::handshake::{Handshake, HandshakeIds, head_start, id_limit, local_parameters};
 use crate::ids::{IssuedIds, PeerIds};
 use crate::paths::{ClientPaths, Gate, Paths, SessionKey};
 use crate::protection::initial_keys;
@@ -130,6 +130,9 @@ impl Connection {
             ping_owed: false,
             handshake_done: None,
             drain: super::Drain::new(),
+            load: Default::default(),
+            #[cfg(feature = "server")]
+            holdings: Default::default(),
             next_skipped_number: 32 + key.hash("first skip") % 256,
             moves: 0,
             bytes_received: 0,
@@ -215,6 +218,9 @@ impl Connection {
         self.homing = peer.homing && self.config.extensions;
         self.drain.set_peer_revision(peer.homing_revision);
         self.streams.set_peer_limits(peer);
+        let head_start = peer.head_start.min(head_start(&self.config).into());
+        self.streams.set_head_start(head_start as u32);
+        self.load.is_understood = head_start > 0;
         self.recovery.set_peer_limits(peer, &self.config);
         self.idle
             .set_peer_timeout(peer.idle_timeout_ms.saturating_mul(1000));

@@ -5,7 +5,10 @@ mod drain;
 mod establish;
 #[cfg(all(test, feature = "server"))]
 mod forge;
+#[cfg(feature = "server")]
+mod holdings;
 mod idle;
+mod load;
 mod long_packets;
 mod migration;
 mod packet_writer;
@@ -23,7 +26,10 @@ use rustls::pki_types::CertificateDer;
 
 use self::closing::Closing;
 use self::drain::Drain;
+#[cfg(feature = "server")]
+pub use self::holdings::Account;
 use self::idle::Idle;
+pub use self::load::Load;
 use crate::Time;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
@@ -58,13 +64,16 @@ pub struct Connection {
     gate: Gate,
     pub(crate) issued_ids: IssuedIds,
     peer_ids: PeerIds,
-    streams: Streams,
+    pub(crate) streams: Streams,
     idle: Idle,
     closing: Option<Box<Closing>>,
     /// The next packet on the active path must be ack-eliciting and non-probing.
     ping_owed: bool,
     handshake_done: Option<Delivery>,
     drain: Drain,
+    load: load::LoadNews,
+    #[cfg(feature = "server")]
+    holdings: holdings::Holdings,
     next_skipped_number: u64,
     moves: u32,
     bytes_received: u64,

@@ -294,7 +294,11 @@ impl Connection {
             Frame::Drain | Frame::DrainNotice { .. } if !self.homing => {
                 return Err(ErrorCode::FRAME_ENCODING_ERROR.because("an unknown frame"));
             }
+            Frame::Load(_) if !self.load.is_understood => {
+                return Err(ErrorCode::FRAME_ENCODING_ERROR.because("an unknown frame"));
+            }
             Frame::HandshakeDone
+            | Frame::Load(_)
             | Frame::NewToken(_)
             | Frame::Drain
             | Frame::DrainNotice { .. }
@@ -304,6 +308,7 @@ impl Connection {
             }
             Frame::HandshakeDone => self.confirm(now),
             Frame::PathResponse(data) => self.on_receipt(|sent| sent.challenge == Some(data)),
+            Frame::Load(load) => self.load.set(now, load),
             Frame::Drain => self.on_asked_to_move(),
             Frame::DrainNotice { millis } => self.drain.on_notice(now, millis),
             Frame::NewConnectionId {

@@ -8,7 +8,7 @@ use crate::recovery::{Delivery, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::wire::varint::Writer;
-use crate::{MAX_DATAGRAM, Route, Space, Time, Transmit};
+use crate::{Load, MAX_DATAGRAM, Route, Space, Time, Transmit};
 
 /// Bulk bytes risked on a path that has not answered. More would queue ahead of the response that
 /// the server is waiting for.
@@ -48,6 +48,7 @@ impl Connection {
             return Some(copy);
         }
         self.prepare_keys(now);
+        self.streams.set_busy(self.fleet_load(now) > Load::Normal);
         if self.closing.is_some() {
             return self.transmit_close(now, buffer);
         }
@@ -128,6 +129,9 @@ impl Connection {
                 let contents = session.fill(now, out, plan, &probe, source);
                 if follows_up && out.len() == start {
                     out.try_varints(&[kind::PADDING]);
+                }
+                if out.len() > start && session.paths.is_server() {
+                    session.load.write_frame(now, out);
                 }
                 repeated |= plan.small
                     && has_stream_data(&contents.frames)

@@ -24,6 +24,12 @@ impl CryptoStream {
         self.incoming.insert(offset, data)
     }
 
+    /// What the peer's bytes take, here and in TLS.
+    #[cfg(feature = "server")]
+    pub fn received_bytes(&self) -> usize {
+        self.incoming.allocated() + self.incoming.read_offset() as usize
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.outgoing.has_lost() || self.outgoing.unsent() > 0
     }

@@ -10,7 +10,7 @@ pub(crate) use self::crypto_stream::CryptoStream;
 use crate::held_keys::Twins;
 use crate::protection::{DataKeys, initial_keys};
 use crate::recovery::PacketSpace;
-use crate::streams::Windows;
+use crate::streams::{HEAD_START, Windows};
 use crate::time::micros;
 use crate::wire::parameters::Parameters;
 use crate::{ConnectionId, ErrorCode, Space, Time, TransportConfig, TransportError};
@@ -60,6 +60,11 @@ pub(crate) fn id_limit(side: Side, config: &TransportConfig) -> u32 {
     }
 }
 
+/// What this end offers as an upload's head start. With 0 it offers nothing, nor the LOAD frame.
+pub(crate) fn head_start(config: &TransportConfig) -> u32 {
+    HEAD_START.min(config.stream_window) * u32::from(config.extensions)
+}
+
 pub(crate) fn local_parameters(
     side: Side,
     config: &TransportConfig,
@@ -78,6 +83,7 @@ pub(crate) fn local_parameters(
         id_limit: id_limit(side, config).into(),
         homing: config.extensions,
         homing_revision: config.extensions.into(),
+        head_start: head_start(config).into(),
         initial_source_id: Some(id),
         ..Parameters::default()
     }

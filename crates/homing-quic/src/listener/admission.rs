@@ -134,7 +134,7 @@ impl<I: IdIssuer> Listener<I> {
             None => self.unproven += 1,
         }
         self.slots
-            .insert(Slot::new(session, serial, name, retry.is_some()));
+            .insert(Slot::new(now, session, serial, name, retry.is_some()));
         Ok(Some(key))
     }
 

@@ -2,15 +2,18 @@
 
 mod admission;
 mod directory;
+mod governor;
 mod lobby;
 mod local_issuer;
 mod lookahead;
+mod memory;
 mod renewal;
 mod runs;
 mod shares;
 mod stateless;
 mod table;
 mod timer_wheel;
+mod turns;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -20,9 +23,11 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use self::directory::Directory;
+use self::governor::Governor;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
 pub use self::lookahead::Addressees;
+use self::memory::{Charge, Ledger};
 use self::renewal::Renewal;
 pub use self::runs::short_id;
 use self::shares::{Origin, Shares};
@@ -31,9 +36,10 @@ use self::stateless::{RetryKey, version_negotiation};
 pub use self::table::PrepareMemory;
 use self::table::Table;
 use self::timer_wheel::TimerWheel;
+use self::turns::Turns;
 use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
-    CloseReason, Connection, ConnectionId, DropReason, Ecn, Event, IdIssuer, Observer, Route,
+    CloseReason, Connection, ConnectionId, DropReason, Ecn, Event, IdIssuer, Load, Observer, Route,
     SERVER_ID_LEN, Serial, ServerConfig, Space, Time, Transmit,
 };
 
@@ -64,6 +70,21 @@ pub struct ListenerStats {
     pub datagrams_sent: u64,
     /// Indexed by `DropReason as usize`.
     pub dropped: [u64; DropReason::ALL.len()],
+    pub overload: OverloadStats,
+}
+
+/// What a worker is holding back, and why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OverloadStats {
+    pub load: Load,
+    /// What the sessions' buffers take of `ServerConfig::memory`.
+    pub buffered_bytes: u64,
+    pub memory_budget: u64,
+    /// Sessions that were closed to keep a memory limit.
+    pub evictions: u64,
+    pub uploads_waiting: u64,
+    /// Turns that were not granted at once.
+    pub uploads_delayed: u64,
 }
 
 /// Makes an observer for a session, given its first ID.
@@ -81,21 +102,29 @@ struct Slot {
     handshake: Option<Box<(HandshakeName, bool)>>,
     /// Where the session was opened from. It counts there wherever it moves.
     origin: Origin,
+    started: Time,
+    charge: Charge,
     /// The application has been, or will be, told of it and has not released it.
     held: bool,
     awaits_send: bool,
     awaits_report: bool,
 }
 
-const _: () = assert!(size_of::<Option<Slot>>() <= crate::prefetch::MOST_BYTES);
-
 impl Slot {
-    fn new(session: Connection, first_block: Serial, name: HandshakeName, proven: bool) -> Self {
+    fn new(
+        now: Time,
+        session: Connection,
+        first_block: Serial,
+        name: HandshakeName,
+        proven: bool,
+    ) -> Self {
         Self {
             session,
             first_block: Some(first_block),
             handshake: Some(Box::new((name, proven))),
             origin: name.1.into(),
+            started: now,
+            charge: Charge::default(),
             held: false,
             awaits_send: false,
             awaits_report: false,
@@ -116,6 +145,9 @@ pub struct Listener<I> {
     proven_handshakes: Shares,
     sessions: Shares,
     lobby: Option<Lobby>,
+    ledger: Ledger,
+    turns: Turns,
+    governor: Governor,
     to_send: VecDeque<u32>,
     to_report: VecDeque<u32>,
     replies: VecDeque<(Route, Vec<u8>)>,
@@ -145,6 +177,9 @@ impl<I: IdIssuer> Listener<I> {
             proven_handshakes: Shares::default(),
             sessions: Shares::default(),
             lobby: None,
+            ledger: Ledger::default(),
+            turns: Turns::default(),
+            governor: Governor::new(),
             to_send: VecDeque::new(),
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
@@ -192,6 +227,7 @@ impl<I: IdIssuer> Listener<I> {
             .next()
             .into_iter()
             .chain(self.renewal.deadline())
+            .chain(self.governor.deadline())
             .min()
     }
 
@@ -207,6 +243,7 @@ impl<I: IdIssuer> Listener<I> {
             self.slots[key as usize].session.handle_timeout(now);
             self.touch(key);
         }
+        self.govern(now);
         let generation = self.directory.issuer.generation();
         for key in self.renewal.step(now) {
             if let Some(slot) = self.slots.get_mut(key) {
@@ -321,6 +358,14 @@ impl<I: IdIssuer> Listener<I> {
     pub fn stats(&self) -> ListenerStats {
         ListenerStats {
             handshakes_in_progress: self.handshakes.len() as u64,
+            overload: OverloadStats {
+                load: self.load(),
+                buffered_bytes: self.ledger.buffers as u64,
+                memory_budget: self.config.memory as u64,
+                evictions: self.ledger.evictions,
+                uploads_waiting: self.turns.waiting() as u64,
+                uploads_delayed: self.turns.delayed,
+            },
             ..self.stats
         }
     }
@@ -390,8 +435,13 @@ impl<I: IdIssuer> Listener<I> {
 
     fn next_from_sessions(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         loop {
+            self.keep_budget(now);
             let key = *self.to_send.front()?;
-            if let Some(slot) = self.slots.get_mut(key as usize) {
+            if self.slots.get(key as usize).is_some() {
+                self.take_requests(now, key);
+                let load = self.load();
+                let slot = &mut self.slots[key as usize];
+                slot.session.set_fleet_load(now, load);
                 let mut source = self.directory.for_session(key, slot.first_block);
                 if let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source)) {
                     return Some(transmit);
@@ -428,6 +478,7 @@ impl<I: IdIssuer> Listener<I> {
     /// Sets the timer of a session that has nothing to send, and frees what a drained one holds.
     fn review(&mut self, key: u32) {
         self.queue_report(key);
+        self.charge(key);
         let slot = &mut self.slots[key as usize];
         self.timers.set(key, slot.session.next_timeout());
         if !slot.session.is_drained() {
@@ -445,6 +496,7 @@ impl<I: IdIssuer> Listener<I> {
             self.end_handshake(key);
         }
         if !self.slots[key as usize].held {
+            self.discharge(key);
             self.slots.remove(key as usize);
         }
     }

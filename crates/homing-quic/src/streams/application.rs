@@ -2,6 +2,7 @@
 
 use super::receive::ReceiveState;
 use super::send::SendState;
+use super::uploads::Turn;
 use super::{Dir, StreamId, Streams};
 use crate::recovery::Delivery;
 use crate::wire::varint::VARINT_MAX;
@@ -108,6 +109,10 @@ impl Streams {
         receive.credit.release(len);
         self.receive_credit.release(len);
         self.control_pending |= receive.announcement().is_some();
+        if receive.credit.awaits_raise() && self.table[index].turn == Turn::Granted {
+            self.table[index].turn = Turn::Wanted;
+            self.turns_wanted = true;
+        }
     }
 
     pub fn stop(&mut self, id: StreamId, code: u64) {

@@ -7,7 +7,11 @@ pub(super) struct Credit {
     used: u64,
     released: u64,
     window: u32,
+    /// The peer may go this far without having been told.
+    tolerated: u32,
     announce: bool,
+    /// Only `raise` moves the limit.
+    is_frozen: bool,
 }
 
 impl Credit {
@@ -17,7 +21,9 @@ impl Credit {
             used: 0,
             released: 0,
             window,
+            tolerated: 0,
             announce: false,
+            is_frozen: false,
         }
     }
 
@@ -37,23 +43,60 @@ impl Credit {
 
     /// False if that passes the limit.
     pub fn spend(&mut self, amount: u64) -> bool {
-        if amount > self.limit - self.used {
+        if amount > self.limit.max(self.tolerated.into()) - self.used {
             return false;
         }
         self.used += amount;
+        self.limit = self.limit.max(self.used);
         self.release(0);
         true
     }
 
-    /// Raises the limit once that would at least double what the peer has left.
+    pub fn tolerate(&mut self, limit: u32) {
+        self.tolerated = limit;
+    }
+
+    /// How much the peer could make this end hold under the present limit.
+    #[cfg(feature = "server")]
+    pub fn outstanding(&self) -> u32 {
+        (self.limit - self.released).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.is_frozen
+    }
+
+    pub fn freeze(&mut self) {
+        self.is_frozen = true;
+    }
+
     pub fn release(&mut self, amount: u64) {
         self.released += amount;
-        let gain = (self.released + u64::from(self.window)).saturating_sub(self.limit);
-        // A single stream is worth a frame; a few bytes are not.
-        if gain > u64::from(self.window) >> 10 && gain >= self.limit - self.used {
-            self.limit += gain;
-            self.announce = true;
+        if !self.is_frozen && self.is_worth_raising() {
+            self.raise();
         }
+    }
+
+    /// The limit would have risen if it were not frozen.
+    pub fn awaits_raise(&self) -> bool {
+        self.is_frozen && self.is_worth_raising()
+    }
+
+    /// Puts the limit a window ahead of what was released, and announces it.
+    pub fn raise(&mut self) {
+        self.limit += self.gain();
+        self.announce = true;
+    }
+
+    fn gain(&self) -> u64 {
+        (self.released + u64::from(self.window)).saturating_sub(self.limit)
+    }
+
+    /// A raise is due once it would at least double what the peer has left.
+    fn is_worth_raising(&self) -> bool {
+        let (gain, left) = (self.gain(), self.limit - self.used);
+        // A single stream is worth a frame; a few bytes are not.
+        gain > u64::from(self.window) >> 10 && gain >= left
     }
 
     pub fn announcement(&self) -> Option<u64> {

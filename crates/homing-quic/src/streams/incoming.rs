@@ -2,6 +2,7 @@
 
 use super::receive::ReceiveState;
 use super::send::SendState;
+use super::uploads::Turn;
 use super::{Dir, StreamId, Streams};
 use crate::frame::Frame;
 use crate::{ErrorCode, Event, TransportError};
@@ -27,7 +28,8 @@ impl Streams {
         };
         let receive = &mut self.table[index].receive;
         receive.on_data(offset, pieces, fin, &mut self.receive_credit)?;
-        if receive.state == ReceiveState::Open && !receive.size_known {
+        let is_lending = !(self.is_server && self.is_busy);
+        if receive.state == ReceiveState::Open && !receive.size_known && is_lending {
             self.windows.lend(&mut receive.credit);
         }
         self.review(index);
@@ -68,7 +70,12 @@ impl Streams {
                     .receive
                     .on_reset(code, final_size, &mut self.receive_credit)?;
             }
-            Frame::MaxStreamData { limit, .. } => stream.send.limit = stream.send.limit.max(limit),
+            Frame::MaxStreamData { limit, .. } => {
+                stream.send.limit = stream.send.limit.max(limit);
+                if stream.turn == Turn::Wanted && !self.is_server {
+                    (stream.turn, stream.send.held) = (Turn::Granted, false);
+                }
+            }
             Frame::StopSending { code, .. } if stream.send.is_live() => {
                 stream.send.stopped = stream.send.state == SendState::Open;
                 stream.send.reset(code);

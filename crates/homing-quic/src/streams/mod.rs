@@ -10,6 +10,7 @@ mod receive;
 pub(crate) mod receive_buffer;
 mod send;
 pub(crate) mod send_buffer;
+mod uploads;
 mod windows;
 
 use smallvec::SmallVec;
@@ -18,6 +19,8 @@ use self::credit::Credit;
 pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
+pub(crate) use self::uploads::HEAD_START;
+use self::uploads::Turn;
 pub(crate) use self::windows::Windows;
 use crate::TransportConfig;
 use crate::event_queue::EventQueue;
@@ -44,6 +47,12 @@ pub(crate) struct Streams {
     their_stream_limit: u64,
     windows: Windows,
     send_buffer: u32,
+    /// What a client's upload may send before its first turn.
+    head_start: u32,
+    /// The server is holding uploads back.
+    is_busy: bool,
+    /// Some upload may want a turn.
+    turns_wanted: bool,
     pub events: EventQueue,
 }
 
@@ -52,6 +61,7 @@ struct Stream {
     id: StreamId,
     send: SendHalf,
     receive: ReceiveHalf,
+    turn: Turn,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +98,9 @@ impl Streams {
             their_stream_limit: 0,
             windows: Windows::new(config),
             send_buffer: config.send_buffer.max(1),
+            head_start: 0,
+            is_busy: false,
+            turns_wanted: false,
             events: EventQueue::default(),
         }
     }
@@ -99,6 +112,27 @@ impl Streams {
         (bidi.limit, bidi.first_send_limit) =
             (peer.max_streams_bidi, peer.max_stream_data_bidi_remote);
         (uni.limit, uni.first_send_limit) = (peer.max_streams_uni, peer.max_stream_data_uni);
+    }
+
+    /// Both ends have offered `bytes` or more.
+    pub fn set_head_start(&mut self, bytes: u32) {
+        self.head_start = bytes;
+    }
+
+    /// The memory that its buffers and its table take.
+    #[cfg(feature = "server")]
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        let each = |it: &Stream| it.receive.buffer.allocated() + it.send.buffer.allocated();
+        self.table.iter().map(each).sum::<usize>() + self.table.capacity() * size_of::<Stream>()
+    }
+
+    /// Drops what was received and not read. Call it only on a closed session.
+    #[cfg(feature = "server")]
+    pub fn discard_received(&mut self) {
+        for stream in &mut self.table {
+            stream.receive.discard();
+        }
     }
 
     pub fn prefetch(&self) {
@@ -144,11 +178,15 @@ impl Streams {
         if self.table.len() < 8 {
             self.table.reserve_exact(1);
         }
-        let stream = Stream {
+        let mut stream = Stream {
             id,
             send: SendHalf::new(send_limit),
             receive: ReceiveHalf::new(window),
+            turn: Turn::NotAnUpload,
         };
+        if self.is_server {
+            stream.receive.credit.tolerate(self.head_start);
+        }
         self.table
             .insert(self.table.partition_point(|other| other.id < id), stream);
     }
@@ -159,7 +197,9 @@ impl Streams {
             .send
             .writer_waiting
             .then(|| self.room(index));
-        let Stream { id, send, receive } = &mut self.table[index];
+        let Stream {
+            id, send, receive, ..
+        } = &mut self.table[index];
         if receive.reader_waiting && receive.has_news() {
             receive.reader_waiting = false;
             self.events.push(crate::Event::Readable(*id));

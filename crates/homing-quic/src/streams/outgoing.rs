@@ -138,7 +138,10 @@ impl Streams {
         if !self.control_pending {
             return;
         }
-        for Stream { id, send, receive } in &mut self.table {
+        for Stream {
+            id, send, receive, ..
+        } in &mut self.table
+        {
             if let Some(limit) = receive.announcement() {
                 let fit = put(
                     &[kind::MAX_STREAM_DATA, id.0, limit],

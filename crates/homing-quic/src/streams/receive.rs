@@ -95,6 +95,20 @@ impl ReceiveHalf {
         };
     }
 
+    /// Whether bytes are still to come. The last may have overtaken others, which come unasked.
+    #[cfg(feature = "server")]
+    pub fn is_arriving(&self) -> bool {
+        self.state == ReceiveState::Open && !self.size_known
+    }
+
+    /// Drops the unread bytes of a closed session, whose reader then learns of the close.
+    #[cfg(feature = "server")]
+    pub fn discard(&mut self) {
+        if let ReceiveState::Open | ReceiveState::Reset = self.state {
+            *self = Self::new(Some(0));
+        }
+    }
+
     pub fn is_at_end(&self) -> bool {
         self.size_known && self.buffer.read_offset() == self.credit.used()
     }

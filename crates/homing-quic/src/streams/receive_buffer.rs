@@ -18,6 +18,9 @@ const ZEROS_PER_BYTE: u64 = 16;
 /// What a frame counts for beyond its data. It keeps the frames set aside smaller than their gap.
 const FRAME_BYTES: u64 = 8;
 
+/// What a frame that is set aside takes beyond its data: its entry, and the allocator's share.
+const ASIDE_OVERHEAD: usize = 80;
+
 /// Callers bound how far ahead of the reader data may lie.
 #[derive(Debug, Default)]
 pub(crate) struct ReceiveBuffer {
@@ -37,6 +40,8 @@ pub(crate) struct ReceiveBuffer {
 struct Aside {
     frames: BinaryHeap<Reverse<(u64, Box<[u8]>)>>,
     paid: u64,
+    /// No less than the memory that the frames take.
+    allocated: usize,
 }
 
 impl ReceiveBuffer {
@@ -59,6 +64,7 @@ impl ReceiveBuffer {
             let aside = self.aside.get_or_insert_default();
             aside.frames.push(Reverse((offset, data.into())));
             aside.paid += worth;
+            aside.allocated += data.len() + ASIDE_OVERHEAD;
         }
         let Some(mut aside) = self.aside.take() else {
             return Ok(());
@@ -111,6 +117,12 @@ impl ReceiveBuffer {
             return Err(ErrorCode::PROTOCOL_VIOLATION.because("too many gaps in a stream"));
         }
         Ok(())
+    }
+
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        let aside = self.aside.as_ref().map_or(0, |aside| aside.allocated);
+        self.bytes.capacity() + size_of_val(&*self.later) + aside
     }
 
     pub fn read_offset(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::StreamId;
 use super::send_buffer::SendBuffer;
+use super::uploads::OPENING;
 use crate::recovery::{Delivery, Fate, SentFrame};
 use crate::wire::frame::kind;
 use crate::wire::varint::{Writer, varint_len};
@@ -34,6 +35,8 @@ pub(super) struct SendHalf {
     pub announce: bool,
     pub priority: i8,
     pub queued: bool,
+    /// It is an upload that may send only its opening for now.
+    pub held: bool,
     pub writer_waiting: bool,
     /// The writer wants to hear of the next acknowledgement.
     pub watched: bool,
@@ -55,6 +58,7 @@ impl SendHalf {
             announce: false,
             priority: 0,
             queued: false,
+            held: false,
             writer_waiting: false,
             watched: false,
         }
@@ -146,7 +150,8 @@ impl SendHalf {
     }
 
     fn credit(&self) -> u64 {
-        self.limit - self.buffer.outstanding().end
+        let limit = self.limit.min(if self.held { OPENING } else { u64::MAX });
+        limit.saturating_sub(self.buffer.outstanding().end)
     }
 
     fn encode(&self, id: StreamId, range: Range<u64>, fin: bool, out: &mut Writer<'_>) {

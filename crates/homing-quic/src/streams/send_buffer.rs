@@ -36,6 +36,11 @@ impl SendBuffer {
         self.bytes.len()
     }
 
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        self.bytes.capacity() + size_of_val(&*self.acked) + size_of_val(&*self.lost)
+    }
+
     pub fn end(&self) -> u64 {
         self.base + self.bytes.len() as u64
     }

@@ -46,10 +46,20 @@ impl Windows {
         let window = stream.window();
         let wanted = window.saturating_mul(GROWTH).min(self.largest);
         let loan = self.unlent.min(wanted - window);
-        if loan > 0 && stream.used() > u64::from(window / 2) {
+        if loan > 0 && !stream.is_frozen() && stream.used() > u64::from(window / 2) {
             self.unlent -= loan;
             stream.set_window(window + loan);
         }
+    }
+
+    /// Gives an upload a window of up to `most`, which may be less than it has borrowed.
+    #[cfg(feature = "server")]
+    pub(super) fn resize(&mut self, stream: &mut Credit, most: u32) {
+        let available = stream.window() + self.unlent;
+        let window = (most.min(self.largest).min(available)).max(stream.outstanding());
+        let window = window.clamp(self.reserve, available);
+        self.unlent = available - window;
+        stream.set_window(window);
     }
 
     /// For a stream that will hold no more bytes.

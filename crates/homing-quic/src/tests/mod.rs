@@ -10,6 +10,7 @@ mod hostile_peer;
 mod id_pools;
 mod lobby;
 mod moves;
+mod overload;
 mod random;
 mod recovery;
 mod runs;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::varint::{Reader, VARINT_MAX};
-use crate::{ConnectionId, Dir, ErrorCode, ResetToken, StreamId, TransportError};
+use crate::{ConnectionId, Dir, ErrorCode, Load, ResetToken, StreamId, TransportError};
 
 /// Frame types.
 pub(crate) mod kind {
@@ -39,6 +39,8 @@ pub(crate) mod kind {
     pub const DRAIN: u64 = 0x3d48;
     /// Homing's own, from revision 1.
     pub const DRAIN_NOTICE: u64 = 0x3d4f;
+    /// Homing's own; sent only to a client that offered a head start for uploads.
+    pub const LOAD: u64 = 0x3d50;
 }
 
 /// The most streams of one kind that a session can ever have (RFC 9000 §4.6).
@@ -109,6 +111,8 @@ pub enum Frame<'a> {
     DrainNotice {
         millis: u64,
     },
+    /// What the server is holding back.
+    Load(Load),
 }
 
 impl Frame<'_> {
@@ -125,7 +129,10 @@ impl Frame<'_> {
 
     /// RFC 9002 §2.
     pub fn is_ack_eliciting(&self) -> bool {
-        !matches!(self, Self::Padding | Self::Ack(_) | Self::Close { .. })
+        !matches!(
+            self,
+            Self::Padding | Self::Ack(_) | Self::Close { .. } | Self::Load(_)
+        )
     }
 }
 
@@ -297,6 +304,7 @@ fn parse<'a>(r: &mut Reader<'a>) -> Option<Frame<'a>> {
         }
         HANDSHAKE_DONE => Frame::HandshakeDone,
         DRAIN => Frame::Drain,
+        LOAD => Frame::Load(Load::from_code(r.varint()?)),
         DRAIN_NOTICE => Frame::DrainNotice {
             millis: r.varint()?,
         },

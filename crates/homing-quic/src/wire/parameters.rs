@@ -17,6 +17,9 @@ const HOMING_REVISION: u64 = 0x3d48_4f4e;
 /// Empty. The client is replacing a session that is about to end, and cannot afford a timeout.
 const URGENT: u64 = 0x3d48_4f4f;
 
+/// An integer: the bytes that an upload may send before its first turn. Its sender knows LOAD.
+const HEAD_START: u64 = 0x3d48_4f50;
+
 /// What one end declares in its handshake.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parameters {
@@ -35,6 +38,7 @@ pub struct Parameters {
     pub homing: bool,
     pub homing_revision: u64,
     pub urgent: bool,
+    pub head_start: u64,
     pub initial_source_id: Option<ConnectionId>,
     pub original_destination_id: Option<ConnectionId>,
     pub retry_source_id: Option<ConnectionId>,
@@ -60,6 +64,7 @@ impl Default for Parameters {
             homing: false,
             homing_revision: 0,
             urgent: false,
+            head_start: 0,
             initial_source_id: None,
             original_destination_id: None,
             retry_source_id: None,
@@ -112,7 +117,7 @@ impl Parameters {
         buffer[..len].to_vec()
     }
 
-    fn integers(&mut self) -> [(u64, &mut u64); 12] {
+    fn integers(&mut self) -> [(u64, &mut u64); 13] {
         [
             (0x01, &mut self.idle_timeout_ms),
             (0x03, &mut self.max_udp_payload),
@@ -126,6 +131,7 @@ impl Parameters {
             (0x0b, &mut self.max_ack_delay_ms),
             (0x0e, &mut self.id_limit),
             (HOMING_REVISION, &mut self.homing_revision),
+            (HEAD_START, &mut self.head_start),
         ]
     }
 

@@ -1,0 +1,77 @@
+//! The memory that a server's session holds, and whose it is.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use super::Connection;
+use crate::{ErrorCode, Time};
+
+/// A handshake's buffers count only past this, which no ordinary one reaches.
+const ORDINARY_HANDSHAKE: usize = 24 << 10;
+
+/// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Account {
+    /// The session answers for itself.
+    #[default]
+    Own,
+    /// The peer has yet to say who it is. All strangers share one small budget.
+    Stranger,
+    /// A hash of the peer's proven name.
+    Named(u64),
+}
+
+impl Account {
+    pub fn named(name: &[u8]) -> Self {
+        let mut hasher = DefaultHasher::new();
+        name.hash(&mut hasher);
+        Self::Named(hasher.finish())
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Holdings {
+    account: Account,
+    application_bytes: u32,
+}
+
+impl Connection {
+    /// Server: says who answers for this session from now on.
+    pub fn set_account(&mut self, account: Account) {
+        self.holdings.account = account;
+    }
+
+    /// Server: counts what the application holds for this session in the worker's budget.
+    pub fn set_application_bytes(&mut self, bytes: usize) {
+        self.holdings.application_bytes = bytes.try_into().unwrap_or(u32::MAX);
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        if self.confirmed {
+            self.holdings.account
+        } else {
+            Account::Stranger
+        }
+    }
+
+    /// The bytes in every buffer that the peer can make grow.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        let crypto = self.handshake.iter().flat_map(|it| &it.crypto);
+        let crypto: usize = crypto.map(|stream| stream.received_bytes()).sum();
+        self.streams.buffered_bytes()
+            + crypto.saturating_sub(ORDINARY_HANDSHAKE)
+            + self.holdings.application_bytes as usize
+    }
+
+    /// Closes the session and drops what it holds, read or not.
+    pub(crate) fn evict(&mut self, now: Time) {
+        let error = ErrorCode::CONNECTION_REFUSED.because("over the server's memory budget");
+        if self.confirmed {
+            self.fail(now, error);
+        } else {
+            self.abandon(now, crate::CloseReason::Transport(error));
+        }
+        self.handshake = None;
+        self.holdings.application_bytes = 0;
+        self.streams.discard_received();
+    }
+}

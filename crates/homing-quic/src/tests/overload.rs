@@ -1,0 +1,284 @@
+//! A worker's memory budget, and the turns that uploads take.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::world::*;
+use crate::*;
+
+const MEMORY: usize = 16 << 20;
+
+/// Many phones and one listener, with no delay or loss between them.
+struct Crowd {
+    now: Time,
+    listener: Listener<LocalIssuer>,
+    phones: Vec<(Connection, Option<SessionId>)>,
+    most_buffered: u64,
+}
+
+impl Crowd {
+    fn new() -> Self {
+        let config = ServerConfig {
+            memory: MEMORY,
+            ..ServerConfig::new(tls::server(1))
+        };
+        let now = Time::from_micros(1_000_000);
+        Self {
+            now,
+            listener: Listener::new(now, config, LocalIssuer::new([1; 32]), [2; 32]),
+            phones: Vec::new(),
+            most_buffered: 0,
+        }
+    }
+
+    fn join(&mut self, account: Account) -> usize {
+        self.join_with(account, TransportConfig::default())
+    }
+
+    fn join_with(&mut self, account: Account, transport: TransportConfig) -> usize {
+        let config = ClientConfig {
+            transport: Arc::new(transport),
+            ..Setup::new(0).client_config()
+        };
+        let phone = self.phones.len();
+        let seed = std::array::from_fn(|at| phone.to_le_bytes()[at % 8]);
+        let session = Connection::connect(self.now, &config, 0, seed).unwrap();
+        self.phones.push((session, None));
+        self.run(3);
+        self.served(phone).set_account(account);
+        phone
+    }
+
+    fn served(&mut self, phone: usize) -> &mut Connection {
+        let id = self.phones[phone].1.unwrap();
+        self.listener.session_mut(id).unwrap()
+    }
+
+    fn run(&mut self, ms: u64) {
+        let mut buffer = [0; MAX_DATAGRAM];
+        for _ in 0..ms {
+            self.now += Duration::from_millis(1);
+            let now = self.now;
+            self.listener.handle_timeout(now);
+            for (port, (phone, _)) in (0..).zip(&mut self.phones) {
+                phone.handle_timeout(now);
+                while let Some(Transmit { len, .. }) = phone.poll_transmit(now, &mut buffer) {
+                    let remote = SocketAddr::from(([10, 0, 0, 1], port));
+                    let route = Route { remote, local: 0 };
+                    (self.listener).receive(now, route, Ecn::NotEct, &mut buffer[..len]);
+                }
+            }
+            while let Some((id, _)) = self.listener.poll_event() {
+                let port = self.listener.session(id).unwrap().route().remote.port();
+                self.phones[usize::from(port)].1 = Some(id);
+            }
+            while let Some(Transmit { route, len }) = self.listener.poll_transmit(now, &mut buffer)
+            {
+                let phone = &mut self.phones[usize::from(route.remote.port())].0;
+                let remote = PUBLIC;
+                let route = Route { remote, local: 0 };
+                _ = phone.receive(now, route, Ecn::NotEct, &mut buffer[..len]);
+            }
+            self.most_buffered = self.most_buffered.max(self.stats().buffered_bytes);
+        }
+    }
+
+    fn stats(&self) -> OverloadStats {
+        self.listener.stats().overload
+    }
+
+    /// Writes 60 kB on each of `streams` new streams, which nobody reads.
+    fn stuff(&mut self, phone: usize, streams: usize) {
+        for _ in 0..streams {
+            let session = &mut self.phones[phone].0;
+            if let Some(id) = session.open(Dir::Bidi) {
+                session.write(id, &[7; 60_000]).unwrap();
+            }
+        }
+        self.run(100);
+    }
+
+    fn is_open(&self, phone: usize) -> bool {
+        self.phones[phone].0.is_established()
+    }
+
+    /// Opens an upload, which the server marks when it hears of it.
+    fn begin_upload(&mut self, phone: usize) -> StreamId {
+        let session = &mut self.phones[phone].0;
+        let id = session.open(Dir::Bidi).unwrap();
+        session.mark_upload(id);
+        session.write(id, &[7; 100]).unwrap();
+        self.run(1);
+        self.served(phone).mark_upload(id);
+        self.run(1);
+        id
+    }
+
+    /// Writes as fast as the stream takes it, and returns how much the server could read.
+    fn pour(&mut self, phone: usize, id: StreamId, ms: u64) -> usize {
+        let mut read = 0;
+        for _ in 0..ms {
+            _ = self.phones[phone].0.write(id, &[7; 8000]);
+            self.run(1);
+            let session = self.served(phone);
+            let len = session.peek(id).map_or(0, <[u8]>::len);
+            session.consume(id, len);
+            read += len;
+        }
+        read
+    }
+
+    /// Has the application hold this much on a session of its own, and returns that phone.
+    fn hoard(&mut self, bytes: usize) -> usize {
+        let phone = self.join(Account::Own);
+        self.served(phone).set_application_bytes(bytes);
+        self.run(1);
+        phone
+    }
+
+    /// A message up and its acknowledgement down, which brings the server's load.
+    fn ping(&mut self, phone: usize) {
+        let session = &mut self.phones[phone].0;
+        let id = session.open(Dir::Uni).unwrap();
+        session.write(id, b"ping").unwrap();
+        self.run(30);
+    }
+}
+
+#[test]
+fn strangers_share_an_eighth_of_the_budget_and_a_newcomer_is_not_the_one_to_go() {
+    let mut crowd = Crowd::new();
+    let driver = crowd.join(Account::named(b"ann"));
+    for _ in 0..6 {
+        let stranger = crowd.join(Account::Stranger);
+        let newcomer = crowd.join(Account::Stranger);
+        crowd.stuff(stranger, 98);
+        assert!(!crowd.is_open(stranger) && crowd.is_open(newcomer));
+        crowd.served(newcomer).set_account(Account::Own);
+    }
+    assert!(crowd.is_open(driver));
+    assert!(crowd.most_buffered < MEMORY as u64 / 7);
+    assert_eq!(crowd.stats().evictions, 6);
+    let Some(CloseReason::PeerTransport(error)) = crowd.phones[1].0.close_reason() else {
+        panic!("the stranger was not told why");
+    };
+    assert_eq!(error.code, ErrorCode::CONNECTION_REFUSED);
+}
+
+#[test]
+fn idle_strangers_cannot_fill_the_table_and_the_oldest_go_first() {
+    let mut crowd = Crowd::new();
+    crowd.listener.set_config(ServerConfig {
+        memory: 1 << 20,
+        ..ServerConfig::new(tls::server(1))
+    });
+    for _ in 0..60 {
+        crowd.join(Account::Stranger);
+    }
+    crowd.run(2);
+    let open: Vec<_> = (0..60).filter(|&phone| crowd.is_open(phone)).collect();
+    assert!((28..=32).contains(&open.len()), "{open:?}");
+    assert_eq!(open[0], 60 - open.len());
+}
+
+#[test]
+fn one_driver_holds_a_quarter_of_the_budget_over_all_its_sessions() {
+    let mut crowd = Crowd::new();
+    let other = crowd.join(Account::named(b"bob"));
+    crowd.stuff(other, 4);
+    let before = crowd.stats().buffered_bytes;
+    for _ in 0..12 {
+        let session = crowd.join(Account::named(b"ann"));
+        crowd.stuff(session, 10);
+    }
+    assert!(crowd.is_open(other) && crowd.is_open(12) && !crowd.is_open(1));
+    assert!(crowd.most_buffered - before <= MEMORY as u64 / 4);
+}
+
+#[test]
+fn sessions_with_no_account_keep_to_the_workers_budget_and_the_largest_go() {
+    let mut crowd = Crowd::new();
+    let modest = crowd.join(Account::Own);
+    crowd.stuff(modest, 2);
+    for _ in 0..8 {
+        let session = crowd.join(Account::Own);
+        crowd.stuff(session, 60);
+    }
+    assert!(crowd.is_open(modest) && crowd.stats().evictions > 0);
+    assert!(crowd.most_buffered <= MEMORY as u64);
+}
+
+#[test]
+fn what_a_peer_will_not_read_counts_too_and_all_is_given_back() {
+    let mut crowd = Crowd::new();
+    let deaf = TransportConfig {
+        stream_window: 1,
+        ..Default::default()
+    };
+    let phone = crowd.join_with(Account::named(b"ann"), deaf);
+    while let Some(id) = crowd.served(phone).open(Dir::Bidi) {
+        crowd.served(phone).write(id, &[7; 60_000]).unwrap();
+        crowd.run(1);
+    }
+    assert!(!crowd.is_open(phone) && crowd.most_buffered <= MEMORY as u64 / 4);
+    let id = crowd.phones[phone].1.unwrap();
+    crowd.listener.release(crowd.now, id);
+    crowd.run(3100);
+    assert_eq!(crowd.stats().buffered_bytes, 0);
+}
+
+#[test]
+fn an_evicted_stream_is_never_taken_for_a_finished_one() {
+    let mut crowd = Crowd::new();
+    let phone = crowd.join(Account::Stranger);
+    let session = &mut crowd.phones[phone].0;
+    let id = session.open(Dir::Bidi).unwrap();
+    session.write(id, b"whole").unwrap();
+    session.finish(id).unwrap();
+    crowd.stuff(phone, 90);
+    assert_eq!(crowd.served(phone).peek(id), Err(ReadError::Closed));
+}
+
+#[test]
+fn an_upload_needs_no_credit_for_a_photo_on_a_healthy_server() {
+    let mut world = Setup::new(350).connect();
+    world.echo(3_000_000);
+    world.server.echoes = false;
+    let id = world.phone.session.open(Dir::Bidi).unwrap();
+    world.phone.session.mark_upload(id);
+    // No credit can come back within a round trip, and a stream's first window is 70 KiB.
+    let before = world.phone.session.stats().bytes_sent;
+    for _ in 0..340 {
+        _ = world.phone.session.write(id, &[7; 8000]);
+        world.run(1);
+    }
+    assert!(world.phone.session.stats().bytes_sent - before > 100_000);
+    world.run(1000);
+    assert!(world.server.session().is_established());
+}
+
+#[test]
+fn while_memory_is_short_our_client_sends_only_an_opening_and_a_stock_one_its_first_window() {
+    let mut crowd = Crowd::new();
+    let ours = crowd.join(Account::named(b"ann"));
+    let stock = TransportConfig {
+        extensions: false,
+        ..Default::default()
+    };
+    let stock = crowd.join_with(Account::named(b"bob"), stock);
+    let hoarder = crowd.hoard(MEMORY * 6 / 10);
+    crowd.ping(ours);
+    assert_eq!(crowd.phones[ours].0.fleet_load(crowd.now), Load::Busy);
+
+    let ids = [ours, stock].map(|phone| crowd.begin_upload(phone));
+    assert_eq!(crowd.pour(ours, ids[0], 300), 1000);
+    assert!((60_000..75_000).contains(&crowd.pour(stock, ids[1], 300)));
+    assert_eq!(crowd.stats().uploads_waiting, 2);
+
+    crowd.served(hoarder).set_application_bytes(0);
+    for (phone, id) in [ours, stock].into_iter().zip(ids) {
+        assert!(crowd.pour(phone, id, 600) > 2_000_000);
+    }
+    assert_eq!(crowd.phones[ours].0.fleet_load(crowd.now), Load::Normal);
+}
