@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 import re
 import subprocess
 import sys
@@ -73,14 +74,19 @@ def play(homing: str, name: str, seed: int | None) -> dict[str, Any]:
     return report | {"recovery_ms": max(0, last_ms - ATTACK_ENDS_MS)}
 
 
+def figure(report: dict[str, Any], field: str) -> float:
+    """A report's field. A percentile of nothing is infinite, so that it meets no goal."""
+    *parents, name = field.split(".")
+    table = reduce(lambda table, key: table[key], parents, report)
+    return math.inf if table.get("count") == 0 else float(table[name])
+
+
 def show(name: str, reports: list[dict[str, Any]]) -> bool:
     """Prints one scenario's figures, a column for each run, and says whether all met their goals."""
     print(Path(name).name)
     all_met = True
     for field, goal in (GOALS[name] | {"sessions.broken": 0}).items():
-        values: list[Any] = [
-            reduce(dict.__getitem__, field.split("."), it) for it in reports
-        ]
+        values = [figure(report, field) for report in reports]
         met = goal is None or max(values) <= goal
         verdict = "" if goal is None else f"goal {goal}: {'met' if met else 'MISSED'}"
         print(f"  {field:46}{''.join(f'{value:11.0f}' for value in values)}  {verdict}")

@@ -8,7 +8,7 @@ use homing_quic::StreamId;
 
 use super::faults::FaultLog;
 use super::holes::Holes;
-use super::results::Class;
+use super::results::{Class, SLOW_HANDOVER};
 use super::session::Session;
 use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
 use crate::scenario::{GroupId, MoveKind};
@@ -209,6 +209,10 @@ impl Handover {
             step.handovers += 1;
             step.total_stall += stall;
             step.longest_stall = step.longest_stall.max(stall);
+            results.work(self.group, at).handovers += 1;
+        }
+        if stall > self.path.base_rtt + SLOW_HANDOVER {
+            results.work(self.group, self.began).slow_handovers += 1;
         }
         let key = Class {
             group: self.group,

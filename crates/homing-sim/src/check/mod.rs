@@ -170,6 +170,7 @@ impl Judge {
             session.owner = Some(owner);
             self.results.sessions.started += 1;
             self.results.step(at).sessions_change += 1;
+            self.results.work(phone.group, at).sessions += 1;
         }
     }
 
@@ -273,8 +274,10 @@ impl Judge {
 
     /// The phone knows that a backend has its pings up to this one.
     pub fn ping_acknowledged(&mut self, at: Duration, phone: u32, number: u64) {
-        let pings = &mut self.phones[phone as usize].pings;
-        self.pings_awaited -= pings.acknowledge(at, number, &mut self.results);
+        let phone = &mut self.phones[phone as usize];
+        let count = phone.pings.acknowledge(at, number, &mut self.results);
+        self.pings_awaited -= count;
+        self.results.work(phone.group, at).pings += count as u64;
     }
 
     /// Whether a ping that is being timed has yet to be acknowledged.
@@ -350,6 +353,7 @@ impl Judge {
         let had_time = self.uploads.finish(at, phone, delivery);
         self.results.photos.restarted_with_time += u64::from(had_time);
         self.results.photos.confirmed += 1;
+        (self.results.work(self.phones[phone as usize].group, at)).photos += 1;
         self.results.verdicts[Promise::P1 as usize].checked += 1;
     }
 

@@ -12,6 +12,9 @@ use crate::scenario::GroupId;
 /// The length of one step of [`Results::timeline`].
 pub const STEP: Duration = Duration::from_millis(100);
 
+/// The excess past which [`Work`] counts a handover as slow.
+pub const SLOW_HANDOVER: Duration = Duration::from_millis(250);
+
 /// How many of the slowest handovers and closes are kept.
 const CASES_KEPT: usize = 10;
 /// How many of each promise's violations are kept in words: enough to trace each in a bad run.
@@ -95,6 +98,8 @@ pub struct Results {
     /// The same for phones with no session, which a late shard puts off.
     pub handshake_lateness: Distribution,
     pub timeline: Vec<Step>,
+    /// What each group of phones got done, second by second.
+    pub work: BTreeMap<GroupId, Vec<Work>>,
     /// Fingerprints of the IDs that backends issued.
     pub(super) issued_ids: Vec<u64>,
     /// Fingerprints of the IDs that phones sent packets with.
@@ -218,6 +223,17 @@ pub struct Step {
     pub violations: u64,
 }
 
+/// What one group of phones got done in one second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    pub sessions: u64,
+    pub photos: u64,
+    pub pings: u64,
+    pub handovers: u64,
+    /// Handovers that began in this second, and had an excess over [`SLOW_HANDOVER`].
+    pub slow_handovers: u64,
+}
+
 impl Results {
     /// Adds another shard's findings.
     pub fn merge(&mut self, other: Self) {
@@ -257,6 +273,11 @@ impl Results {
         self.handshake_lateness.merge(&other.handshake_lateness);
         for (index, theirs) in other.timeline.iter().enumerate() {
             self.step(STEP * index as u32).merge(theirs);
+        }
+        for (group, seconds) in &other.work {
+            for (second, theirs) in (0..).zip(seconds) {
+                self.work(*group, Duration::from_secs(second)).merge(theirs);
+            }
         }
         self.issued_ids.extend(other.issued_ids);
         self.used_ids.extend(other.used_ids);
@@ -335,6 +356,12 @@ impl Results {
         if verdict.first.len() < VIOLATIONS_KEPT {
             verdict.first.push(Case { at, what: what() });
         }
+    }
+
+    pub(super) fn work(&mut self, group: GroupId, at: Duration) -> &mut Work {
+        let (seconds, index) = (self.work.entry(group).or_default(), at.as_secs() as usize);
+        seconds.resize(seconds.len().max(index + 1), Work::default());
+        &mut seconds[index]
     }
 
     pub(super) fn step(&mut self, at: Duration) -> &mut Step {
@@ -435,6 +462,16 @@ impl Attack {
         self.bytes_out += other.bytes_out;
         self.worst_ratio = self.worst_ratio.max(other.worst_ratio);
         self.unread_replies += other.unread_replies;
+    }
+}
+
+impl Work {
+    fn merge(&mut self, other: &Self) {
+        self.sessions += other.sessions;
+        self.photos += other.photos;
+        self.pings += other.pings;
+        self.handovers += other.handovers;
+        self.slow_handovers += other.slow_handovers;
     }
 }
 

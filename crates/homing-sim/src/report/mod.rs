@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::check::results::{Attack, Case, Class, Handovers, STEP, Slowest, Traffic};
+use crate::check::results::{Attack, Case, Class, Handovers, STEP, Slowest, Traffic, Work};
 use crate::check::{Distribution, Promise, Results};
 use crate::scenario::{MoveKind, Scenario};
 
@@ -68,6 +68,8 @@ pub struct Report {
     pub avoidable_gaps: Vec<Incident>,
     pub reconnect_ms: Percentiles,
     pub photo_ms: Percentiles,
+    /// What each group got done in each second.
+    pub work_by_second: BTreeMap<String, Vec<Work>>,
     pub traffic: Traffic,
     pub attack: Attack,
     pub cost: Option<CostFigures>,
@@ -241,6 +243,9 @@ impl Report {
             avoidable_gaps: incidents(&results.avoidable_gaps),
             reconnect_ms: (&results.reconnect).into(),
             photo_ms: (&results.photo_time).into(),
+            work_by_second: (results.work.iter())
+                .map(|(group, seconds)| (scenario.groups[*group].name.clone(), seconds.clone()))
+                .collect(),
             traffic: results.traffic,
             attack: results.attack.clone(),
             cost: fleet.cost.map(|cost| CostFigures {

@@ -1,0 +1,226 @@
+#!/usr/bin/env python3
+"""Draws the overload curves of a worker and of a balancer's thread, with real processes.
+
+One node is held to a part of a core while the load of one kind doubles from run to run, until it is
+four times the most that the node did. Other phones, the bystanders, move and ping all the while.
+It needs root, for the control group that holds the node.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+# The seconds of a run: phones connect, the load comes, and the load has ended.
+START, END, DURATION = 5, 17, 27
+# The load's first seconds are left out of the work done.
+WARM_UP = 2
+PERIOD_US = 10_000
+
+# For each kind of load, the report's name for its work, and a light load a second for one core.
+KINDS = {
+    "photos": ("photos", 500),
+    "handshakes": ("sessions", 1_250),
+    "moves": ("handovers", 5_000),
+    "pings": ("pings", 20_000),
+}
+NETWORK = 'rtt = ["40ms", "90ms"]\njitter = "15ms"\nloss = "0.5%"\nspeed = "5Mbit"'
+
+
+@dataclass
+class Point:
+    """One run. Rates are for a second."""
+
+    offered: int
+    done: float
+    bystanders_p99_ms: float
+    recovery_s: int
+    peak_mb: float
+    final_mb: float
+    broken: int
+    lateness_ms: float
+
+
+def load(kind: str, rate: int) -> str:
+    """The group of phones that makes the load, and its events."""
+    group = '[phones.load]\nnetworks = ["load"]\n'
+    seconds = END - START
+    if kind == "handshakes":
+        return f'{group}count = {rate * seconds}\nstart = "{START}s"\nramp = "{seconds}s"\n'
+    # Each phone takes one photo, moves every 2 s, or pings five times a second.
+    count = {"photos": rate * seconds, "moves": rate * 2, "pings": rate // 5}[kind]
+    group += f'count = {count}\nramp = "{START - 1}s"\n'
+    event = '[[events]]\nat = "{}s"\n'.format
+    if kind == "photos":
+        burst = (
+            'do = "burst"\ngroup = "load"\nkind = "photo"\nsize = ["100KB", "400KB"]\n'
+        )
+        return f'{group}{event(START)}{burst}over = "{seconds}s"\n'
+    if kind == "moves":
+        storm = 'do = "storm"\ngroup = "load"\nkind = "hard"\nover = "2s"\n'
+        return group + "".join(event(at) + storm for at in range(START, END, 2))
+    # A scenario cannot stop pings, so these phones lose their coverage.
+    silence = 'do = "network"\nnetwork = "load"\nset = { loss = "100%" }\n'
+    return f'{group}ping = {{ size = "200B", every = "200ms" }}\n{event(END)}{silence}'
+
+
+def scenario(kind: str, rate: int, backends: int) -> str:
+    return f"""duration = "{DURATION}s"
+settle = "3s"
+fleet = {{ balancers = 1, backends = {backends} }}
+[networks.cell]
+{NETWORK}
+[networks.load]
+{NETWORK}
+[phones.bystanders]
+count = 500
+networks = ["cell"]
+ramp = "2s"
+ping = {{ size = "200B", every = "10s" }}
+moves = {{ hard = 50 }}
+{load(kind, rate)}"""
+
+
+@contextmanager
+def held(pid: int, cores: float) -> Iterator[None]:
+    """Holds a process to a part of a core, under either version of control groups."""
+    root, quota = Path("/sys/fs/cgroup"), int(cores * PERIOD_US)
+    limits = {"cpu.max": f"{quota} {PERIOD_US}"}
+    if not (root / "cgroup.controllers").exists():
+        root /= "cpu"
+        limits = {"cpu.cfs_period_us": f"{PERIOD_US}", "cpu.cfs_quota_us": f"{quota}"}
+    group = root / f"homing-overload-{pid}"
+    group.mkdir()
+    try:
+        for name, value in (limits | {"cgroup.procs": f"{pid}"}).items():
+            (group / name).write_text(value)
+        yield
+    finally:
+        while (group / "cgroup.procs").read_text():
+            time.sleep(0.1)
+        group.rmdir()
+
+
+def node_of(simulator: int, role: str) -> int:
+    children = Path(f"/proc/{simulator}/task/{simulator}/children").read_text().split()
+    argv = {
+        int(pid): Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        for pid in children
+    }
+    return next(pid for pid, words in argv.items() if words[1] == role)
+
+
+def resident_mb(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096 / 1e6
+
+
+def measure(args: argparse.Namespace, role: str, kind: str, rate: int) -> Point:
+    with tempfile.TemporaryDirectory() as scratch:
+        file, out = Path(scratch) / "load.toml", Path(scratch) / "report.json"
+        file.write_text(scenario(kind, rate, 1 if role == "backend" else 4))
+        command = [
+            args.homing,
+            "sim",
+            file,
+            "--report",
+            out,
+            "--shards",
+            str(args.shards),
+        ]
+        command += ["--balancer-threads", "1"]
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+        ) as simulator:
+            assert simulator.stderr
+            # The simulator prints a line each second, which starts with the time.
+            lines = (line.split() for line in simulator.stderr)
+            seconds = (float(words[0]) for words in lines if words[1:2] == ["s"])
+            if not any(second >= START for second in seconds):
+                sys.exit(f"the simulator could not play {kind} at {rate} a second")
+            node = node_of(simulator.pid, role)
+            with held(node, args.cores):
+                memory = []
+                for second in seconds:
+                    if second < DURATION:
+                        memory.append(resident_mb(node))
+        return point(json.loads(out.read_text()), kind, rate, memory)
+
+
+def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> Point:
+    work = report["work_by_second"]
+    done = sum(second[KINDS[kind][0]] for second in work["load"][START + WARM_UP : END])
+    # One slow handover in a second may be the radio's doing.
+    slow = [
+        at
+        for at, second in enumerate(work["bystanders"])
+        if second["slow_handovers"] > 1
+    ]
+    return Point(
+        offered=rate,
+        done=done / (END - START - WARM_UP),
+        bystanders_p99_ms=report["handover"]["by_group"]["bystanders"]["excess_ms"][
+            "p99"
+        ],
+        recovery_s=max([0, *(at + 1 - END for at in slow)]),
+        peak_mb=max(memory),
+        final_mb=memory[-1],
+        broken=report["sessions"]["broken"],
+        lateness_ms=report["offered"]["lateness_ms"]["p99"],
+    )
+
+
+def curve(args: argparse.Namespace, role: str, kind: str) -> str:
+    points = [measure(args, role, kind, int(KINDS[kind][1] * args.cores * args.first))]
+    while (
+        points[-1].offered < 4 * (peak := max(it.done for it in points))
+        and len(points) < 7
+    ):
+        points.append(measure(args, role, kind, 2 * points[-1].offered))
+    rows = (
+        f"{role:9}{kind:11}{it.offered:8}{it.offered / peak:7.1f}{it.done:8.0f}{it.done / peak:8.0%}"
+        f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10}{it.peak_mb:8.0f}{it.final_mb:8.0f}"
+        f"{it.broken:8}{it.lateness_ms:9.0f}"
+        for it in points
+    )
+    return "\n".join(rows)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--homing", default="target/release/homing")
+    parser.add_argument("--roles", nargs="+", default=["backend", "balancer"])
+    parser.add_argument("--kinds", nargs="+", default=list(KINDS), choices=list(KINDS))
+    parser.add_argument(
+        "--cores", type=float, default=0.1, help="what the node is held to"
+    )
+    parser.add_argument(
+        "--first", type=float, default=1, help="scales the lightest load"
+    )
+    parser.add_argument(
+        "--shards", type=int, default=3, help="threads that play the phones"
+    )
+    parser.add_argument("--jobs", type=int, default=2, help="curves drawn at once")
+    args = parser.parse_args()
+    print(
+        "node     load        offered  /peak    done   /peak  others p99  normal s peak MB  end MB  broken  sim late"
+    )
+    with ThreadPoolExecutor(args.jobs) as pool:
+        curves = [
+            pool.submit(curve, args, role, kind)
+            for role in args.roles
+            for kind in args.kinds
+        ]
+        for drawn in curves:
+            print(drawn.result(), flush=True)
+
+
+if __name__ == "__main__":
+    main()
