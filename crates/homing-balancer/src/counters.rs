@@ -1,10 +1,10 @@
 //! What became of the packets.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::DropReason;
-use homing_udp::Sent;
+use homing_udp::{Class, Sent, Sieve};
 
 use crate::shared::Shared;
 
@@ -14,6 +14,8 @@ pub struct Counters {
     pub forwarded: Vec<(&'static str, u64)>,
     /// Packets, by reason.
     pub dropped: Vec<(&'static str, u64)>,
+    /// By kind of traffic, the share of senders that the busiest thread is turning away now.
+    pub shed: [(&'static str, f64); 3],
 }
 
 impl Counters {
@@ -80,7 +82,21 @@ impl Counters {
             ),
             ("send_to_phone_failed", sum(&|tally| &tally.to_phone.failed)),
         ]);
-        Self { forwarded, dropped }
+        let shed = Class::ALL.map(|class| {
+            let lanes = shared.lanes.iter();
+            let most = lanes.map(|lane| lane.tally.shed(class)).fold(0.0, f32::max);
+            let name = match class {
+                Class::Small => "small_messages",
+                Class::Handshake => "handshakes",
+                Class::Bulk => "uploads",
+            };
+            (name, most.into())
+        });
+        Self {
+            forwarded,
+            dropped,
+            shed,
+        }
     }
 
     /// The counter with this name, of either kind.
@@ -100,11 +116,24 @@ pub(crate) struct Tally {
     pub resets: Counter,
     pub control_queue_full: Counter,
     dropped: [Counter; DropReason::ALL.len()],
+    /// By class, the bits of the share that is turned away.
+    shed: [AtomicU32; 3],
 }
 
 impl Tally {
     pub fn forwarded(&self) -> u64 {
         self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
+    }
+
+    pub fn set_sieve(&self, sieve: Option<Sieve>) {
+        for (class, shed) in self.shed.iter().enumerate() {
+            let share = sieve.map_or(0.0, |sieve| 1.0 - sieve.shares[class]);
+            shed.store(share.to_bits(), Relaxed);
+        }
+    }
+
+    pub fn shed(&self, class: Class) -> f32 {
+        f32::from_bits(self.shed[class as usize].load(Relaxed))
     }
 
     pub fn dropped(&self, reason: DropReason) -> &Counter {

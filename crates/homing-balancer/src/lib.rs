@@ -12,6 +12,7 @@ mod crowd;
 mod packets;
 mod pinning;
 mod shared;
+mod shedding;
 mod sockets;
 mod state_file;
 mod steering;

@@ -16,6 +16,7 @@ use crate::control::Input;
 use crate::counters::Tally;
 use crate::crowd::Crowd;
 use crate::shared::Shared;
+use crate::shedding::Shedding;
 
 const RECV_SLOTS: usize = 64;
 
@@ -54,6 +55,7 @@ pub(crate) struct PacketThread {
     forwarder: Forwarder,
     control: SyncSender<Input>,
     crowd: Crowd,
+    shedding: Shedding,
     received: RecvBatch,
 }
 
@@ -88,6 +90,7 @@ impl PacketThread {
             forwarder,
             control,
             crowd: Crowd::default(),
+            shedding: Shedding::new(),
             received: RecvBatch::resident(RECV_SLOTS),
         }
     }
@@ -103,7 +106,8 @@ impl PacketThread {
                 PollFd::new(&*self.tunnel.socket, PollFlags::IN),
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
-            match poll(&mut waiting, sightings_due.and(Some(&timeout))) {
+            let has_chores = sightings_due.is_some() || self.shedding.sieve().is_some();
+            match poll(&mut waiting, has_chores.then_some(&timeout)) {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -127,6 +131,8 @@ impl PacketThread {
                 self.flush(&lane.tally);
             }
 
+            self.review_load(&lane.tally);
+
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
                 sightings_due = None;
                 if let Some(sightings) = self.forwarder.take_sightings() {
@@ -140,6 +146,20 @@ impl PacketThread {
             }
         }
         Ok(())
+    }
+
+    fn review_load(&mut self, tally: &Tally) {
+        let socket = &self.public.socket;
+        let wait = || socket.last_wait().unwrap_or_default();
+        if self.shedding.review(self.shared.now(), wait) {
+            let sieve = self.shedding.sieve();
+            // Without its sieve the thread still forwards, from a longer queue.
+            let _ = match &sieve {
+                Some(sieve) => socket.set_sieve(sieve),
+                None => socket.remove_sieve(),
+            };
+            tally.set_sieve(sieve);
+        }
     }
 
     fn take_up_changes(&mut self, tally: &Tally) {
@@ -199,6 +219,7 @@ impl PacketThread {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 self.crowd.note(datagram.from);
+                self.shedding.took(datagram.bytes);
                 let len = HEADER_LEN + datagram.bytes.len();
                 let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);

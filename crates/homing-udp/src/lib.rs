@@ -7,9 +7,11 @@
 
 mod recv;
 mod send;
+mod sieve;
 mod socket;
 mod sys;
 
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use send::{Envelope, Room, SendBatch, Sent};
+pub use sieve::{Class, Sieve};
 pub use socket::{Options, Socket};

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, mem};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP, c_int};
@@ -159,6 +160,24 @@ impl Socket {
             )
         } as isize)?;
         Ok(info[libc::SK_MEMINFO_DROPS as usize])
+    }
+
+    /// How long ago the datagram that was last received had arrived. The first call asks the kernel
+    /// to note arrivals from then on. A step of the system's clock spoils one reading.
+    pub fn last_wait(&self) -> io::Result<Duration> {
+        const SIOCGSTAMP_NEW: u32 = 0x8010_8906;
+        let mut seconds_and_micros = [0u64; 2];
+        // SAFETY: this request writes two 64-bit numbers.
+        check(unsafe {
+            libc::ioctl(
+                self.as_raw_fd(),
+                SIOCGSTAMP_NEW as _,
+                &mut seconds_and_micros,
+            )
+        } as isize)?;
+        let [seconds, micros] = seconds_and_micros;
+        let arrived = UNIX_EPOCH + Duration::from_secs(seconds) + Duration::from_micros(micros);
+        Ok(arrived.elapsed().unwrap_or_default())
     }
 
     /// The size that the kernel granted to the receive queue, on the scale of

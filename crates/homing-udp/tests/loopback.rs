@@ -1,7 +1,8 @@
+use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
+use homing_udp::{Class, Envelope, Options, RecvBatch, SendBatch, Sieve, Socket};
 
 fn bind(address: &str, options: Options) -> Socket {
     Socket::bind(address.parse().unwrap(), options).unwrap()
@@ -223,4 +224,66 @@ fn a_batch_taken_in_parts_gives_each_datagram_once() {
         }
         assert_eq!(taken, sent, "seed {seed}");
     }
+}
+
+#[test]
+fn a_sieve_lets_in_whole_senders_by_class() {
+    for address in ["127.0.0.1:0", "[::1]:0"] {
+        let receiver = bind(address, Options::default());
+        let senders = [(); 200].map(|()| std::net::UdpSocket::bind(address).unwrap());
+        let datagrams: [&[u8]; 3] = [&[0xc0; 999], &[0xc0; 1000], &[0x40; 1000]];
+        assert_eq!(datagrams.map(Class::of), Class::ALL);
+        // For each class, the senders that got both of their datagrams through, and no other did.
+        let let_in = |shares, start| {
+            receiver.set_sieve(&Sieve { shares, start }).unwrap();
+            datagrams.map(|datagram| {
+                let dropped = receiver.kernel_drops().unwrap();
+                for sender in senders.iter().flat_map(|sender| [sender; 2]) {
+                    sender.send_to(datagram, receiver.local_addr()).unwrap();
+                }
+                let (mut batch, mut heard) = (RecvBatch::new(64), Vec::new());
+                soon(|| {
+                    _ = receiver.recv(&mut batch);
+                    heard.extend(batch.iter_mut().map(|it| it.from));
+                    let dropped = receiver.kernel_drops().unwrap() - dropped;
+                    (heard.len() + dropped as usize == 2 * senders.len()).then_some(())
+                });
+                let whole = HashSet::<_>::from_iter(heard.iter().copied());
+                assert_eq!(heard.len(), 2 * whole.len());
+                whole
+            })
+        };
+        let [small, first_half, bulk] = let_in([1.0, 0.5, 0.0], 0.0);
+        assert_eq!((small.len(), bulk.len()), (200, 0));
+        assert!(!first_half.is_empty() && first_half.len() < 200);
+        let [small, handshakes, second_half] = let_in([0.0, 1.0, 0.5], 0.5);
+        assert_eq!((small.len(), handshakes.len()), (0, 200));
+        assert_eq!(first_half.symmetric_difference(&second_half).count(), 200);
+
+        receiver.remove_sieve().unwrap();
+        for sender in &senders {
+            sender.send_to(b"small", receiver.local_addr()).unwrap();
+        }
+        assert_eq!(receive(&receiver, 200).len(), 200);
+    }
+}
+
+#[test]
+fn a_socket_tells_how_long_its_last_datagram_has_waited() {
+    let (sender, receiver) = (
+        std::net::UdpSocket::bind("127.0.0.1:0").unwrap(),
+        bind("127.0.0.1:0", Options::default()),
+    );
+    assert!(receiver.last_wait().is_err());
+    let pause = Duration::from_millis(20);
+    // The kernel takes a moment to begin noting arrivals.
+    soon(|| {
+        let sent = Instant::now();
+        sender.send_to(b"hello", receiver.local_addr()).unwrap();
+        std::thread::sleep(2 * pause);
+        receive(&receiver, 1);
+        let wait = receiver.last_wait().unwrap();
+        assert!(wait <= sent.elapsed() + pause);
+        (wait >= pause).then_some(())
+    });
 }
