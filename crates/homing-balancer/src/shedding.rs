@@ -10,13 +10,15 @@ use homing_fleet::Time;
 use homing_udp::{Class, Sieve};
 
 /// How long the thread measures before it decides.
-const PERIOD: Duration = Duration::from_millis(40);
+const PERIOD: Duration = Duration::from_millis(20);
 /// The wait in the queue that it aims at. With none the thread would idle at times.
 const TARGET: Duration = Duration::from_millis(20);
 /// The time in which it corrects a small difference from that.
 const CALM: Duration = Duration::from_millis(160);
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
+/// The most that the estimate of capacity falls in one period, so that a stall does not set it.
+const FADING: f32 = 0.9;
 /// No class is shut out wholly, so that its demand can still be measured.
 const LEAST_SHARE: f32 = 1.0 / 256.0;
 /// How long a sender that is let in stays in, before others have their turn.
@@ -29,7 +31,7 @@ pub(crate) struct Shedding {
     changed: Time,
     period: Period,
     growth: u8,
-    /// Datagrams a second that the thread took when it last had a queue, or more if it has since.
+    /// Datagrams a second that the thread took when it lately had a queue, or more if it has since.
     capacity: f32,
 }
 
@@ -89,11 +91,7 @@ impl Shedding {
         let taken = period.taken.iter().sum::<u32>().max(1) as f32;
         let rate = taken / lasted.as_secs_f32();
         let was_busy = wait.min(period.first_wait) > TARGET / 2;
-        self.capacity = if was_busy {
-            rate
-        } else {
-            rate.max(self.capacity)
-        };
+        self.capacity = rate.max(self.capacity * if was_busy { FADING } else { 1.0 });
         let is_news = now - self.changed >= wait + PERIOD / 2;
         if !is_news || self.sieve().is_none() && self.growth < GROWTH_PERIODS {
             return false;
