@@ -1,0 +1,182 @@
+//! A store that is an S3 bucket: how to reach it, and how it settles a race for one delivery.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use futures_util::future::join_all;
+use object_store::aws::AmazonS3Builder;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, PutMode, PutPayload, RetryConfig};
+
+use crate::StoreError;
+use crate::claims::{self, Storage};
+use crate::layout::{self, CHECKS, CLAIMS, LABEL};
+use crate::shelf::Objects;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bucket {
+    /// `s3://BUCKET` or `s3://BUCKET/PREFIX`.
+    pub url: String,
+    /// The service's address, such as `https://s3.eu-west-1.amazonaws.com`.
+    pub endpoint: String,
+    pub region: String,
+    pub credentials: Credentials,
+}
+
+/// Static keys. They are required, so that no metadata address is ever asked for any.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Credentials {
+    pub key_id: String,
+    pub secret: String,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the keys of {}", self.key_id)
+    }
+}
+
+/// How a bucket keeps a delivery to one photo. The two ways are not safe together, so the choice
+/// is made once, when the store is created, and every backend reads it from the label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Races {
+    /// One write, which the service refuses if the key exists.
+    CreateIfAbsent,
+    /// Two writes, for a service that ignores that condition.
+    Claims,
+}
+
+impl Bucket {
+    pub(crate) fn connect(&self) -> io::Result<Objects> {
+        let invalid = |text: String| io::Error::new(io::ErrorKind::InvalidInput, text);
+        let place = self.url.strip_prefix("s3://").unwrap_or_default();
+        let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        if name.is_empty() || !name.chars().all(is_plain) {
+            return Err(invalid(format!("{:?} is not s3://BUCKET/PREFIX", self.url)));
+        }
+        let endpoint = self.endpoint.parse::<http::Uri>().ok();
+        if !endpoint.is_some_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))) {
+            return Err(invalid(format!("{:?} is not an HTTP URL", self.endpoint)));
+        }
+        // These go into a header, where the client would panic at a control character.
+        let mut header = self.region.chars().chain(self.credentials.key_id.chars());
+        if !header.all(|c| c.is_ascii_graphic()) {
+            return Err(invalid("the region or key ID is not plain text".into()));
+        }
+        // A backend whose store is away does better to send its phones elsewhere than to insist.
+        let retry = RetryConfig {
+            max_retries: 3,
+            retry_timeout: Duration::from_secs(5),
+            ..RetryConfig::default()
+        };
+        let client = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_allow_http(true))
+            .with_endpoint(&self.endpoint)
+            .with_region(&self.region)
+            .with_bucket_name(name)
+            .with_access_key_id(&self.credentials.key_id)
+            .with_secret_access_key(&self.credentials.secret)
+            .with_disable_bulk_delete(true)
+            .with_retry(retry)
+            .build()?;
+        let prefix = layout::path(prefix)?;
+        Ok(Objects(Arc::new(PrefixStore::new(client, prefix))))
+    }
+}
+
+impl Races {
+    fn label(self) -> &'static str {
+        match self {
+            Self::CreateIfAbsent => "create-if-absent\n",
+            Self::Claims => "claims\n",
+        }
+    }
+
+    /// Reads the label. A bucket without one is not a store.
+    pub(crate) async fn of(objects: &Objects) -> io::Result<Self> {
+        let label = objects.get(LABEL).await?.ok_or(io::ErrorKind::NotFound)?;
+        [Self::CreateIfAbsent, Self::Claims]
+            .into_iter()
+            .find(|races| label == races.label())
+            .ok_or_else(|| io::Error::other(format!("{LABEL} is not a bucket's label")))
+    }
+
+    /// Labels a bucket that has no label, after a trial of the service.
+    pub(crate) async fn settle(objects: &Objects) -> io::Result<Self> {
+        match Self::of(objects).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            labelled => return labelled,
+        }
+        let mut races = Self::CreateIfAbsent;
+        for _ in 0..16 {
+            if !has_one_winner(objects, 8).await? {
+                races = Self::Claims;
+                break;
+            }
+        }
+        objects.put(LABEL, races.label().into()).await?;
+        Ok(races)
+    }
+
+    /// Tests what this way relies on, given a key that was just written under `CHECKS`.
+    pub(crate) async fn check(self, objects: &Objects, written: &str) -> io::Result<()> {
+        let fault = match self {
+            Self::CreateIfAbsent if objects.create(written, PutPayload::new()).await? => {
+                "the store was created for create-if-absent, but the service now ignores it"
+            }
+            Self::Claims if !objects.lists(written).await? => {
+                "the service does not list what was just written"
+            }
+            _ => return Ok(()),
+        };
+        Err(io::Error::other(fault))
+    }
+
+    pub(crate) async fn put(
+        self,
+        objects: &Objects,
+        (driver, delivery): &(String, String),
+        photo: PutPayload,
+    ) -> Result<(), StoreError> {
+        let key = layout::key(driver, delivery);
+        if self == Self::Claims {
+            let claims = layout::under(CLAIMS, driver, delivery);
+            return claims::put(objects, &key, &claims, photo).await;
+        }
+        if objects.create(&key, photo.clone()).await? {
+            return Ok(());
+        }
+        // S3 also refuses a write while another of the same key is unfinished.
+        let unfinished = || io::Error::other("another write of this delivery is under way");
+        claims::compare(&objects.get(&key).await?.ok_or_else(unfinished)?, &photo)
+    }
+}
+
+/// Whether exactly one of several racing creates of a new key succeeds.
+async fn has_one_winner(objects: &Objects, racers: usize) -> io::Result<bool> {
+    let key = format!("{CHECKS}/{}", layout::fresh_name());
+    let race = (0..racers).map(|_| objects.create(&key, "race".into()));
+    let outcomes = join_all(race).await;
+    objects.delete(&key).await?;
+    let count = |won| outcomes.iter().flatten().filter(|&&it| it == won).count();
+    Ok(count(true) == 1 && count(false) == racers - 1)
+}
+
+impl Objects {
+    /// Writes an object unless its key exists, and says whether it did.
+    async fn create(&self, key: &str, payload: PutPayload) -> io::Result<bool> {
+        let (path, mode) = (layout::path(key)?, PutMode::Create.into());
+        match self.0.put_opts(&path, payload, mode).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn lists(&self, key: &str) -> io::Result<bool> {
+        let (parent, name) = key.rsplit_once('/').unwrap_or_default();
+        Ok(self.names(parent).await?.iter().any(|it| it == name))
+    }
+}

@@ -1,0 +1,94 @@
+//! What the uploads of one backend may hold at once, and each driver's share of it.
+//!
+//! A driver queues for its own share first, and only then for the backend's. So however many
+//! sessions it opens, it has no more than its share ahead of anyone else.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Memory is handed out in blocks of this size.
+pub(crate) const BLOCK_BYTES: usize = 32 * 1024;
+const BLOCKS: usize = 4096;
+const DRIVER_BLOCKS: usize = 128;
+/// A write outlives its stream and its session, so their limits do not bound the writes.
+const WRITES: usize = 256;
+const DRIVER_WRITES: usize = 16;
+/// Each unfinished photo that has left memory holds a file open.
+const DRIVER_DRAFTS: usize = 256;
+
+#[derive(Debug)]
+pub(crate) struct Budget {
+    blocks: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+    shares: Mutex<HashMap<String, Weak<Share>>>,
+}
+
+/// One driver's share. It lasts while any of the driver's uploads or writes does.
+#[derive(Debug)]
+pub(crate) struct Share {
+    pub blocks: Allowance,
+    pub writes: Allowance,
+    pub drafts: Arc<Semaphore>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Allowance {
+    own: Arc<Semaphore>,
+    common: Arc<Semaphore>,
+}
+
+/// One block or one write. Dropping it gives it back.
+pub(crate) type Grant = [OwnedSemaphorePermit; 2];
+
+impl Budget {
+    pub fn new() -> Self {
+        Self {
+            blocks: Arc::new(Semaphore::new(BLOCKS)),
+            writes: Arc::new(Semaphore::new(WRITES)),
+            shares: Mutex::default(),
+        }
+    }
+
+    pub fn buffered_bytes(&self) -> u64 {
+        ((BLOCKS - self.blocks.available_permits()) * BLOCK_BYTES) as u64
+    }
+
+    pub fn share(&self, driver: &str) -> Arc<Share> {
+        let mut shares = self.shares.lock();
+        if let Some(share) = shares.get(driver).and_then(Weak::upgrade) {
+            return share;
+        }
+        // Drivers with nothing under way are forgotten whenever the table would grow.
+        if shares.len() == shares.capacity() {
+            shares.retain(|_, share| share.strong_count() > 0);
+            let live = shares.len();
+            shares.reserve(live);
+        }
+        let allowance = |own, common: &Arc<Semaphore>| Allowance {
+            own: Arc::new(Semaphore::new(own)),
+            common: common.clone(),
+        };
+        let share = Arc::new(Share {
+            blocks: allowance(DRIVER_BLOCKS, &self.blocks),
+            writes: allowance(DRIVER_WRITES, &self.writes),
+            drafts: Arc::new(Semaphore::new(DRIVER_DRAFTS)),
+        });
+        shares.insert(driver.into(), Arc::downgrade(&share));
+        share
+    }
+}
+
+impl Allowance {
+    pub fn try_take(&self) -> Option<Grant> {
+        let take = |pool: &Arc<Semaphore>| pool.clone().try_acquire_owned().ok();
+        Some([take(&self.own)?, take(&self.common)?])
+    }
+
+    pub async fn take(self) -> Grant {
+        let take = async |pool: Arc<Semaphore>| pool.acquire_owned().await.expect("never closed");
+        [take(self.own).await, take(self.common).await]
+    }
+}

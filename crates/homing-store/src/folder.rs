@@ -1,0 +1,214 @@
+//! Writes to a store that is a folder. Every call here blocks.
+//!
+//! The local store of `object_store` does the reading. It cannot do the writing, because it would
+//! make a deleted store anew, and it leaves files readable by other users.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+use crate::StoreError;
+use crate::layout::{INCOMING, LABEL, PHOTOS};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Folder {
+    pub root: PathBuf,
+}
+
+impl Folder {
+    /// Makes the store if need be. A copy of a store becomes a store in its own right.
+    pub fn create(&self) -> io::Result<()> {
+        let photos = self.root.join(PHOTOS);
+        let missing = photos.ancestors().position(Path::exists).unwrap_or(0);
+        for area in [PHOTOS, INCOMING] {
+            private().recursive(true).create(self.root.join(area))?;
+        }
+        photos.ancestors().take(missing + 1).try_for_each(sync)?;
+        self.label(self.inode()?)
+    }
+
+    /// Tells this folder from one that was put in its place.
+    pub fn inode(&self) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(PHOTOS))?.ino())
+    }
+
+    /// Whether this is the folder that was created, and not a copy. A store with no label gets one.
+    pub fn is_original(&self) -> io::Result<bool> {
+        let inode = self.inode()?;
+        match fs::read(self.root.join(LABEL)) {
+            Ok(label) => Ok(label == label_for(inode).as_bytes()),
+            Err(error) if error.kind() == ErrorKind::NotFound => self.label(inode).map(|()| true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Also shuts other users out of a store that was made readable to them.
+    fn label(&self, inode: u64) -> io::Result<()> {
+        let photos = self.root.join(PHOTOS);
+        let mode = fs::metadata(&photos)?.mode();
+        if mode & 0o007 != 0 {
+            fs::set_permissions(photos, fs::Permissions::from_mode(mode & !0o007))?;
+        }
+        self.write(LABEL, label_for(inode).as_bytes())
+    }
+
+    /// Removes the half-written files of dead processes.
+    pub fn sweep(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(INCOMING))? {
+            let path = entry?.path();
+            // NFS grants an exclusive lock only on a file that is open for writing.
+            if let Ok(file) = File::options().write(true).open(&path)
+                && file.try_lock().is_ok()
+            {
+                // Another process may have been quicker.
+                _ = fs::remove_file(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably writes something other than a photo, in place of what is there.
+    pub fn write(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.new_file()?;
+        file.as_file_mut().write_all(bytes)?;
+        file.as_file().sync_all()?;
+        self.make_parents(key)?;
+        file.persist(self.root.join(key))?;
+        self.sync_parents(key)
+    }
+
+    pub fn begin(&self, key: String) -> io::Result<Draft> {
+        let target = match File::open(self.root.join(&key)) {
+            Ok(stored) => Target::Stored(Comparison(stored)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Target::New(self.new_file()?),
+            Err(error) => return Err(error),
+        };
+        Ok(Draft {
+            folder: self.clone(),
+            key,
+            target,
+        })
+    }
+
+    /// Until it is locked, a process that sweeps may take the file for a dead one's.
+    fn new_file(&self) -> io::Result<NamedTempFile> {
+        loop {
+            let file = NamedTempFile::new_in(self.root.join(INCOMING))?;
+            file.as_file().lock()?;
+            if file.path().try_exists()? {
+                return Ok(file);
+            }
+        }
+    }
+
+    /// The directories that hold `key`, innermost first, up to but without the root.
+    fn parents(&self, key: &str) -> impl DoubleEndedIterator<Item = PathBuf> {
+        key.rmatch_indices('/')
+            .map(|(end, _)| self.root.join(&key[..end]))
+    }
+
+    /// Leaves out `v1`, so that a store that is gone stays gone.
+    fn make_parents(&self, key: &str) -> io::Result<()> {
+        let wanted = self.parents(key).rev().skip(1);
+        for parent in wanted.filter(|parent| *parent != self.root.join(PHOTOS)) {
+            match private().create(parent) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_parents(&self, key: &str) -> io::Result<()> {
+        self.parents(key).try_for_each(|parent| sync(&parent))
+    }
+}
+
+fn label_for(inode: u64) -> String {
+    format!("inode {inode}\n")
+}
+
+fn private() -> DirBuilder {
+    let mut builder = DirBuilder::new();
+    builder.mode(0o700);
+    builder
+}
+
+fn sync(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// A photo on its way into a folder. Dropping it leaves nothing behind.
+#[derive(Debug)]
+pub(crate) struct Draft {
+    folder: Folder,
+    key: String,
+    target: Target,
+}
+
+#[derive(Debug)]
+enum Target {
+    New(NamedTempFile),
+    /// A repeat is compared and not written, so it needs no space.
+    Stored(Comparison),
+}
+
+impl Draft {
+    pub fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        match &mut self.target {
+            Target::New(file) => Ok(file.as_file_mut().write_all(bytes)?),
+            Target::Stored(stored) => stored.expect(bytes),
+        }
+    }
+
+    /// Once this returns, the photo survives a power loss.
+    pub fn commit(self) -> Result<(), StoreError> {
+        match self.target {
+            Target::New(file) => publish(file, &self.folder, &self.key)?,
+            Target::Stored(stored) => stored.expect_end()?,
+        }
+        // For a repeat too: whoever stored it may have died, or still be, short of this step.
+        let mut parents = self.folder.parents(&self.key).take(2);
+        Ok(parents.try_for_each(|parent| sync(&parent))?)
+    }
+}
+
+fn publish(file: NamedTempFile, folder: &Folder, key: &str) -> Result<(), StoreError> {
+    file.as_file().sync_all()?;
+    folder.make_parents(key)?;
+    let path = folder.root.join(key);
+    match file.persist_noclobber(&path) {
+        Ok(_) => Ok(()),
+        Err(lost_race) if lost_race.error.kind() == ErrorKind::AlreadyExists => {
+            let (mut stored, mut ours) = (Comparison(File::open(path)?), lost_race.file.reopen()?);
+            let mut piece = vec![0; 64 * 1024];
+            while let length @ 1.. = ours.read(&mut piece)? {
+                stored.expect(&piece[..length])?;
+            }
+            stored.expect_end()
+        }
+        Err(failure) => Err(failure.error.into()),
+    }
+}
+
+#[derive(Debug)]
+struct Comparison(File);
+
+impl Comparison {
+    fn expect(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        let mut stored = Vec::with_capacity(bytes.len());
+        (&self.0)
+            .take(bytes.len() as u64)
+            .read_to_end(&mut stored)?;
+        (stored == bytes).then_some(()).ok_or(StoreError::Conflict)
+    }
+
+    fn expect_end(mut self) -> Result<(), StoreError> {
+        (self.0.read(&mut [0])? == 0)
+            .then_some(())
+            .ok_or(StoreError::Conflict)
+    }
+}

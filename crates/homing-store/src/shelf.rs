@@ -1,0 +1,228 @@
+//! What is common to a folder and a bucket, and the one place that chooses between them.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::fmt;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use tokio::sync::Semaphore;
+
+use crate::bucket::{Bucket, Races};
+use crate::claims::Storage;
+use crate::folder::{self, Folder};
+use crate::threads::blocking;
+use crate::{StoreError, layout};
+
+/// A bucket takes a photo whole. This bounds the spooled photos that are in memory to be sent.
+const SENDING_KIB: u32 = 128 * 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    Folder(PathBuf),
+    Bucket(Bucket),
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(root) => root.display().fmt(f),
+            Self::Bucket(bucket) => write!(f, "{} at {}", bucket.url, bucket.endpoint),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Shelf {
+    pub location: Location,
+    pub objects: Objects,
+    /// Does the writing, unless the store is a bucket.
+    pub folder: Option<Folder>,
+    sending: Semaphore,
+}
+
+/// What was found at the location. If it changes, another store has taken the first one's place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Identity {
+    Folder { inode: u64 },
+    Bucket(Races),
+}
+
+/// The first part of a photo, moved out of memory.
+#[derive(Debug)]
+pub(crate) enum Draft {
+    InFolder(folder::Draft),
+    /// A local file with no name, which goes when it is closed.
+    Spooled(File),
+}
+
+impl Shelf {
+    /// Touches neither the disk nor the network.
+    pub fn new(location: Location) -> io::Result<Self> {
+        let (objects, folder) = match &location {
+            Location::Bucket(bucket) => (bucket.connect()?, None),
+            Location::Folder(root) => {
+                let root = std::path::absolute(root)?;
+                let local = LocalFileSystem::new();
+                let rooted = PrefixStore::new(local, prefix_of(&root)?);
+                (Objects(Arc::new(rooted)), Some(Folder { root }))
+            }
+        };
+        Ok(Self {
+            location,
+            objects,
+            folder,
+            sending: Semaphore::new(SENDING_KIB as usize),
+        })
+    }
+
+    /// Fails with `NotFound` if no store was created there.
+    pub async fn identify(&self) -> io::Result<Identity> {
+        let found = match self.folder.clone() {
+            Some(folder) => (blocking(move || folder.inode()).await).map(|inode| Identity::Folder { inode }),
+            None => Races::of(&self.objects).await.map(Identity::Bucket),
+        };
+        found.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => io::Error::new(
+                error.kind(),
+                "there is no store here: mount it, or make one with `homing photos create`",
+            ),
+            _ => error,
+        })
+    }
+
+    /// Durably writes something other than a photo.
+    pub async fn write(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        match (self.folder.clone(), key.to_owned()) {
+            (Some(folder), key) => blocking(move || folder.write(&key, &bytes)).await,
+            (None, key) => self.objects.put(&key, bytes.into()).await,
+        }
+    }
+
+    /// Adds `pieces` to a photo's draft, or begins one with them.
+    pub async fn append(
+        &self,
+        (driver, delivery): &(String, String),
+        draft: Option<Draft>,
+        pieces: Vec<Bytes>,
+    ) -> Result<Draft, StoreError> {
+        let (folder, key) = (self.folder.clone(), layout::key(driver, delivery));
+        blocking(move || Draft::append(draft, folder, key, pieces)).await
+    }
+
+    /// Adds the last `pieces`, and returns once the store has confirmed the photo.
+    pub async fn commit(
+        &self,
+        identity: Identity,
+        names: &(String, String),
+        draft: Option<Draft>,
+        pieces: Vec<Bytes>,
+    ) -> Result<(), StoreError> {
+        let Identity::Bucket(races) = identity else {
+            let (folder, key) = (self.folder.clone(), layout::key(&names.0, &names.1));
+            return blocking(move || {
+                if let Draft::InFolder(draft) = Draft::append(draft, folder.clone(), key, pieces)? {
+                    draft.commit()?;
+                }
+                match folder.map(|folder| folder.inode()).transpose()? {
+                    Some(inode) if identity == (Identity::Folder { inode }) => Ok(()),
+                    _ => Err(io::Error::other("another folder took the store's place").into()),
+                }
+            })
+            .await;
+        };
+        let Some(Draft::Spooled(mut spool)) = draft else {
+            return races.put(&self.objects, names, pieces.into_iter().collect()).await;
+        };
+        let kib = (spool.stream_position()? / 1024).min(SENDING_KIB.into());
+        let _room = self.sending.acquire_many(kib as u32).await;
+        let first = blocking(move || {
+            let mut bytes = Vec::new();
+            spool.rewind()?;
+            spool.read_to_end(&mut bytes).map(|_| Bytes::from(bytes))
+        });
+        let photo = [first.await?].into_iter().chain(pieces).collect();
+        races.put(&self.objects, names, photo).await
+    }
+}
+
+/// `object_store` refuses `..` in a path, so the part up to the last one is resolved here.
+fn prefix_of(root: &std::path::Path) -> io::Result<object_store::path::Path> {
+    let resolved = match root.ancestors().find(|part| part.ends_with("..")) {
+        Some(part) => part.canonicalize()?.join(root.strip_prefix(part).unwrap_or(root)),
+        None => root.to_owned(),
+    };
+    object_store::path::Path::from_absolute_path(resolved).map_err(io::Error::other)
+}
+
+impl Draft {
+    fn append(
+        draft: Option<Self>,
+        folder: Option<Folder>,
+        key: String,
+        pieces: Vec<Bytes>,
+    ) -> Result<Self, StoreError> {
+        let mut draft = match (draft, folder) {
+            (Some(draft), _) => draft,
+            (None, Some(folder)) => Self::InFolder(folder.begin(key)?),
+            (None, None) => Self::Spooled(tempfile::tempfile()?),
+        };
+        for piece in pieces {
+            match &mut draft {
+                Self::InFolder(draft) => draft.write(&piece)?,
+                Self::Spooled(spool) => spool.write_all(&piece)?,
+            }
+        }
+        Ok(draft)
+    }
+}
+
+/// A store's contents by key.
+#[derive(Clone, Debug)]
+pub(crate) struct Objects(pub Arc<dyn ObjectStore>);
+
+impl Objects {
+    pub async fn exists(&self, key: &str) -> io::Result<bool> {
+        Ok(found(self.0.head(&layout::path(key)?).await)?.is_some())
+    }
+
+    pub async fn delete(&self, key: &str) -> io::Result<()> {
+        found(self.0.delete(&layout::path(key)?).await).map(drop)
+    }
+}
+
+impl Storage for Objects {
+    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        Ok(self.0.put(&layout::path(key)?, bytes).await.map(drop)?)
+    }
+
+    async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(self.0.copy(&layout::path(from)?, &layout::path(to)?).await?)
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        match found(self.0.get(&layout::path(key)?).await)? {
+            Some(object) => Ok(Some(object.bytes().await?)),
+            None => Ok(None),
+        }
+    }
+
+    async fn names(&self, parent: &str) -> io::Result<Vec<String>> {
+        let objects = self.0.list(Some(&layout::path(parent)?));
+        let names = objects.map_ok(|object| object.location.filename().unwrap_or("").to_owned());
+        Ok(names.try_collect().await?)
+    }
+}
+
+fn found<T>(outcome: object_store::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Ok(value) => Ok(Some(value)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}

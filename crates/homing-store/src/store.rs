@@ -1,0 +1,187 @@
+//! The handle that backends and tools hold.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt, future, stream};
+
+use crate::budget::Budget;
+use crate::claims::Storage;
+use crate::folder::Folder;
+use crate::health::{Health, Stats, Trouble};
+use crate::layout::{self, MARKS, PHOTOS};
+use crate::shelf::{Identity, Location, Shelf};
+use crate::threads::{blocking, detached};
+use crate::{Races, StoreError, Upload};
+
+/// A store that any number of processes may share. Clones share one budget.
+#[derive(Clone, Debug)]
+pub struct PhotoStore(pub(crate) Arc<Inner>);
+
+#[derive(Debug)]
+pub(crate) struct Inner {
+    pub shelf: Shelf,
+    pub health: Health,
+    pub budget: Budget,
+}
+
+/// A photo in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub driver: String,
+    pub delivery: String,
+    pub bytes: u64,
+    /// When it was written, by the store's clock.
+    pub stored: SystemTime,
+}
+
+impl PhotoStore {
+    /// A backend's handle. It takes no upload until [`watch`](Self::watch) has shown that the store
+    /// is the fleet's. This call only checks the form of `location`.
+    pub fn new(location: Location) -> io::Result<Self> {
+        Ok(Self(Arc::new(Inner {
+            shelf: Shelf::new(location)?,
+            health: Health::new(),
+            budget: Budget::new(),
+        })))
+    }
+
+    /// A tool's handle to a store that exists. The caller vouches that it is the right one.
+    pub async fn connect(location: Location) -> io::Result<Self> {
+        let store = Self::new(location)?;
+        let identity = store.run(async |it| it.0.shelf.identify().await).await?;
+        Ok(store.trusting(identity))
+    }
+
+    /// Like [`connect`](Self::connect), but makes the store if there is none. A folder that is a copy
+    /// becomes a store in its own right. A bucket must exist already.
+    pub async fn create(location: Location) -> io::Result<Self> {
+        let store = Self::new(location.clone())?;
+        match store.0.shelf.folder.clone() {
+            Some(folder) => blocking(move || folder.create()).await?,
+            None => _ = store.run(async |it| Races::settle(&it.0.shelf.objects).await).await?,
+        }
+        Self::connect(location).await
+    }
+
+    /// Creates or opens a folder for a fleet on one machine, and blocks meanwhile. Nothing checks that
+    /// backends share it, so a fleet of several machines needs [`new`](Self::new).
+    pub fn open(root: &Path) -> io::Result<Self> {
+        let folder = Folder {
+            root: std::path::absolute(root)?,
+        };
+        if folder.inode().is_err() {
+            folder.create()?;
+        }
+        folder.sweep()?;
+        let inode = folder.inode()?;
+        Ok(Self::new(Location::Folder(folder.root))?.trusting(Identity::Folder { inode }))
+    }
+
+    fn trusting(self, identity: Identity) -> Self {
+        _ = self.0.health.verdict.send_replace(Ok(identity));
+        self
+    }
+
+    pub fn location(&self) -> &Location {
+        &self.0.shelf.location
+    }
+
+    /// How a bucket in use settles races. A folder has only one way.
+    pub fn races(&self) -> Option<Races> {
+        match *self.0.health.verdict.borrow() {
+            Ok(Identity::Bucket(races)) => Some(races),
+            _ => None,
+        }
+    }
+
+    /// Why no receipt can be given now, if that is so.
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.0.health.verdict.borrow().clone().err()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let health = &self.0.health;
+        Stats {
+            stored: health.stored.load(Relaxed),
+            conflicts: health.conflicts.load(Relaxed),
+            failures: health.failures.load(Relaxed),
+            buffered_bytes: self.0.budget.buffered_bytes(),
+        }
+    }
+
+    /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
+    pub fn path(&self, driver: &impl AsRef<str>, delivery: &impl AsRef<str>) -> PathBuf {
+        let root = match self.location() {
+            Location::Folder(root) => root,
+            Location::Bucket(bucket) => Path::new(&bucket.url),
+        };
+        root.join(layout::key(driver.as_ref(), delivery.as_ref()))
+    }
+
+    /// Begins a photo that arrives in pieces.
+    pub fn upload(&self, driver: &str, delivery: &str) -> Upload {
+        Upload::new(self.clone(), driver, delivery)
+    }
+
+    /// Stores a photo that is in memory, outside the budget for uploads.
+    pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
+        let identity = self.0.health.verdict.borrow().clone()?;
+        let names = (driver.to_owned(), delivery.to_owned());
+        self.run(async move |it| it.0.shelf.commit(identity, &names, None, vec![photo]).await)
+            .await
+    }
+
+    pub async fn read(&self, driver: &str, delivery: &str) -> io::Result<Option<Bytes>> {
+        let key = layout::key(driver, delivery);
+        self.run(async move |it| it.0.shelf.objects.get(&key).await)
+            .await
+    }
+
+    /// Every photo, or one driver's, in no set order. Poll it inside a tokio runtime.
+    pub fn list(&self, driver: Option<&str>) -> impl Stream<Item = io::Result<Entry>> + use<> {
+        let parent = format!("{PHOTOS}/{}", driver.map(layout::escape).unwrap_or_default());
+        let objects = layout::path(&parent).map(|parent| self.0.shelf.objects.0.list(Some(&parent)));
+        let objects = objects.map(TryStreamExt::err_into::<io::Error>);
+        let entries = stream::once(future::ready(objects)).try_flatten();
+        entries.try_filter_map(|object| {
+            let entry = layout::names(object.location.as_ref()).map(|(driver, delivery)| Entry {
+                driver,
+                delivery,
+                bytes: object.size,
+                stored: object.last_modified.into(),
+            });
+            future::ok(entry)
+        })
+    }
+
+    /// Durably records `name` in a set that the whole fleet shares. Both are file names.
+    pub async fn mark(&self, set: &str, name: &str) -> Result<(), StoreError> {
+        self.0.health.verdict.borrow().clone()?;
+        let key = format!("{MARKS}/{set}/{name}");
+        layout::path(&key)?;
+        let write = async move |it: Self| it.0.shelf.write(&key, Bytes::new()).await;
+        Ok(self.run(write).await?)
+    }
+
+    /// The names in a set. It fails while the store is in trouble, and never answers from another.
+    pub async fn marks(&self, set: &str) -> Result<Vec<String>, StoreError> {
+        self.0.health.verdict.borrow().clone()?;
+        let parent = format!("{MARKS}/{set}");
+        let list = async move |it: Self| it.0.shelf.objects.names(&parent).await;
+        Ok(self.run(list).await?)
+    }
+
+    pub(crate) async fn run<T, E, F>(&self, work: impl FnOnce(Self) -> F) -> Result<T, E>
+    where
+        T: Send + 'static,
+        E: From<io::Error> + Send + 'static,
+        F: Future<Output = Result<T, E>> + Send + 'static,
+    {
+        detached(work(self.clone())).await
+    }
+}

@@ -1,0 +1,225 @@
+//! One photo on its way from a stream to the store, within the backend's budget.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::budget::{BLOCK_BYTES, Grant, Share};
+use crate::shelf::Draft;
+use crate::threads::{RUNTIME, detached};
+use crate::{PhotoStore, StoreError};
+
+/// A photo of up to this many blocks reaches the store in one step, if it arrives quickly.
+const BATCH_BLOCKS: usize = 16;
+/// Bytes leave memory after this long, so that slow or abandoned uploads hold none.
+const LINGER: Duration = Duration::from_secs(2);
+/// A write that takes this long has the store tested.
+const SLOW: Duration = Duration::from_secs(2);
+
+/// Offer it bytes while it has [`room`](Self::room), and [`poll`](Self::poll) it after each change.
+/// Dropping it leaves nothing behind, though a photo that was whole may still be stored.
+pub struct Upload {
+    job: Arc<Job>,
+    blocks: Vec<Block>,
+    whole: bool,
+    kept: Option<Kept>,
+    /// Its place in the queue for a block.
+    starved: Option<BoxFuture<'static, Grant>>,
+    /// Runs from when the first of `blocks` was taken.
+    linger: Option<Pin<Box<Sleep>>>,
+    /// Gives the draft back, unless it committed it.
+    writing: Option<BoxFuture<'static, Result<Option<Kept>, StoreError>>>,
+}
+
+#[derive(Debug)]
+pub enum Progress {
+    /// More bytes may be offered.
+    Room,
+    /// `Ok` means that the store has confirmed the photo.
+    Done(Result<(), StoreError>),
+}
+
+struct Job {
+    store: PhotoStore,
+    names: (String, String),
+    share: Arc<Share>,
+}
+
+struct Block {
+    bytes: Vec<u8>,
+    _grant: Grant,
+}
+
+/// A draft, and its place among the driver's drafts.
+struct Kept(Option<Draft>, Option<OwnedSemaphorePermit>);
+
+impl Upload {
+    pub(crate) fn new(store: PhotoStore, driver: &str, delivery: &str) -> Self {
+        let job = Job {
+            share: store.0.budget.share(driver),
+            names: (driver.into(), delivery.into()),
+            store,
+        };
+        Self {
+            job: Arc::new(job),
+            blocks: Vec::new(),
+            whole: false,
+            kept: None,
+            starved: None,
+            linger: None,
+            writing: None,
+        }
+    }
+
+    /// How many bytes [`push`](Self::push) takes now. After a zero, wait for [`Progress::Room`].
+    pub fn room(&mut self) -> usize {
+        if self.spare() == 0 && self.starved.is_none() && self.blocks.len() < BATCH_BLOCKS {
+            let blocks = &self.job.share.blocks;
+            match blocks.try_take() {
+                Some(grant) => self.add_block(grant),
+                None => self.starved = Some(Box::pin(blocks.clone().take())),
+            }
+        }
+        self.spare()
+    }
+
+    /// # Panics
+    /// If there is no room for `bytes`.
+    pub fn push(&mut self, bytes: &[u8]) {
+        assert!(bytes.len() <= self.spare(), "an upload was overfilled");
+        if let Some(block) = self.blocks.last_mut() {
+            block.bytes.extend_from_slice(bytes);
+        }
+    }
+
+    /// Says that the photo is whole.
+    pub fn finish(&mut self) {
+        self.whole = true;
+        self.starved = None;
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Progress> {
+        if let Some(Poll::Ready(written)) = self.writing.as_mut().map(|it| it.as_mut().poll(cx)) {
+            self.writing = None;
+            match written {
+                Ok(Some(kept)) => self.kept = Some(kept),
+                done => {
+                    let outcome = done.map(drop);
+                    self.job.store.0.health.count(&outcome);
+                    return Poll::Ready(Progress::Done(outcome));
+                }
+            }
+        }
+        if let Some(Poll::Ready(grant)) = self.starved.as_mut().map(|it| it.as_mut().poll(cx)) {
+            self.starved = None;
+            self.add_block(grant);
+            return Poll::Ready(Progress::Room);
+        }
+        if self.writing.is_some() || !self.is_due(cx) {
+            return Poll::Pending;
+        }
+        self.linger = None;
+        let blocks = std::mem::take(&mut self.blocks);
+        if !self.whole && blocks.iter().all(|block| block.bytes.is_empty()) {
+            return Poll::Pending;
+        }
+        let write = self.job.clone().write(self.kept.take(), blocks, self.whole);
+        self.writing = Some(Box::pin(write));
+        Poll::Ready(Progress::Room)
+    }
+
+    fn spare(&self) -> usize {
+        (self.blocks.last()).map_or(0, |block| BLOCK_BYTES - block.bytes.len())
+    }
+
+    fn add_block(&mut self, grant: Grant) {
+        self.blocks.push(Block {
+            bytes: Vec::with_capacity(BLOCK_BYTES),
+            _grant: grant,
+        });
+    }
+
+    /// An upload that waits for a block gives up those it has, so that uploads cannot deadlock.
+    fn is_due(&mut self, cx: &mut Context<'_>) -> bool {
+        if self.blocks.is_empty() {
+            return self.whole;
+        }
+        let is_full = self.blocks.len() >= BATCH_BLOCKS && self.spare() == 0;
+        self.whole || is_full || self.starved.is_some() || {
+            let linger = self.linger.get_or_insert_with(|| Box::pin(sleep(LINGER)));
+            linger.as_mut().poll(cx).is_ready()
+        }
+    }
+}
+
+impl Job {
+    /// Until its turn comes, a write goes when its upload does. After that it runs to its end.
+    async fn write(
+        self: Arc<Self>,
+        kept: Option<Kept>,
+        blocks: Vec<Block>,
+        whole: bool,
+    ) -> Result<Option<Kept>, StoreError> {
+        let health = &self.store.0.health;
+        let in_turn = async {
+            let turn = self.share.writes.clone().take().await;
+            let identity = health.usable().await;
+            let (job, mut kept) = (self.clone(), kept.unwrap_or(Kept(None, None)));
+            if !whole && kept.1.is_none() {
+                let place = self.share.drafts.clone().try_acquire_owned();
+                let too_many = |_| io::Error::other("the driver has too many unfinished photos");
+                kept.1 = Some(place.map_err(too_many)?);
+            }
+            detached(async move {
+                let (_turn, store) = (turn, &job.store.0);
+                let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
+                let mut write = pin!(async {
+                    let (shelf, draft) = (&store.shelf, kept.0.take());
+                    if whole {
+                        let commit = shelf.commit(identity, &job.names, draft, pieces);
+                        return commit.await.map(|()| None);
+                    }
+                    kept.0 = Some(shelf.append(&job.names, draft, pieces).await?);
+                    Ok(Some(kept))
+                });
+                let prompt = timeout(SLOW, &mut write).await;
+                if matches!(prompt, Err(_) | Ok(Err(StoreError::Io(_)))) {
+                    store.health.suspicion.notify_one();
+                }
+                match prompt {
+                    Ok(outcome) => outcome,
+                    Err(_) => write.await,
+                }
+            })
+            .await
+        };
+        tokio::select! {
+            biased;
+            outcome = in_turn => outcome,
+            trouble = health.exasperated() => Err(trouble.into()),
+        }
+    }
+}
+
+impl AsRef<[u8]> for Block {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        // Deleting a file can wait for the disk too, and counts as a draft until it is done.
+        if let Some(draft) = self.0.take() {
+            let place = self.1.take();
+            RUNTIME.spawn_blocking(|| drop((draft, place)));
+        }
+    }
+}
