@@ -119,7 +119,9 @@ impl Proof {
                 self.found(shelf, &sample, is_everyone, now).await?
             }
             (Standing::Founder, None) => Err("no balancer has said which backends there are"),
-            _ => Err("no backend has been shown to share this store, which is a copy or is not the fleet's"),
+            _ => Err(
+                "no backend has been shown to share this store, which is a copy or is not the fleet's",
+            ),
         };
         Ok(verdict)
     }
@@ -177,7 +179,11 @@ impl Proof {
             }
         }
         self.is_outvoted = 2 * ours <= voters;
-        self.audits_lost = if 2 * ours < voters { self.audits_lost + 1 } else { 0 };
+        self.audits_lost = if 2 * ours < voters {
+            self.audits_lost + 1
+        } else {
+            0
+        };
         if self.audits_lost >= AUDITS_TO_LOSE {
             // The old name has a witness already.
             *self = Self::new();

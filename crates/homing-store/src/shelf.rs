@@ -1,10 +1,10 @@
 //! What is common to a folder and a bucket, and the one place that chooses between them.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::fmt;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -84,7 +84,9 @@ impl Shelf {
     /// Fails with `NotFound` if no store was created there.
     pub async fn identify(&self) -> io::Result<Identity> {
         let found = match self.folder.clone() {
-            Some(folder) => (blocking(move || folder.inode()).await).map(|inode| Identity::Folder { inode }),
+            Some(folder) => {
+                (blocking(move || folder.inode()).await).map(|inode| Identity::Folder { inode })
+            }
             None => Races::of(&self.objects).await.map(Identity::Bucket),
         };
         found.map_err(|error| match error.kind() {
@@ -137,7 +139,9 @@ impl Shelf {
             .await;
         };
         let Some(Draft::Spooled(mut spool)) = draft else {
-            return races.put(&self.objects, names, pieces.into_iter().collect()).await;
+            return races
+                .put(&self.objects, names, pieces.into_iter().collect())
+                .await;
         };
         let kib = (spool.stream_position()? / 1024).min(SENDING_KIB.into());
         let _room = self.sending.acquire_many(kib as u32).await;
@@ -154,7 +158,9 @@ impl Shelf {
 /// `object_store` refuses `..` in a path, so the part up to the last one is resolved here.
 fn prefix_of(root: &std::path::Path) -> io::Result<object_store::path::Path> {
     let resolved = match root.ancestors().find(|part| part.ends_with("..")) {
-        Some(part) => part.canonicalize()?.join(root.strip_prefix(part).unwrap_or(root)),
+        Some(part) => part
+            .canonicalize()?
+            .join(root.strip_prefix(part).unwrap_or(root)),
         None => root.to_owned(),
     };
     object_store::path::Path::from_absolute_path(resolved).map_err(io::Error::other)
@@ -202,7 +208,10 @@ impl Storage for Objects {
     }
 
     async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
-        Ok(self.0.copy(&layout::path(from)?, &layout::path(to)?).await?)
+        Ok(self
+            .0
+            .copy(&layout::path(from)?, &layout::path(to)?)
+            .await?)
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {

@@ -63,7 +63,11 @@ impl PhotoStore {
         let store = Self::new(location.clone())?;
         match store.0.shelf.folder.clone() {
             Some(folder) => blocking(move || folder.create()).await?,
-            None => _ = store.run(async |it| Races::settle(&it.0.shelf.objects).await).await?,
+            None => {
+                _ = store
+                    .run(async |it| Races::settle(&it.0.shelf.objects).await)
+                    .await?
+            }
         }
         Self::connect(location).await
     }
@@ -115,12 +119,12 @@ impl PhotoStore {
     }
 
     /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
-    pub fn path(&self, driver: &impl AsRef<str>, delivery: &impl AsRef<str>) -> PathBuf {
+    pub fn path(&self, driver: &str, delivery: &str) -> PathBuf {
         let root = match self.location() {
             Location::Folder(root) => root,
             Location::Bucket(bucket) => Path::new(&bucket.url),
         };
-        root.join(layout::key(driver.as_ref(), delivery.as_ref()))
+        root.join(layout::key(driver, delivery))
     }
 
     /// Begins a photo that arrives in pieces.
@@ -144,8 +148,12 @@ impl PhotoStore {
 
     /// Every photo, or one driver's, in no set order. Poll it inside a tokio runtime.
     pub fn list(&self, driver: Option<&str>) -> impl Stream<Item = io::Result<Entry>> + use<> {
-        let parent = format!("{PHOTOS}/{}", driver.map(layout::escape).unwrap_or_default());
-        let objects = layout::path(&parent).map(|parent| self.0.shelf.objects.0.list(Some(&parent)));
+        let parent = format!(
+            "{PHOTOS}/{}",
+            driver.map(layout::escape).unwrap_or_default()
+        );
+        let objects =
+            layout::path(&parent).map(|parent| self.0.shelf.objects.0.list(Some(&parent)));
         let objects = objects.map(TryStreamExt::err_into::<io::Error>);
         let entries = stream::once(future::ready(objects)).try_flatten();
         entries.try_filter_map(|object| {

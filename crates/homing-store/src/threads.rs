@@ -34,5 +34,8 @@ where
     T: Send + 'static,
     E: From<io::Error> + Send + 'static,
 {
-    RUNTIME.spawn_blocking(work).await.map_err(io::Error::from)?
+    RUNTIME
+        .spawn_blocking(work)
+        .await
+        .map_err(io::Error::from)?
 }

@@ -32,7 +32,7 @@ const TRIAL_BYTES: usize = 512 * 1024;
 /// A live backend rewrites its mark, so anything this old is a dead one's.
 const STALE: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// The backend, as its store sees it. `homing_courier::watch_store` implements it for a server.
+/// The backend, as its store sees it. `homing_courier::PhotoStore::watch` implements it for a server.
 pub trait Fleet: Send + Sync + 'static {
     /// Sets what this backend's heartbeats tell the others.
     fn set_note(&self, note: Option<&[u8]>);
@@ -82,7 +82,11 @@ struct Checker {
 }
 
 impl Checker {
-    async fn check(&mut self, store: &PhotoStore, peers: Option<Peers>) -> Result<Identity, Trouble> {
+    async fn check(
+        &mut self,
+        store: &PhotoStore,
+        peers: Option<Peers>,
+    ) -> Result<Identity, Trouble> {
         let shelf = &store.0.shelf;
         let is_due = self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY);
         let identity = match self.identity {
@@ -137,7 +141,9 @@ impl Checker {
         let (mark, contents) = (self.proof.mark(), Bytes::from(contents));
         shelf.write(&mark, contents.clone()).await?;
         if shelf.objects.get(&mark).await? != Some(contents) {
-            return Err(io::Error::other("the store does not give back what was just written"));
+            return Err(io::Error::other(
+                "the store does not give back what was just written",
+            ));
         }
         // Every backend does this, so each does it seldom.
         if fastrand::u16(..300) == 0 && self.identity.is_some() && !self.is_suspect {
