@@ -81,6 +81,9 @@ fn backend(config: &Config) -> Result<[String; 2]> {
     if let Some(courier) = config.served_courier() {
         node::courier_settings(config, &courier)?;
     }
+    if let Some(table) = &config.dispatch {
+        node::dispatch::settings(config, table)?;
+    }
     let tls = Tls::load(config)?;
     tls.dates?;
     let left_s = tls.expiry_s - host::unix_time().cast_signed();

@@ -49,7 +49,7 @@ enum Command {
     /// Run a balancer
     Balancer(node::balancer::BalancerArgs),
     /// Run a backend
-    Backend(node::NodeArgs),
+    Backend(node::backend::BackendArgs),
     /// Carry a local TCP port over one roaming session
     Connect(connect::ConnectArgs),
     /// Show each node's state, load and key epoch

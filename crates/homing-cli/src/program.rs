@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use homing::Session;
+use homing_courier::Courier;
 
 static RUNNING: OnceLock<Program> = OnceLock::new();
 
@@ -21,6 +22,7 @@ type Handler = Box<dyn Fn(Session) + Send + Sync>;
 #[derive(Default)]
 pub struct Program {
     applications: Vec<(&'static [u8], Handler)>,
+    pub(crate) courier: Option<Box<dyn Fn(Courier) + Send + Sync>>,
 }
 
 impl Program {
@@ -40,6 +42,13 @@ impl Program {
     {
         let spawn = move |session| drop(tokio::spawn(handler(session)));
         self.applications.push((alpn, Box::new(spawn)));
+        self
+    }
+
+    /// Calls `setup` with the backend's courier, once and before any session, so that it can take
+    /// notices and push updates. It may spawn tasks, which must not block.
+    pub fn courier(mut self, setup: impl Fn(Courier) + Send + Sync + 'static) -> Self {
+        self.courier = Some(Box::new(setup));
         self
     }
 

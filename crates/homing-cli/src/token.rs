@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use homing_courier::{Name, TokenKey};
-use zeroize::Zeroizing;
 
 use crate::config::{Config, ConfigArgs, parse_duration};
 use crate::{files, host};
@@ -22,20 +21,22 @@ pub struct TokenArgs {
 
 pub fn run(args: &TokenArgs) -> Result<String> {
     let expiry_s = host::unix_time().saturating_add(args.valid.as_secs());
-    Ok(key(&args.config.load()?)?.sign(&args.driver, expiry_s))
+    Ok(keys(&args.config.load()?)?[0].sign(&args.driver, expiry_s))
 }
 
-pub fn key(config: &Config) -> Result<TokenKey> {
+/// Every key that verifies tokens. There is at least one, and the first signs.
+pub fn keys(config: &Config) -> Result<Vec<TokenKey>> {
     let path = config
         .origin
         .path(config.courier.clone().unwrap_or_default().token_key);
-    let read = || -> Result<TokenKey> {
+    let read = || {
         let file = files::read_secret(&path)?;
-        let mut secret = Zeroizing::new([0; 32]);
-        hex::decode_to_slice(files::unmarked(&file).trim_ascii(), &mut *secret)
-            .ok()
-            .with_context(|| format!("{} must hold 64 hexadecimal digits", path.display()))?;
-        Ok(TokenKey::new(&secret))
+        TokenKey::parse_all(files::unmarked(&file)).with_context(|| {
+            format!(
+                "{} must hold 64 hexadecimal digits on each line",
+                path.display()
+            )
+        })
     };
     read().with_context(|| config.origin.at("courier.token_key"))
 }

@@ -50,6 +50,9 @@ pub struct UpArgs {
     /// Pass HTTP/3 requests to this HTTP service
     #[arg(long, value_name = "HOST:PORT", alias = "http")]
     http3: Option<HostPort>,
+    /// Join the courier application to a dispatch system through these NATS servers
+    #[arg(long, value_name = "URL,...")]
+    nats: Option<String>,
     /// Threads in each node [default: the node's share of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU16>,
@@ -169,6 +172,9 @@ impl UpArgs {
         }
         if let Some(service) = &self.http3 {
             overrides.push(Override::new("http3", "to", service.to_string()));
+        }
+        if let Some(servers) = &self.nats {
+            overrides.push(Override::new("dispatch", "nats", servers.as_str()));
         }
         overrides.extend_from_slice(&self.set);
         overrides

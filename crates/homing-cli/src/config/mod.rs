@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 pub use load::{ConfigArgs, Origin, Override};
-pub use values::{HostPort, Level, PortRange, parse_duration};
+pub use values::{HostPort, Level, NatsServers, PortRange, parse_duration};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +26,7 @@ pub struct Config {
     #[serde(default)]
     pub backend: Backend,
     pub courier: Option<Courier>,
+    pub dispatch: Option<Dispatch>,
     pub forward: Option<Forward>,
     pub http3: Option<Http3>,
     #[serde(default)]
@@ -157,6 +158,19 @@ impl Default for Courier {
             load: None,
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dispatch {
+    pub nats: NatsServers,
+    #[serde(default)]
+    pub prefix: homing_dispatch::Prefix,
+    pub credentials: Option<PathBuf>,
+    pub password_file: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -61,8 +61,10 @@ impl Config {
 
     /// The courier application is served when it is asked for, or when nothing else is.
     pub fn served_courier(&self) -> Option<Courier> {
-        let has_own = Program::running().protocols().next().is_some();
-        let by_default = self.forward.is_none() && self.http3.is_none() && !has_own;
+        let program = Program::running();
+        let others =
+            self.forward.is_some() || self.http3.is_some() || program.protocols().count() > 0;
+        let by_default = !others || self.dispatch.is_some() || program.courier.is_some();
         self.courier
             .clone()
             .or_else(|| by_default.then(Courier::default))

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
+use homing_dispatch::ServerAddr;
 use homing_route::{BackendRange, RangeError};
 use ipnet::IpNet;
 use serde::de::Error;
@@ -116,6 +117,34 @@ impl From<SocketAddr> for HostPort {
 impl fmt::Display for HostPort {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// One or more URLs, as a list or with commas between them.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct NatsServers(pub Vec<ServerAddr>);
+
+impl TryFrom<toml::Value> for NatsServers {
+    type Error = &'static str;
+
+    /// The error leaves out the value, which may hold a password.
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        const FORM: &str = "expected the URLs of NATS servers, such as nats://10.0.2.1:4222 or tls://nats.internal";
+        let items = value
+            .as_array()
+            .map_or(std::slice::from_ref(&value), Vec::as_slice);
+        let mut servers = Vec::new();
+        for item in items {
+            for url in item.as_str().ok_or(FORM)?.split(',') {
+                let server = url.trim().parse().ok().filter(|server: &ServerAddr| {
+                    let url = server.clone().into_inner();
+                    matches!(url.scheme(), "nats" | "tls") && url.has_host()
+                });
+                servers.push(server.ok_or(FORM)?);
+            }
+        }
+        (!servers.is_empty()).then_some(Self(servers)).ok_or(FORM)
     }
 }
 

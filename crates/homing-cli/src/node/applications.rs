@@ -1,40 +1,28 @@
 //! The applications that a backend serves, chosen for each session by its ALPN protocol.
 
-use anyhow::{Context, Result, ensure};
+use std::sync::Arc;
+
+use anyhow::Result;
 use homing::Session;
-use homing_courier::protocol::{self, Load};
-use homing_courier::{Courier, PhotoStore};
 use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
 
-use crate::config::{self, Config};
+use super::courier::{CourierService, CourierSlot};
+use crate::config::Config;
 use crate::{Program, host, pem};
 
 /// The close code for a session that may not use the application that it asked for.
-const REFUSED: u64 = 0x2f;
+pub const REFUSED: u64 = 0x2f;
 
 pub struct Applications {
-    courier: Option<Courier>,
+    courier: Option<Arc<CourierService>>,
     tcp: Option<TcpGateway>,
     tcp_is_anonymous: bool,
     http: Option<HttpGateway>,
 }
 
 impl Applications {
-    pub fn open(config: &Config) -> Result<Self> {
-        let courier = config.served_courier().map(|courier| -> Result<_> {
-            let photos = config.origin.path(&courier.photos);
-            let store = PhotoStore::open(&photos).with_context(|| {
-                format!(
-                    "{}: cannot use {}",
-                    config.origin.at("courier.photos"),
-                    photos.display()
-                )
-            })?;
-            Ok(Courier::new(
-                courier_settings(config, &courier)?,
-                Some(store),
-            ))
-        });
+    /// `kept` is the backend's one courier, which outlives a reload so that its drivers stay in reach.
+    pub fn open(config: &Config, kept: &CourierSlot) -> Result<Self> {
         let tcp = config.forward.as_ref().map(|forward| -> Result<_> {
             let gateway = TcpGateway::new(forward.to.to_string().parse()?);
             Ok(if forward.proxy_protocol {
@@ -48,14 +36,19 @@ impl Applications {
                 Ok(HttpGateway::new(http3.to.to_string().parse()?)
                     .with_response_timeout(http3.timeout))
             });
+        let (tcp, http) = (tcp.transpose()?, http.transpose()?);
+        // This comes last, since it changes a courier that is running.
+        let courier = config
+            .served_courier()
+            .map(|table| kept.open(config, &table));
         Ok(Self {
             courier: courier.transpose()?,
-            tcp: tcp.transpose()?,
+            tcp,
             tcp_is_anonymous: config
                 .forward
                 .as_ref()
                 .is_some_and(|forward| forward.anonymous),
-            http: http.transpose()?,
+            http,
         })
     }
 
@@ -76,7 +69,7 @@ impl Applications {
                     ..
                 },
             ) => {
-                tokio::spawn(courier.clone().serve(session));
+                courier.serve(session);
             }
             (
                 TCP_ALPN,
@@ -119,21 +112,4 @@ pub fn protocols(config: &Config) -> Vec<&'static [u8]> {
     ];
     let own = Program::running().protocols();
     own.chain(served.into_iter().flatten()).collect()
-}
-
-pub fn courier_settings(config: &Config, courier: &config::Courier) -> Result<protocol::Config> {
-    ensure!(
-        !courier.discard || courier.load.is_some(),
-        "{}: photos may be discarded only under [courier.load]",
-        config.origin.at("courier.discard")
-    );
-    let load = courier.load.as_ref().map(|load| Load {
-        backend: load.backend,
-        hot_factor: load.hot_factor,
-        discard_photos: courier.discard,
-    });
-    Ok(protocol::Config {
-        load,
-        ..protocol::Config::new(crate::token::key(config)?)
-    })
 }

@@ -9,23 +9,40 @@ use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
+use homing_dispatch::Dispatch;
 use homing_fleet::{Report, Secrets, WorkerConfig};
 
 use super::applications::Applications;
+use super::courier::CourierSlot;
 use super::metrics::{Histogram, Metrics};
 use super::tls::Tls;
 use super::{NodeArgs, Role, Service};
-use crate::config::Config;
+use crate::config::{Config, Override};
 
 /// How long closing every session may take.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
-pub async fn run(args: NodeArgs) -> Result<()> {
-    super::run::<Backend>(args.settings(Role::Backend)?).await
+#[derive(clap::Args)]
+pub struct BackendArgs {
+    /// Join the courier application to a dispatch system through these NATS servers
+    #[arg(long, value_name = "URL,...")]
+    nats: Option<String>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub async fn run(args: BackendArgs) -> Result<()> {
+    let mut settings = args.node.settings(Role::Backend)?;
+    let nats = args
+        .nats
+        .map(|urls| Override::new("dispatch", "nats", urls));
+    settings.set.extend(nats);
+    super::run::<Backend>(settings).await
 }
 
 struct Backend {
-    server: Server,
+    server: Arc<Server>,
+    courier: CourierSlot,
     offer: Arc<ArcSwap<Offer>>,
 }
 
@@ -38,7 +55,7 @@ struct Offer {
 }
 
 impl Offer {
-    fn load(config: &Config, in_force: Option<&Self>) -> Result<Self> {
+    fn load(config: &Config, courier: &CourierSlot, in_force: Option<&Self>) -> Result<Self> {
         let mut tls = Tls::load(config)?;
         if let Err(error) = std::mem::replace(&mut tls.dates, Ok(())) {
             // With no other chain to keep, the node goes on: its own clock may be what is wrong.
@@ -67,7 +84,7 @@ impl Offer {
             server.retry_above = 0;
         }
         Ok(Self {
-            applications: Applications::open(config)?,
+            applications: Applications::open(config, courier)?,
             server,
             expiry_s: tls.expiry_s,
             client_roots: tls.client_roots,
@@ -91,7 +108,8 @@ impl Service for Backend {
     const ROLE: Role = Role::Backend;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
-        let first = Offer::load(config, None)?;
+        let courier = CourierSlot::default();
+        let first = Offer::load(config, &courier, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
             ..WorkerConfig::new(config.tunnel(Self::ROLE)?, config.range()?, seeds)
@@ -113,7 +131,13 @@ impl Service for Backend {
             .qlog_dir(debug_output(config, config.log.qlog.as_ref(), "QLOGDIR"))
             .gather(config.backend.gather)
             .join(fleet)?;
-        Ok(Self { server, offer })
+        let server = Arc::new(server);
+        courier.attach(&server);
+        Ok(Self {
+            server,
+            courier,
+            offer,
+        })
     }
 
     fn reports(&self) -> Vec<Report> {
@@ -121,7 +145,7 @@ impl Service for Backend {
     }
 
     fn is_ready(&self) -> bool {
-        self.server.is_ready()
+        self.server.is_ready() && self.courier.dispatch().is_none_or(Dispatch::is_caught_up)
     }
 
     fn is_alive(&self) -> bool {
@@ -132,6 +156,9 @@ impl Service for Backend {
         let stats = self.server.stats();
         add_sessions(metrics, &stats);
         add_packets(metrics, &stats);
+        if let Some(dispatch) = self.courier.dispatch() {
+            super::dispatch::add_metrics(metrics, dispatch);
+        }
         metrics.gauge(
             "certificate_expiry_timestamp_seconds",
             "When the TLS chain expires",
@@ -140,7 +167,11 @@ impl Service for Backend {
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {
-        let offer = Arc::new(Offer::load(config, Some(&self.offer.load()))?);
+        let offer = Arc::new(Offer::load(
+            config,
+            &self.courier,
+            Some(&self.offer.load()),
+        )?);
         self.offer.store(Arc::clone(&offer));
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
@@ -165,9 +196,11 @@ impl Service for Backend {
 
     async fn stop(&self) -> Result<()> {
         self.server.drain(Duration::ZERO);
-        Ok(tokio::time::timeout(LAST_WORDS, self.server.stopped())
-            .await
-            .unwrap_or(Ok(()))?)
+        let stopped = tokio::time::timeout(LAST_WORDS, self.server.stopped()).await;
+        if let Some(dispatch) = self.courier.dispatch() {
+            dispatch.stop().await;
+        }
+        Ok(stopped.unwrap_or(Ok(()))?)
     }
 }
 

@@ -4,6 +4,8 @@ mod admin;
 mod applications;
 pub mod backend;
 pub mod balancer;
+mod courier;
+pub mod dispatch;
 mod metrics;
 mod reload;
 mod tls;
@@ -23,7 +25,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use admin::Verdict;
 pub use admin::is_ready;
-pub use applications::courier_settings;
+pub use courier::courier_settings;
 use metrics::Metrics;
 pub use tls::Tls;
 

@@ -112,5 +112,13 @@ fn fixed_at_start(old: &Config, new: &Config) -> Vec<&'static str> {
         log.format,
         log.qlog
     ];
-    keys.into_iter().flatten().collect()
+    let photos = |config: &Config| config.served_courier().map(|courier| courier.photos);
+    let moved = photos(old)
+        .zip(photos(new))
+        .is_some_and(|(old, new)| old != new);
+    let optional = [
+        moved.then_some("courier.photos"),
+        (old.dispatch != new.dispatch).then_some("dispatch"),
+    ];
+    keys.into_iter().chain(optional).flatten().collect()
 }

@@ -1,0 +1,106 @@
+//! A backend's one courier application, with its store and its link to dispatch.
+
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use homing::{Server, Session};
+use homing_courier::protocol::{self, Load};
+use homing_courier::{Courier, PhotoStore};
+use homing_dispatch::Dispatch;
+
+use super::applications::REFUSED;
+use super::dispatch::{self, Revoked};
+use crate::Program;
+use crate::config::{self, Config};
+
+/// How long a session waits for a backend that has just started to learn who is revoked.
+const CATCH_UP: Duration = Duration::from_secs(5);
+
+/// Holds the courier from the first time that the settings ask for one.
+#[derive(Default)]
+pub struct CourierSlot {
+    service: OnceLock<Arc<CourierService>>,
+    server: Arc<OnceLock<Weak<Server>>>,
+}
+
+pub struct CourierService {
+    courier: Courier,
+    dispatch: Option<Dispatch>,
+}
+
+impl CourierSlot {
+    /// Starts the courier, or gives the running one these settings.
+    pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
+        let settings = courier_settings(config, table)?;
+        if let Some(service) = self.service.get() {
+            service.courier.set_config(settings);
+            return Ok(Arc::clone(service));
+        }
+        let photos = config.origin.path(&table.photos);
+        let store = PhotoStore::open(&photos).with_context(|| {
+            let key = config.origin.at("courier.photos");
+            format!("{key}: cannot use {}", photos.display())
+        })?;
+        let courier = Courier::new(settings, Some(store));
+        let dispatch = config.dispatch.as_ref().map(|table| -> Result<_> {
+            let server = Arc::clone(&self.server);
+            let fleet = move || Some(server.get()?.upgrade()?.neighbours()?.backends + 1);
+            let (settings, ledger) = (
+                dispatch::settings(config, table)?,
+                Revoked(photos.join("revoked")),
+            );
+            Ok(Dispatch::start(settings, courier.clone(), ledger, fleet)?)
+        });
+        let dispatch = dispatch.transpose()?;
+        if let Some(setup) = &Program::running().courier {
+            setup(courier.clone());
+        }
+        let service = Arc::new(CourierService { courier, dispatch });
+        Ok(Arc::clone(self.service.get_or_init(|| service)))
+    }
+
+    /// The server starts after the courier, since it needs a handler.
+    pub fn attach(&self, server: &Arc<Server>) {
+        let _ = self.server.set(Arc::downgrade(server));
+    }
+
+    pub fn dispatch(&self) -> Option<&Dispatch> {
+        self.service.get()?.dispatch.as_ref()
+    }
+}
+
+impl CourierService {
+    pub fn serve(&self, session: Session) {
+        let courier = self.courier.clone();
+        let Some(dispatch) = self.dispatch.clone().filter(|it| !it.is_caught_up()) else {
+            return drop(tokio::spawn(courier.serve(session)));
+        };
+        tokio::spawn(async move {
+            match tokio::time::timeout(CATCH_UP, dispatch.caught_up()).await {
+                Ok(()) => courier.serve(session).await,
+                Err(_) => session.close(REFUSED, "this backend cannot tell who is revoked"),
+            }
+        });
+    }
+}
+
+pub fn courier_settings(config: &Config, courier: &config::Courier) -> Result<protocol::Config> {
+    ensure!(
+        !courier.discard || courier.load.is_some(),
+        "{}: photos may be discarded only under [courier.load]",
+        config.origin.at("courier.discard")
+    );
+    let load = courier.load.as_ref().map(|load| Load {
+        backend: load.backend,
+        hot_factor: load.hot_factor,
+        discard_photos: courier.discard,
+    });
+    let token_keys = crate::token::keys(config)?;
+    let defaults = protocol::Config::new(token_keys[0].clone());
+    Ok(protocol::Config {
+        load,
+        token_keys,
+        ..defaults
+    })
+}

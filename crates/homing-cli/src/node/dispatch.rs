@@ -1,0 +1,138 @@
+//! A backend's link to NATS: its settings, its metrics, and where it keeps revocations.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use homing_dispatch::{ConnectOptions, Dispatch, Ledger, Settings};
+use percent_encoding::percent_decode_str;
+
+use super::metrics::Metrics;
+use crate::config::{self, Config};
+use crate::{files, pem};
+
+/// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
+pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
+    let origin = &config.origin;
+    let mut options = log_in(config, table)?;
+    if let Some(ca) = &table.ca {
+        let ca = origin.path(ca);
+        pem::roots(&ca).with_context(|| origin.at("dispatch.ca"))?;
+        options = options.add_root_certificates(ca).require_tls(true);
+    }
+    match (&table.certificate, &table.key) {
+        (Some(chain), Some(key)) => {
+            let (chain, key) = (origin.path(chain), origin.path(key));
+            pem::certificates(&chain).with_context(|| origin.at("dispatch.certificate"))?;
+            pem::key(&key).with_context(|| origin.at("dispatch.key"))?;
+            options = options.add_client_certificate(chain, key).require_tls(true);
+        }
+        (None, None) => {}
+        (Some(_), None) => bail!("{} needs dispatch.key", origin.at("dispatch.certificate")),
+        (None, Some(_)) => bail!("{} needs dispatch.certificate", origin.at("dispatch.key")),
+    }
+    Ok(Settings {
+        servers: table.nats.0.clone(),
+        options,
+        prefix: table.prefix.clone(),
+    })
+}
+
+fn log_in(config: &Config, table: &config::Dispatch) -> Result<ConnectOptions> {
+    let secret = |path: &PathBuf| -> Result<String> {
+        let file = files::read_secret(&config.origin.path(path))?;
+        Ok(str::from_utf8(files::unmarked(&file))?.trim().to_owned())
+    };
+    if let Some(path) = &table.credentials {
+        let options = secret(path).and_then(|text| Ok(ConnectOptions::with_credentials(&text)?));
+        return options.with_context(|| config.origin.at("dispatch.credentials"));
+    }
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let with_user = table.nats.0.iter().find(|url| url.username().is_some());
+    let user = with_user.and_then(|url| url.username()).map(decode);
+    let password = match &table.password_file {
+        Some(path) => {
+            Some(secret(path).with_context(|| config.origin.at("dispatch.password_file"))?)
+        }
+        None => with_user.and_then(|url| url.password()).map(decode),
+    };
+    // As in other NATS clients, either of the two by itself is a token.
+    Ok(match (user, password) {
+        (Some(user), Some(password)) => ConnectOptions::with_user_and_password(user, password),
+        (Some(token), None) | (None, Some(token)) => ConnectOptions::with_token(token),
+        (None, None) => ConnectOptions::new(),
+    })
+}
+
+#[derive(Clone)]
+pub struct Revoked(pub PathBuf);
+
+impl Ledger for Revoked {
+    async fn add(&self, name: &str) -> io::Result<()> {
+        let (folder, path) = (self.0.clone(), self.0.join(name));
+        tokio::task::spawn_blocking(move || {
+            std::fs::create_dir_all(&folder)?;
+            std::fs::File::create(path)?.sync_all()?;
+            std::fs::File::open(folder)?.sync_all()
+        })
+        .await?
+    }
+
+    async fn names(&self) -> io::Result<Vec<String>> {
+        std::fs::create_dir_all(&self.0)?;
+        let entries = std::fs::read_dir(&self.0)?;
+        entries
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+}
+
+pub fn add_metrics(metrics: &mut Metrics, dispatch: &Dispatch) {
+    let stats = dispatch.stats();
+    for (name, help, value) in [
+        (
+            "dispatch_connected",
+            "1 while NATS is connected",
+            stats.connected.into(),
+        ),
+        (
+            "dispatch_backends",
+            "Backends heard over NATS",
+            stats.backends,
+        ),
+        (
+            "dispatch_kept_drivers",
+            "Drivers whose place this backend keeps",
+            stats.kept_drivers,
+        ),
+        (
+            "dispatch_revocations",
+            "Drivers who have ever been revoked",
+            stats.revocations,
+        ),
+        (
+            "dispatch_queued_bytes",
+            "What waits to be published",
+            stats.queued_bytes,
+        ),
+    ] {
+        metrics.gauge(name, help, value);
+    }
+    metrics.counter(
+        "dispatch_roll_calls",
+        "Questions put to every backend",
+        stats.roll_calls,
+    );
+    metrics.counters(
+        "dispatch_answers",
+        "Answers to dispatchers",
+        "result",
+        stats.answers,
+    );
+    metrics.counters(
+        "dispatch_dropped",
+        "Messages dropped for lack of room",
+        "kind",
+        stats.dropped,
+    );
+}

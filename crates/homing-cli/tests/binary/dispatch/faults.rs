@@ -1,0 +1,206 @@
+//! Dispatch while backends and NATS servers are killed, paused and drained.
+
+use std::cell::{Cell, RefCell};
+use std::time::UNIX_EPOCH;
+
+use futures_util::future::join_all;
+use homing_courier::ClientError;
+use nix::sys::signal::Signal;
+
+use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token, update};
+use crate::support::{Fleet, Role, until};
+
+/// A stream of updates to each of many phones, every one pushed until it is read.
+struct Traffic {
+    /// For each driver, how many updates were reported as read, and how many the phone has read.
+    counts: Vec<[Cell<u64>; 2]>,
+    answers: RefCell<Vec<String>>,
+}
+
+impl Traffic {
+    fn new(drivers: usize) -> Self {
+        Self {
+            counts: vec![Default::default(); drivers],
+            answers: RefCell::default(),
+        }
+    }
+
+    /// Runs `faults` once every phone is connected, and checks each update meanwhile.
+    async fn during(&self, phones: Vec<Phone>, dispatcher: &Dispatcher, faults: impl Future) {
+        join_all(phones.iter().map(|phone| phone.upload("1"))).await;
+        let drive = async |(number, mut phone): (usize, Phone)| {
+            let ([reported, read], driver) = (&self.counts[number], format!("d{number}"));
+            let send = async {
+                loop {
+                    let answer = dispatcher.push_once(&driver, reported.get() + 1).await;
+                    reported.set(reported.get() + u64::from(answer == "read"));
+                    assert!(reported.get() <= read.get(), "{driver} has not read it");
+                    self.answers.borrow_mut().push(answer);
+                    tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+                }
+            };
+            let receive = async {
+                loop {
+                    let got = phone.updates.recv().await;
+                    read.set(read.get() + 1);
+                    assert_eq!(got, Some(update(&driver, read.get())));
+                }
+            };
+            tokio::join!(send, receive);
+        };
+        tokio::select! {
+            _ = join_all(phones.into_iter().enumerate().map(drive)) => unreachable!(),
+            _ = faults => {}
+        }
+    }
+
+    /// Waits until every driver has read more.
+    async fn flows(&self) {
+        for [reported, _] in &self.counts {
+            let before = reported.get();
+            until("updates to flow", async || reported.get() > before + 1).await;
+        }
+    }
+
+    fn has_had(&self, answer: &str) -> bool {
+        self.answers.borrow().iter().any(|given| given == answer)
+    }
+}
+
+async fn phones(fleet: &Fleet, count: usize) -> Vec<Phone> {
+    join_all((0..count).map(async |number| Phone::of(fleet, &format!("d{number}")).await)).await
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn updates_are_read_once_and_in_order_while_backends_drain_die_and_pause() {
+    let nats = Nats::start(1, &[]).await;
+    let mut fleet = fleet(&nats, 3).await;
+    let (phones, traffic) = (phones(&fleet, 16).await, Traffic::new(16));
+    let backends = fleet.nodes(Role::Backend);
+    let faults = async {
+        traffic.flows().await;
+        backends[0].signal(Signal::SIGTERM);
+        until("the drain", async || !backends[0].is_running()).await;
+        traffic.flows().await;
+        fleet.start_again(&backends[0]).await;
+        fleet.kill(&backends[1]).await;
+        traffic.flows().await;
+        backends[2].signal(Signal::SIGSTOP);
+        traffic.flows().await;
+        backends[2].signal(Signal::SIGCONT);
+        traffic.flows().await;
+    };
+    traffic
+        .during(phones, &Dispatcher::connect(&nats).await, faults)
+        .await;
+    assert!(!traffic.has_had("superseded"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn no_connected_driver_is_called_offline_while_nats_servers_die_and_pause() {
+    let mut nats = Nats::start(3, &[]).await;
+    let fleet = fleet(&nats, 4).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let (phones, traffic) = (phones(&fleet, 16).await, Traffic::new(16));
+    let faults = async {
+        traffic.flows().await;
+        nats.kill(0).await;
+        traffic.flows().await;
+        nats.start_again(0).await;
+        nats.signal(1, Signal::SIGSTOP);
+        traffic.flows().await;
+        for server in 0..3 {
+            nats.kill(server).await;
+        }
+        nats.start_again(2).await;
+        traffic.flows().await;
+    };
+    traffic.during(phones, &dispatcher, faults).await;
+    assert!(!traffic.has_had("offline") && !traffic.has_had("superseded"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn phones_move_and_get_receipts_while_nats_hangs_and_memory_stays_bounded() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 1).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    // With the client's defaults, this consumer waits out the pause on one connection.
+    let consumer = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
+    let mut photos = consumer.follow("homing.photo.*").await;
+    let phone = Phone::of(&fleet, "ann").await;
+
+    nats.signal(0, Signal::SIGSTOP);
+    until("pings to be dropped", async || {
+        for _ in 0..100 {
+            phone.courier.ping(&[0; 60_000]).await.unwrap();
+        }
+        backend
+            .metric("homing_dispatch_dropped_total{kind=\"ping\"}")
+            .await
+            > 0.0
+    })
+    .await;
+    assert!(backend.metric("homing_dispatch_queued_bytes").await < 17e6);
+    let is_cut_off = async || backend.metric("homing_dispatch_connected").await == 0.0;
+    until("the backend to give up on the server", is_cut_off).await;
+    phone.client.rebind().unwrap();
+    phone.upload("meanwhile").await.unwrap();
+
+    nats.signal(0, Signal::SIGCONT);
+    assert_eq!(json(&next(&mut photos).await)["delivery"], "meanwhile");
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_revoked_token_stays_out_after_every_backend_is_wiped_and_with_nats_gone() {
+    let mut nats = Nats::start(1, &[]).await;
+    let mut fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let (old, later) = (
+        token(&fleet, "a/n", "1h").await,
+        token(&fleet, "a/n", "3h").await,
+    );
+    let is_refused = async |phone: &Phone| match phone.upload("1").await {
+        Err(ClientError::Rejected(_)) => true,
+        other => other.map(|()| false).unwrap(),
+    };
+    let phone = Phone::with_token(&fleet, &old);
+    assert!(!is_refused(&phone).await);
+
+    let until_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 7200;
+    assert_eq!(
+        dispatcher.revoke("a/n", &until_s.to_string()).await,
+        "revoked"
+    );
+    assert!(is_refused(&phone).await);
+
+    nats.kill(0).await;
+    let backends = fleet.nodes(Role::Backend);
+    for backend in &backends {
+        fleet.kill(backend).await;
+    }
+    for entry in std::fs::read_dir(fleet.dir().join("state"))
+        .unwrap()
+        .flatten()
+    {
+        if entry.file_name().to_string_lossy().starts_with("backend") {
+            std::fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    for backend in &backends {
+        fleet.start_again(backend).await;
+    }
+    for _ in 0..8 {
+        assert!(is_refused(&Phone::with_token(&fleet, &old)).await);
+    }
+    assert!(!is_refused(&Phone::with_token(&fleet, &later)).await);
+
+    nats.start_again(0).await;
+    assert_eq!(dispatcher.revoke("a/n", "").await, "revoked");
+    assert!(is_refused(&Phone::with_token(&fleet, &later)).await);
+    assert_eq!(dispatcher.revoke("a/n", "0").await, "revoked");
+    assert!(!is_refused(&Phone::with_token(&fleet, &old)).await);
+}

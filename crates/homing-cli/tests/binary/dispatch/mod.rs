@@ -1,0 +1,198 @@
+//! Dispatch through real NATS servers. `.ci/steps/dispatch` installs one and runs these.
+
+mod faults;
+mod rig;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use async_nats::Request;
+use futures_util::future::join_all;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use self::rig::{Dispatcher, Nats, Phone, fleet, json, next, update};
+use crate::support::fleet::homing;
+use crate::support::{Fleet, Role, any_port, until, within};
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_dispatcher_hears_and_reaches_each_driver_whatever_the_name() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 3).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut arrivals = dispatcher.follow("homing.arrived.*").await;
+    let mut pings = dispatcher.follow("homing.ping.*").await;
+    let mut photos = dispatcher.follow("homing.photo.*").await;
+    let mut departures = dispatcher.follow("homing.departed.*").await;
+    for (driver, token) in [
+        ("ann", "ann"),
+        ("*", "%2A"),
+        ("a.>", "a%2E%3E"),
+        ("é 1\r\nPUB x 0", "%C3%A9%201%0D%0APUB%20x%200"),
+    ] {
+        assert_eq!(dispatcher.push(driver, 1).await, "offline");
+        let mut phone = Phone::of(&fleet, driver).await;
+        let arrival = json(&next(&mut arrivals).await);
+        assert_eq!(arrival["driver"], driver);
+
+        // A reload must not lose the drivers who are here.
+        fleet.reload("reloaded").await;
+        let (answer, read) = tokio::join!(dispatcher.push(driver, 5), phone.updates.recv());
+        assert_eq!((&*answer, read), ("read", Some(update(driver, 5))));
+        let repeats = async {
+            assert_eq!(dispatcher.push(driver, 5).await, "read");
+            assert_eq!(dispatcher.push(driver, 4).await, "superseded");
+            assert_eq!(dispatcher.push(driver, 6).await, "read");
+        };
+        let ((), read) = tokio::join!(repeats, phone.updates.recv());
+        assert_eq!(read, Some(update(driver, 6)));
+
+        phone.courier.ping(b"\0here").await.unwrap();
+        let ping = next(&mut pings).await;
+        assert_eq!(&*ping.subject, format!("homing.ping.{token}"));
+        assert_eq!(ping.payload, "\0here");
+        phone.upload("parcel \"1\"").await.unwrap();
+        let photo = json(&next(&mut photos).await);
+        assert_eq!(photo["delivery"], "parcel \"1\"");
+        assert_eq!(photo["bytes"], 5000);
+
+        drop(phone.courier);
+        phone.client.shutdown().await;
+        let departure = json(&next(&mut departures).await);
+        assert_eq!(departure["driver"], driver);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_consumer_that_was_away_can_list_who_is_online() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 3).await;
+    let drivers = BTreeSet::from_iter((0..12).map(|number| format!("d{number}")));
+    let phones = join_all(drivers.iter().map(|driver| Phone::of(&fleet, driver))).await;
+    join_all(phones.iter().map(|phone| phone.upload("1"))).await;
+
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut pages = dispatcher.follow("pages").await;
+    let asked = dispatcher
+        .0
+        .publish_with_reply("homing.online", "pages", "".into());
+    asked.await.unwrap();
+    let mut online = BTreeSet::new();
+    for _ in 0..3 {
+        let page = json(&next(&mut pages).await);
+        let sessions = page["sessions"].as_array().unwrap().iter();
+        online.extend(sessions.map(|it| it["driver"].as_str().unwrap().to_owned()));
+    }
+    assert_eq!(online, drivers);
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let phone = Phone::of(&fleet, "ann").await;
+    phone.upload("1").await.unwrap();
+    let answers = join_all((1..200).map(|sequence| dispatcher.push_once("ann", sequence))).await;
+    let kinds = BTreeSet::from_iter(answers.iter().map(String::as_str));
+    assert_eq!(kinds, ["backed-up", "unknown"].into());
+
+    let mut headers = async_nats::HeaderMap::new();
+    headers.insert("homing-sequence", "-1");
+    for (subject, request) in [
+        ("update.ann", Request::new().headers(headers)),
+        ("update.ann", Request::new().payload(vec![0; 65_537].into())),
+        ("update.100%", Request::new()),
+        ("revoke.ann", Request::new().payload("3600".into())),
+    ] {
+        let answer = dispatcher.ask(format!("homing.{subject}"), request).await;
+        assert_eq!(answer, "invalid", "{subject}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_logs_in_over_tls_and_says_why_when_it_cannot() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let name = any_port().ip().to_string();
+    assert!(
+        homing(dir.path(), &["init", "--name", &name])
+            .await
+            .status
+            .success()
+    );
+    let path = |name: &str| dir.path().join(name).display().to_string();
+    fs::write(path("password"), "p@ss\r\n").unwrap();
+    fs::set_permissions(path("password"), fs::Permissions::from_mode(0o600)).unwrap();
+    let (chain, key, ca) = (path("server.pem"), path("server.key"), path("ca.pem"));
+    let tls = [
+        "--tlsverify",
+        "--tlscert",
+        &chain,
+        "--tlskey",
+        &key,
+        "--tlscacert",
+        &ca,
+    ];
+    let nats = Nats::start(
+        1,
+        &[&tls[..], &["--user", "ann", "--pass", "p@ss"]].concat(),
+    )
+    .await;
+
+    let up = async |user: &str, more: &[String]| {
+        let url = nats.urls().replace("nats://", &format!("tls://{user}@"));
+        let files = [
+            ("ca", "ca.pem"),
+            ("certificate", "client.pem"),
+            ("key", "client.key"),
+        ];
+        let files = files.map(|(key, file)| format!("--set=dispatch.{key}={}", path(file)));
+        let mut args = vec!["--nats", &url, "--backends=1", "--balancers=1"];
+        args.extend(files.iter().chain(more).map(String::as_str));
+        Fleet::up(&args).await
+    };
+    let from_file = [format!("--set=dispatch.password_file={}", path("password"))];
+    for fleet in [up("ann", &from_file).await, up("ann:p%40ss", &[]).await] {
+        let backend = &fleet.nodes(Role::Backend)[0];
+        let connected = async || backend.metric("homing_dispatch_connected").await == 1.0;
+        until("the connection", connected).await;
+    }
+    let fleet = up("ann:guess", &[]).await;
+    until("the cause", async || {
+        fleet.log().contains("authorization violation")
+    })
+    .await;
+    assert!(!fleet.log().contains("guess"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server and nats-py"]
+async fn the_python_dispatcher_routes_a_driver_who_arrives() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/dispatcher.py");
+    let mut python = tokio::process::Command::new("python3");
+    python.args([script, &nats.urls()]).stdout(Stdio::piped());
+    let mut python = python.kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(python.stdout.take().unwrap()).lines();
+    let mut expect = async |line: &str| {
+        assert_eq!(
+            within(line, lines.next_line()).await.unwrap().unwrap(),
+            line
+        );
+    };
+    expect("listening").await;
+    let mut phone = Phone::of(&fleet, "ann.lee").await;
+    expect("arrived ann.lee").await;
+    assert_eq!(phone.updates.recv().await.unwrap(), b"route for ann.lee");
+    expect("route ann.lee read").await;
+    phone.courier.ping(b"here").await.unwrap();
+    expect("ping ann.lee here").await;
+    phone.upload("parcel-1").await.unwrap();
+    expect("photo ann.lee parcel-1").await;
+}

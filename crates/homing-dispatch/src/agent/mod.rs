@@ -1,0 +1,366 @@
+//! One backend's part in dispatch, with no I/O and no clock.
+//!
+//! An update comes to any backend, goes to the driver's keeper, and from there to the backend that
+//! has the driver. A keeper holds only hints. Where it has none it calls the roll, and it answers
+//! `offline` only once every backend has denied having the driver. `read` is the phone's own word.
+//! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
+
+mod calls;
+mod hints;
+mod revocations;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use self::calls::{Call, Calls};
+use self::hints::Hints;
+use self::revocations::Revocations;
+use self::roster::{Roster, SHARDS, shard};
+use crate::message::{BackendId, Heartbeat, Message, Push, Revocation, Since, Verdict};
+
+/// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
+pub const PAGE: usize = 2000;
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// Heartbeats slow down past this many backends, so that each backend hears 200 a second at most.
+const BACKENDS_PER_HEARTBEAT: usize = 200;
+const SWEEP: Duration = Duration::from_secs(60);
+const MAX_MISSES: u8 = 4;
+
+/// The backend that an agent runs in.
+pub trait Host {
+    /// The driver's newest session here.
+    fn session(&self, driver: &str) -> Option<Since>;
+    fn sessions(&self) -> Vec<(String, Since)>;
+    /// How many backends the balancers hear, this one included, if they hear this one.
+    fn fleet(&self) -> Option<u32>;
+    /// Sends to one other backend, or to all. The message may be lost.
+    fn send(&mut self, to: Option<BackendId>, message: &Message);
+    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>);
+    /// Hands the update to the phone, and later calls [`Agent::delivered`].
+    fn deliver(&mut self, push: Push);
+    fn enforce(&mut self, revocation: &Revocation);
+}
+
+pub struct Agent<H> {
+    pub host: H,
+    id: BackendId,
+    roster: Roster,
+    hints: Hints,
+    calls: Calls,
+    revocations: Revocations,
+    caught_up: bool,
+    leaving: bool,
+    /// The keeper of each shard that was last told of all our drivers in it.
+    told: [Option<BackendId>; SHARDS],
+    /// Messages to itself, which need no NATS.
+    own_mail: VecDeque<Message>,
+    heartbeat_at: Duration,
+    sweep_at: Duration,
+    may_ask_at: Duration,
+}
+
+impl<H: Host> Agent<H> {
+    pub fn new(id: BackendId, host: H) -> Self {
+        Self {
+            host,
+            id,
+            roster: Roster::new(id),
+            hints: Hints::default(),
+            calls: Calls::default(),
+            revocations: Revocations::default(),
+            caught_up: false,
+            leaving: false,
+            told: [None; SHARDS],
+            own_mail: VecDeque::new(),
+            heartbeat_at: Duration::ZERO,
+            sweep_at: SWEEP,
+            may_ask_at: Duration::ZERO,
+        }
+    }
+
+    /// Does what is due, and says when to call again. Call it after any other method too.
+    pub fn poll(&mut self, now: Duration) -> Duration {
+        if now >= self.heartbeat_at {
+            self.beat(now);
+        }
+        loop {
+            if let Some(message) = self.own_mail.pop_front() {
+                self.receive(now, self.id, message);
+            } else if let Some(call) = self.calls.make(now, &self.roster) {
+                self.broadcast(call);
+            } else if let Some(call) = self.calls.overdue(now) {
+                self.conclude(call);
+            } else {
+                let calls = self.calls.deadline();
+                return calls.unwrap_or(Duration::MAX).min(self.heartbeat_at);
+            }
+        }
+    }
+
+    /// Takes an update from a dispatcher.
+    pub fn push(&mut self, push: Push) {
+        self.send(self.roster.keeper(&push.driver), Message::Route(push));
+    }
+
+    /// Takes what became of an update here. `Offline` means only that there was no session.
+    pub fn delivered(&mut self, mut push: Push, verdict: Verdict) {
+        if !matches!(
+            verdict,
+            Verdict::Offline | Verdict::BackedUp | Verdict::Unknown
+        ) {
+            return self.answer(&push, verdict);
+        }
+        // The driver may have a newer session that the keeper has not heard of.
+        let gone = Message::Gone(push.driver.clone());
+        self.send(self.roster.keeper(&push.driver), gone);
+        push.sent |= verdict == Verdict::Unknown;
+        if let Some(next) = push.others.pop() {
+            self.send(next, Message::Deliver(push));
+        } else if verdict != Verdict::Offline {
+            self.answer(&push, verdict);
+        } else if push.sent || push.misses >= MAX_MISSES {
+            self.answer(&push, Verdict::Unknown);
+        } else {
+            push.misses += 1;
+            self.push(push);
+        }
+    }
+
+    /// Tells the keeper that a session of the driver's has begun or ended here.
+    pub fn moved(&mut self, driver: String) {
+        let keeper = self.roster.keeper(&driver);
+        let message = match self.host.session(&driver) {
+            Some(since) => Message::Here(vec![(driver, since)]),
+            None => Message::Gone(driver),
+        };
+        self.send(keeper, message);
+    }
+
+    /// Applies a dispatcher's revocation everywhere, and gives it to be stored.
+    pub fn revoke(&mut self, driver: String, until_s: u64, now_us: u64) -> Revocation {
+        let revocation = self.revocations.draft(driver, until_s, now_us);
+        self.merge(std::slice::from_ref(&revocation));
+        let message = Message::Revocations(vec![revocation.clone()]);
+        self.host.send(None, &message);
+        revocation
+    }
+
+    /// Answers a revocation that has been stored, once every backend has it.
+    pub fn confirm(&mut self, revocation: Revocation, reply: String) {
+        self.calls.confirm(revocation, reply);
+    }
+
+    /// Takes all the revocations in the store.
+    pub fn load(&mut self, revocations: &[Revocation]) {
+        self.merge(revocations);
+        self.caught_up = true;
+    }
+
+    /// NATS has a new connection, and whatever was sent before may have been lost.
+    pub fn reconnected(&mut self) {
+        (self.told, self.heartbeat_at) = ([None; SHARDS], Duration::ZERO);
+    }
+
+    /// NATS has said that nobody listens for this backend.
+    pub fn unreachable(&mut self, backend: BackendId) {
+        self.roster.remove(backend);
+    }
+
+    pub fn leave(&mut self) {
+        (self.leaving, self.heartbeat_at) = (true, Duration::ZERO);
+    }
+
+    pub fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
+        match message {
+            Message::Heartbeat(heartbeat) => self.hear(now, from, &heartbeat),
+            Message::Route(push) => self.route(push),
+            Message::Deliver(push) => self.host.deliver(push),
+            Message::Here(drivers) => self.found(from, drivers),
+            Message::Gone(driver) => self.hints.forget(&driver, from),
+            Message::Call {
+                number,
+                drivers,
+                revocations,
+            } => {
+                self.merge(&revocations);
+                let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
+                let present = Message::Present {
+                    number,
+                    drivers: drivers.into_iter().filter_map(here).collect(),
+                    fleet: self.host.fleet(),
+                };
+                self.send(from, present);
+            }
+            Message::Present {
+                number,
+                drivers,
+                fleet,
+            } => {
+                self.found(from, drivers);
+                if let Some(call) = self.calls.answer(number, from, fleet) {
+                    self.conclude(call);
+                }
+            }
+            Message::WantRevocations => {
+                for page in self.revocations.all().chunks(PAGE) {
+                    self.send(from, Message::Revocations(page.to_vec()));
+                }
+                self.send(from, self.heartbeat());
+            }
+            Message::Revocations(revocations) => self.merge(&revocations),
+        }
+    }
+
+    /// Whether it knows every revocation that was confirmed before it started.
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures {
+            backends: self.roster.ids().len(),
+            hints: self.hints.len(),
+            revocations: self.revocations.len(),
+            roll_calls: self.calls.made(),
+        }
+    }
+
+    fn route(&mut self, mut push: Push) {
+        let places = self.hints.places(&push.driver);
+        push.others = places.filter(|&id| self.roster.contains(id)).collect();
+        if let Some(newest) = push.others.pop() {
+            self.send(newest, Message::Deliver(push));
+        } else if let Some(refused) = self.calls.hold(push) {
+            self.answer(&refused, Verdict::Unknown);
+        }
+    }
+
+    fn found(&mut self, backend: BackendId, drivers: Vec<(String, Since)>) {
+        for (driver, since) in drivers {
+            self.hints.note(&driver, backend, since);
+            for push in self.calls.release(&driver) {
+                self.send(backend, Message::Deliver(push));
+            }
+        }
+    }
+
+    fn conclude(&mut self, call: Call) {
+        let (absent, revoked) = if call.reached_everyone() {
+            (Verdict::Offline, Verdict::Revoked)
+        } else {
+            (Verdict::Unknown, Verdict::Unknown)
+        };
+        for push in call.pushes.values().flatten() {
+            self.answer(push, absent);
+        }
+        for (_, reply) in &call.revocations {
+            self.host.answer(Some(reply), revoked, None);
+        }
+    }
+
+    /// `offline` and `backed-up` promise that this request sent nothing.
+    fn answer(&mut self, push: &Push, verdict: Verdict) {
+        let verdict = match verdict {
+            Verdict::Offline | Verdict::BackedUp if push.sent => Verdict::Unknown,
+            other => other,
+        };
+        let reply = push.reply.as_deref();
+        self.host.answer(reply, verdict, Some(push.sequence));
+    }
+
+    fn merge(&mut self, revocations: &[Revocation]) {
+        for revocation in revocations {
+            if self.revocations.merge(revocation) {
+                self.host.enforce(revocation);
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
+        let is_new = self.roster.hear(now, from, heartbeat);
+        if from == self.id {
+            return;
+        }
+        if is_new {
+            self.send(from, self.heartbeat());
+        }
+        if heartbeat.revocations == self.revocations.digest() {
+            self.caught_up |= heartbeat.caught_up;
+        } else if now >= self.may_ask_at && (heartbeat.caught_up || heartbeat.revocations != 0) {
+            self.may_ask_at = now + HEARTBEAT;
+            self.send(from, Message::WantRevocations);
+        }
+    }
+
+    fn heartbeat_interval(&self) -> Duration {
+        HEARTBEAT * (1 + self.roster.ids().len() / BACKENDS_PER_HEARTBEAT) as u32
+    }
+
+    fn heartbeat(&self) -> Message {
+        Message::Heartbeat(Heartbeat {
+            every_ms: self.heartbeat_interval().as_millis() as u32,
+            leaving: self.leaving,
+            revocations: self.revocations.digest(),
+            caught_up: self.caught_up,
+        })
+    }
+
+    fn beat(&mut self, now: Duration) {
+        self.heartbeat_at = now + self.heartbeat_interval();
+        self.broadcast(self.heartbeat());
+        self.roster.expire(now);
+        self.tell_new_keepers();
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP;
+            let (roster, own) = (&self.roster, self.id);
+            self.hints
+                .retain(|driver, place| roster.keeper(driver) == own && roster.contains(place));
+        }
+    }
+
+    fn tell_new_keepers(&mut self) {
+        let keepers = self.roster.keepers().map(Some);
+        let told = std::mem::replace(&mut self.told, keepers);
+        if told == keepers {
+            return;
+        }
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for (driver, since) in self.host.sessions() {
+            if told[shard(&driver)] != keepers[shard(&driver)] {
+                let keeper = self.roster.keeper(&driver);
+                news.entry(keeper).or_default().push((driver, since));
+            }
+        }
+        for (keeper, drivers) in news {
+            for page in drivers.chunks(PAGE) {
+                self.send(keeper, Message::Here(page.to_vec()));
+            }
+        }
+    }
+
+    fn send(&mut self, to: BackendId, message: Message) {
+        if to == self.id {
+            self.own_mail.push_back(message);
+        } else {
+            self.host.send(Some(to), &message);
+        }
+    }
+
+    fn broadcast(&mut self, message: Message) {
+        self.host.send(None, &message);
+        self.own_mail.push_back(message);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Figures {
+    /// Backends heard over NATS, this one included.
+    pub backends: usize,
+    /// Drivers whose place this backend keeps.
+    pub hints: usize,
+    pub revocations: usize,
+    pub roll_calls: u64,
+}

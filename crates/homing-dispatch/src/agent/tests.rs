@@ -1,0 +1,308 @@
+//! Agents on a virtual clock, joined by a network that may lose, delay and cut.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Backend {
+    sessions: BTreeMap<String, Since>,
+    fleet: Option<u32>,
+    sent: Vec<(Option<BackendId>, Message)>,
+    answers: Vec<(String, Verdict)>,
+    arriving: Vec<Push>,
+    revoked: BTreeMap<String, u64>,
+}
+
+impl Host for Backend {
+    fn session(&self, driver: &str) -> Option<Since> {
+        self.sessions.get(driver).copied()
+    }
+
+    fn sessions(&self) -> Vec<(String, Since)> {
+        self.sessions.clone().into_iter().collect()
+    }
+
+    fn fleet(&self) -> Option<u32> {
+        self.fleet
+    }
+
+    fn send(&mut self, to: Option<BackendId>, message: &Message) {
+        self.sent.push((to, message.clone()));
+    }
+
+    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, _: Option<u64>) {
+        self.answers.push((reply.unwrap().to_owned(), verdict));
+    }
+
+    fn deliver(&mut self, push: Push) {
+        self.arriving.push(push);
+    }
+
+    fn enforce(&mut self, revocation: &Revocation) {
+        self.revoked
+            .insert(revocation.driver.clone(), revocation.until_s);
+    }
+}
+
+struct Fleet {
+    now: Duration,
+    rng: fastrand::Rng,
+    agents: Vec<Agent<Backend>>,
+    in_flight: Vec<(Duration, BackendId, BackendId, Message)>,
+    loss: f64,
+    /// Backends on the far side of a split in NATS.
+    cut: BTreeSet<BackendId>,
+    /// Backends whose sessions have gone silent.
+    silent: BTreeSet<BackendId>,
+    answers: BTreeMap<String, Verdict>,
+    requests: u64,
+}
+
+impl Fleet {
+    fn new(seed: u64, backends: usize) -> Self {
+        let mut fleet = Self {
+            now: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+            agents: Vec::new(),
+            in_flight: Vec::new(),
+            loss: 0.0,
+            cut: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            answers: BTreeMap::new(),
+            requests: 0,
+        };
+        (0..backends).for_each(|_| fleet.start());
+        fleet.run(2);
+        fleet
+    }
+
+    fn start(&mut self) {
+        let id = BackendId(self.rng.u64(..));
+        self.agents.push(Agent::new(id, Backend::default()));
+    }
+
+    fn connect(&mut self, driver: &str, backend: usize) {
+        let since = Since {
+            micros: self.now.as_micros() as u64,
+            origin: None,
+        };
+        let agent = &mut self.agents[backend];
+        agent.host.sessions.insert(driver.into(), since);
+        agent.moved(driver.into());
+    }
+
+    fn disconnect(&mut self, driver: &str) {
+        for agent in &mut self.agents {
+            if agent.host.sessions.remove(driver).is_some() {
+                agent.moved(driver.into());
+            }
+        }
+    }
+
+    fn is_connected(&self, driver: &str) -> bool {
+        let mut hosts = self.agents.iter().map(|agent| &agent.host);
+        hosts.any(|host| host.sessions.contains_key(driver))
+    }
+
+    fn push(&mut self, driver: &str, entry: usize) -> String {
+        self.requests += 1;
+        let reply = self.requests.to_string();
+        self.agents[entry].push(Push {
+            driver: driver.into(),
+            sender: 0,
+            sequence: self.requests,
+            body: "route".into(),
+            reply: Some(reply.clone()),
+            others: Vec::new(),
+            misses: 0,
+            sent: false,
+        });
+        reply
+    }
+
+    fn ask(&mut self, driver: &str) -> Option<Verdict> {
+        let reply = self.push(driver, 0);
+        self.run(2);
+        self.answers.remove(&reply)
+    }
+
+    fn run(&mut self, seconds: u32) {
+        (0..seconds * 100).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let ids: Vec<_> = self.agents.iter().map(|agent| agent.id).collect();
+        let due: Vec<_> = self
+            .in_flight
+            .extract_if(.., |it| it.0 <= self.now)
+            .collect();
+        for agent in &mut self.agents {
+            agent.host.fleet = Some(ids.len() as u32);
+            let own = agent.id;
+            for (_, from, _, message) in due.iter().filter(|it| it.2 == own) {
+                agent.receive(self.now, *from, message.clone());
+            }
+            for push in std::mem::take(&mut agent.host.arriving) {
+                let verdict = match agent.host.session(&push.driver) {
+                    None => Verdict::Offline,
+                    Some(_) if self.silent.contains(&agent.id) => Verdict::Unknown,
+                    Some(_) => Verdict::Read,
+                };
+                agent.delivered(push, verdict);
+            }
+            agent.poll(self.now);
+            for (reply, verdict) in agent.host.answers.drain(..) {
+                assert_eq!(self.answers.insert(reply, verdict), None, "answered twice");
+            }
+            for (to, message) in agent.host.sent.drain(..) {
+                for &id in ids
+                    .iter()
+                    .filter(|&&id| to.map_or(id != agent.id, |to| to == id))
+                {
+                    let same_side = self.cut.contains(&id) == self.cut.contains(&agent.id);
+                    if same_side && self.rng.f64() >= self.loss {
+                        let at = self.now + STEP * self.rng.u32(0..4);
+                        self.in_flight.push((at, agent.id, id, message.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn roll_calls(&self) -> u64 {
+        self.agents.iter().map(|it| it.figures().roll_calls).sum()
+    }
+}
+
+#[test]
+fn a_driver_who_stays_connected_is_never_called_offline_whatever_fails() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..60 {
+        let mut fleet = Fleet::new(seed, 5);
+        // Each request whose driver has been connected ever since it was made.
+        let mut connected = BTreeMap::new();
+        for _ in 0..3000 {
+            let driver = format!("d{}", fleet.rng.u32(0..30));
+            let backend = fleet.rng.usize(0..5);
+            match fleet.rng.u32(0..1000) {
+                0..100 => fleet.connect(&driver, backend),
+                100..150 => fleet.disconnect(&driver),
+                150..153 => {
+                    fleet.agents.remove(backend);
+                    fleet.start();
+                }
+                153..155 => _ = fleet.cut.insert(fleet.agents[backend].id),
+                155..157 => fleet.cut.clear(),
+                157..162 => fleet.loss = fleet.rng.choice([0.0, 0.0, 0.1, 1.0]).unwrap(),
+                _ => _ = connected.insert(fleet.push(&driver, backend), driver),
+            }
+            connected.retain(|_, driver| fleet.is_connected(driver));
+            fleet.step();
+            for (reply, verdict) in std::mem::take(&mut fleet.answers) {
+                let was_connected = connected.remove(&reply).is_some();
+                assert!(!was_connected || verdict != Verdict::Offline, "seed {seed}");
+                seen.insert(verdict.name());
+            }
+        }
+
+        (fleet.loss, fleet.cut) = (0.0, BTreeSet::new());
+        fleet.run(5);
+        let drivers = (0..30).map(|number| format!("d{number}"));
+        let asked: Vec<_> = drivers.map(|it| (fleet.push(&it, 0), it)).collect();
+        fleet.run(2);
+        for (reply, driver) in asked {
+            let right = [Verdict::Offline, Verdict::Read][usize::from(fleet.is_connected(&driver))];
+            assert_eq!(fleet.answers.get(&reply), Some(&right), "seed {seed}");
+        }
+    }
+    assert_eq!(seen, ["offline", "read", "unknown"].into());
+}
+
+#[test]
+fn a_backend_without_nats_makes_offline_unknown_for_as_long_as_it_lives() {
+    let mut fleet = Fleet::new(1, 4);
+    fleet.cut.insert(fleet.agents[3].id);
+    fleet.connect("ann", 3);
+    fleet.run(120);
+    assert_eq!(fleet.ask("ann"), Some(Verdict::Unknown));
+    fleet.agents.pop();
+    assert_eq!(fleet.ask("ann"), Some(Verdict::Offline));
+}
+
+#[test]
+fn the_directory_is_rebuilt_after_a_death_without_a_roll_call() {
+    let mut fleet = Fleet::new(2, 4);
+    let drivers: Vec<_> = (0..200).map(|number| format!("d{number}")).collect();
+    for (backend, driver) in (0..3).cycle().zip(&drivers) {
+        fleet.connect(driver, backend);
+    }
+    fleet.run(1);
+    assert!(fleet.agents.pop().unwrap().figures().hints > 0);
+    fleet.run(6);
+    drivers.iter().for_each(|driver| _ = fleet.push(driver, 0));
+    fleet.run(1);
+    let read = fleet.answers.values().filter(|&&it| it == Verdict::Read);
+    assert_eq!((read.count(), fleet.roll_calls()), (200, 0));
+}
+
+#[test]
+fn an_update_tries_the_older_session_when_the_newer_is_silent() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.connect("ann", 1);
+    fleet.run(1);
+    fleet.connect("ann", 2);
+    fleet.run(1);
+    fleet.silent.insert(fleet.agents[2].id);
+    assert_eq!(fleet.ask("ann"), Some(Verdict::Read));
+}
+
+#[test]
+fn a_flood_of_updates_for_absent_drivers_shares_few_roll_calls() {
+    let mut fleet = Fleet::new(4, 3);
+    (0..20_000).for_each(|number| _ = fleet.push(&format!("d{number}"), 0));
+    fleet.run(1);
+    let offline = fleet.answers.values().filter(|&&it| it == Verdict::Offline);
+    assert_eq!(offline.count(), 20_000);
+    assert!(fleet.roll_calls() < 40);
+}
+
+#[test]
+fn a_revocation_is_confirmed_only_when_every_backend_has_it() {
+    let mut fleet = Fleet::new(5, 3);
+    fleet.cut.insert(fleet.agents[2].id);
+    let revocation = fleet.agents[0].revoke("ann".into(), 99, 1);
+    fleet.agents[0].confirm(revocation.clone(), "first".into());
+    fleet.run(5);
+    fleet.cut.clear();
+    fleet.run(2);
+    assert_eq!(fleet.agents[2].host.revoked["ann"], 99);
+    fleet.agents[0].confirm(revocation, "second".into());
+    fleet.run(1);
+    let verdicts = Vec::from_iter(fleet.answers.into_values());
+    assert_eq!(verdicts, [Verdict::Unknown, Verdict::Revoked]);
+}
+
+#[test]
+fn a_new_backend_catches_up_from_another_and_a_lifted_revocation_stays_lifted() {
+    let mut fleet = Fleet::new(6, 2);
+    assert!(!fleet.agents[1].is_caught_up());
+    let old = fleet.agents[0].revoke("ann".into(), 99, 1_000_000);
+    fleet.agents[0].revoke("bob".into(), 77, 1_000_000);
+    fleet.agents[0].load(&[]);
+    fleet.run(1);
+    // This backend's clock is behind.
+    fleet.agents[1].revoke("ann".into(), 0, 5);
+    fleet.run(1);
+
+    fleet.start();
+    while !fleet.agents[2].is_caught_up() {
+        fleet.step();
+    }
+    fleet.agents[2].load(&[old]);
+    let expected = BTreeMap::from([("ann".into(), 0), ("bob".into(), 77)]);
+    assert_eq!(fleet.agents[2].host.revoked, expected);
+}

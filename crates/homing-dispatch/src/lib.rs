@@ -1,0 +1,21 @@
+//! Joins the courier application to a company's dispatch system, over NATS.
+//!
+//! `docs/dispatch.md` gives the subjects and what each promises. Every backend runs one
+//! [`Dispatch`], a shell around an agent that does no I/O. The agents find drivers for each other,
+//! so NATS holds five subscriptions for each backend and none for a driver.
+
+mod agent;
+mod events;
+mod ledger;
+mod link;
+mod message;
+mod outbox;
+mod request;
+mod service;
+mod subject;
+mod switchboard;
+
+pub use async_nats::{ConnectOptions, ServerAddr};
+pub use ledger::Ledger;
+pub use service::{Dispatch, Settings, Stats};
+pub use subject::{Prefix, escape};

@@ -1,0 +1,178 @@
+//! What an agent sees of its backend: the courier on one side, and NATS on the other.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use homing_courier::{Courier, PendingUpdate, UpdateError, UpdateId, UpdateOutcome, Visit};
+
+use crate::agent::Host;
+use crate::message::{BackendId, Message, Push, Revocation, Since, Verdict};
+use crate::outbox::{Lane, Letter};
+use crate::service::Shared;
+
+/// How long a phone gets to read an update before the dispatcher is told `unknown`.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// How long it gets where another backend has a session of the same driver.
+const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
+const MAX_AWAITED_BYTES: usize = 64 << 20;
+
+pub type FleetSize = Box<dyn Fn() -> Option<u32> + Send>;
+
+pub struct Link {
+    pub courier: Courier,
+    shared: Arc<Shared>,
+    fleet: FleetSize,
+    awaited: FuturesUnordered<BoxFuture<'static, (Push, Verdict)>>,
+    awaited_bytes: usize,
+}
+
+impl Link {
+    pub fn new(courier: Courier, shared: Arc<Shared>, fleet: FleetSize) -> Self {
+        Self {
+            courier,
+            shared,
+            fleet,
+            awaited: FuturesUnordered::new(),
+            awaited_bytes: 0,
+        }
+    }
+
+    /// What became of the next update to be settled, or `None` if none is awaited.
+    pub async fn settled(&mut self) -> Option<(Push, Verdict)> {
+        let (push, verdict) = self.awaited.next().await?;
+        self.awaited_bytes -= push.weight();
+        Some((push, verdict))
+    }
+
+    pub fn refuse(&self, reply: Option<&str>, error: &str) {
+        self.answer_with(reply, Verdict::Invalid, None, Some(error));
+    }
+
+    fn answer_with(
+        &self,
+        reply: Option<&str>,
+        verdict: Verdict,
+        sequence: Option<u64>,
+        error: Option<&str>,
+    ) {
+        #[derive(serde::Serialize)]
+        struct Answer<'a> {
+            result: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            sequence: Option<u64>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            error: Option<&'a str>,
+        }
+        self.shared.answers[verdict as usize].fetch_add(1, Relaxed);
+        if let Some(reply) = reply {
+            let answer = Answer {
+                result: verdict.name(),
+                sequence,
+                error,
+            };
+            let answer = serde_json::to_vec(&answer).expect("text and numbers are JSON");
+            self.post(Letter::new(reply.to_owned(), answer));
+        }
+    }
+
+    /// Nothing is kept through an outage, since whoever awaited it will have given up.
+    fn post(&self, letter: Letter) {
+        if self.shared.is_connected() {
+            self.shared.events.outbox.put(Lane::Requests, letter);
+        }
+    }
+
+    fn send_to_phone(&self, push: &Push) -> Result<PendingUpdate, Verdict> {
+        let driver = push.driver.parse().map_err(|_| Verdict::Invalid)?;
+        if self.awaited_bytes > MAX_AWAITED_BYTES {
+            return Err(Verdict::BackedUp);
+        }
+        let id = UpdateId {
+            sender: push.sender,
+            sequence: push.sequence,
+        };
+        let sent = self.courier.send_numbered_update(&driver, id, &push.body);
+        sent.map_err(|error| match error {
+            UpdateError::NoSession => Verdict::Offline,
+            UpdateError::Backlog => Verdict::BackedUp,
+            UpdateError::TooLarge => Verdict::Invalid,
+        })
+    }
+}
+
+impl Host for Link {
+    fn session(&self, driver: &str) -> Option<Since> {
+        self.courier.visit(&driver.parse().ok()?).map(since)
+    }
+
+    fn sessions(&self) -> Vec<(String, Since)> {
+        let sessions = self.courier.present().into_iter();
+        let named = sessions.map(|(driver, visit)| (driver.as_str().to_owned(), since(visit)));
+        named.collect()
+    }
+
+    fn fleet(&self) -> Option<u32> {
+        (self.fleet)()
+    }
+
+    fn send(&mut self, to: Option<BackendId>, message: &Message) {
+        let (own, prefix) = (self.shared.events.backend, &self.shared.events.prefix);
+        let payload = postcard::to_allocvec(&(own, message)).expect("a Vec takes any write");
+        let Some(to) = to else {
+            return self.post(Letter::new(prefix.join("fleet.all"), payload));
+        };
+        // NATS answers at once if nobody listens, and this subject says what was lost.
+        let mut lost = prefix.join(format_args!("fleet.{own}.lost.{}", to.0));
+        if let Message::Route(push) | Message::Deliver(push) = message
+            && let Some(reply) = &push.reply
+        {
+            lost += &format!(".{}.{reply}", push.sequence);
+        }
+        self.post(Letter {
+            reply: Some(lost),
+            ..Letter::new(prefix.join(format_args!("fleet.{to}.in")), payload)
+        });
+    }
+
+    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>) {
+        self.answer_with(reply, verdict, sequence, None);
+    }
+
+    fn deliver(&mut self, push: Push) {
+        let sent = self.send_to_phone(&push);
+        let patience = match push.others[..] {
+            [] => READ_PATIENCE,
+            _ => SHORT_PATIENCE,
+        };
+        self.awaited_bytes += push.weight();
+        let outcome = async move {
+            let verdict = match sent {
+                Ok(pending) => match tokio::time::timeout(patience, pending).await {
+                    Ok(UpdateOutcome::Read) => Verdict::Read,
+                    Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
+                    Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
+                },
+                Err(verdict) => verdict,
+            };
+            (push, verdict)
+        };
+        self.awaited.push(outcome.boxed());
+    }
+
+    fn enforce(&mut self, revocation: &Revocation) {
+        if let Ok(driver) = revocation.driver.parse() {
+            self.courier.revoke(&driver, revocation.until_s);
+        }
+    }
+}
+
+fn since(visit: Visit) -> Since {
+    Since {
+        micros: visit.since_us,
+        origin: visit.origin.map(|origin| (origin.instance, origin.session)),
+    }
+}

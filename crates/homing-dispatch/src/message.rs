@@ -1,0 +1,155 @@
+//! What backends say to each other, in postcard's encoding, and what they answer a dispatcher.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// One run of one backend. It is drawn at random at each start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackendId(pub u64);
+
+impl fmt::Display for BackendId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A backend skips a message that it cannot decode, so a later release may add variants at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Heartbeat(Heartbeat),
+    /// To a driver's keeper: find the backend for this update.
+    Route(Push),
+    /// To a backend that may have the driver.
+    Deliver(Push),
+    /// To a keeper: the sender has these drivers.
+    Here(Vec<(String, Since)>),
+    /// To a keeper: the sender does not have this driver, or the phone does not answer there.
+    Gone(String),
+    /// To everyone: apply these revocations, and say which of these drivers you have.
+    Call {
+        number: u64,
+        drivers: Vec<String>,
+        revocations: Vec<Revocation>,
+    },
+    /// The answer to a call. `fleet` is how many backends the sender's balancers hear.
+    Present {
+        number: u64,
+        drivers: Vec<(String, Since)>,
+        fleet: Option<u32>,
+    },
+    WantRevocations,
+    Revocations(Vec<Revocation>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The next heartbeat is due within this time.
+    pub every_ms: u32,
+    /// The sender is about to exit, and keeps no shard.
+    pub leaving: bool,
+    /// A digest of the sender's revocations.
+    pub revocations: u64,
+    /// Those include every one that was confirmed before the sender started.
+    pub caught_up: bool,
+}
+
+/// An update on its way to a phone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    pub driver: String,
+    pub sender: u64,
+    pub sequence: u64,
+    pub body: Bytes,
+    /// The subject that the dispatcher awaits its answer on.
+    pub reply: Option<String>,
+    /// Further backends that hold a session of the driver's, with the next to try last.
+    pub others: Vec<BackendId>,
+    /// How many backends have turned out not to have the driver.
+    pub misses: u8,
+    /// It was sent on some session, so the phone may have it.
+    pub sent: bool,
+}
+
+impl Push {
+    /// About how much memory it holds.
+    pub fn weight(&self) -> usize {
+        self.body.len() + 512
+    }
+}
+
+/// When a session began, which tells a driver's newest from the others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Since {
+    /// Unix time, by its backend's clock.
+    pub micros: u64,
+    /// The run of the phone's application, and the session's number in that run.
+    pub origin: Option<(u64, u32)>,
+}
+
+impl Since {
+    pub fn is_after(self, other: Self) -> bool {
+        match (self.origin, other.origin) {
+            (Some(one), Some(other)) if one.0 == other.0 => one.1 > other.1,
+            _ => self.micros > other.micros,
+        }
+    }
+}
+
+/// Tokens of this driver that expire at or before `until_s` are refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub driver: String,
+    /// Of two revocations for one driver, the one with the higher stamp stands.
+    pub stamp: u64,
+    pub until_s: u64,
+}
+
+/// The `result` of a dispatcher's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Read,
+    Offline,
+    BackedUp,
+    Superseded,
+    Unknown,
+    Invalid,
+    Revoked,
+}
+
+impl Verdict {
+    pub const ALL: [Self; 7] = [
+        Self::Read,
+        Self::Offline,
+        Self::BackedUp,
+        Self::Superseded,
+        Self::Unknown,
+        Self::Invalid,
+        Self::Revoked,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Offline => "offline",
+            Self::BackedUp => "backed-up",
+            Self::Superseded => "superseded",
+            Self::Unknown => "unknown",
+            Self::Invalid => "invalid",
+            Self::Revoked => "revoked",
+        }
+    }
+}
+
+/// FNV-1a with SplitMix64's finish. Every backend, of any release, must get the same value.
+pub fn hash(bytes: &[u8]) -> u64 {
+    let fold = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    mix(bytes.iter().fold(0xcbf2_9ce4_8422_2325, fold))
+}
+
+pub fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

@@ -1,0 +1,218 @@
+//! The thread that runs a backend's agent, so that nothing else in the backend waits for NATS.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use async_nats::{Client, ConnectOptions, Event, ServerAddr};
+use homing_courier::{ActivityKind, Courier};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, watch};
+
+use crate::agent::{Agent, Figures};
+use crate::events::Events;
+use crate::link::Link;
+use crate::message::{BackendId, Verdict};
+use crate::outbox::LANE_NAMES;
+use crate::switchboard::Switchboard;
+use crate::{Ledger, Prefix};
+
+/// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
+const MAX_MOVES: usize = 65_536;
+const STOP_LIMIT: Duration = Duration::from_secs(1);
+
+pub struct Settings {
+    pub servers: Vec<ServerAddr>,
+    /// Credentials and TLS. Timeouts and buffers are set here.
+    pub options: ConnectOptions,
+    pub prefix: Prefix,
+}
+
+/// One backend's link to the dispatch system. Clones share it.
+#[derive(Clone)]
+pub struct Dispatch(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub events: Events,
+    pub answers: [AtomicU64; Verdict::ALL.len()],
+    pub figures: Mutex<Figures>,
+    pub caught_up: watch::Sender<bool>,
+    pub reconnected: Notify,
+    pub stop: Notify,
+    stopped: watch::Sender<bool>,
+    connected: AtomicBool,
+    overruns: AtomicU64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Stats {
+    pub connected: bool,
+    /// Backends heard over NATS, this one included.
+    pub backends: usize,
+    /// Drivers whose place this backend keeps.
+    pub kept_drivers: usize,
+    pub revocations: usize,
+    pub roll_calls: u64,
+    pub queued_bytes: usize,
+    /// Answers given, by their result.
+    pub answers: Vec<(&'static str, u64)>,
+    /// Messages dropped for lack of room, by kind.
+    pub dropped: Vec<(&'static str, u64)>,
+}
+
+impl Dispatch {
+    /// Becomes the courier's observer, and returns without waiting for NATS.
+    ///
+    /// `fleet` gives how many backends the balancers hear, this one included.
+    pub fn start(
+        settings: Settings,
+        courier: Courier,
+        ledger: impl Ledger,
+        fleet: impl Fn() -> Option<u32> + Send + 'static,
+    ) -> io::Result<Self> {
+        let mut id = [0; 8];
+        aws_lc_rs::rand::fill(&mut id).map_err(io::Error::other)?;
+        let backend = BackendId(u64::from_le_bytes(id));
+        let shared = Arc::new(Shared {
+            events: Events::new(backend, settings.prefix),
+            answers: Default::default(),
+            figures: Mutex::default(),
+            caught_up: watch::Sender::new(false),
+            reconnected: Notify::new(),
+            stop: Notify::new(),
+            stopped: watch::Sender::new(false),
+            connected: false.into(),
+            overruns: 0.into(),
+        });
+
+        let (moved, moves) = mpsc::channel(MAX_MOVES);
+        let observed = Arc::clone(&shared);
+        courier.set_observer(move |activity| {
+            if let ActivityKind::Arrived | ActivityKind::Departed { .. } = activity.kind {
+                let _ = moved.try_send(activity.driver.as_str().to_owned());
+            }
+            observed.events.publish(activity);
+        });
+
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let link = Link::new(courier, Arc::clone(&shared), Box::new(fleet));
+        let dispatch = Self(Arc::clone(&shared));
+        let run = async move {
+            let client = connect(settings.options, settings.servers, &shared).await;
+            let agent = Agent::new(backend, link);
+            let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
+            tokio::select! {
+                () = switchboard.run(&client, moves) => {}
+                () = publish(&client, &shared) => {}
+            }
+            let _ = client.flush().await;
+            shared.stopped.send_replace(true);
+        };
+        let thread = std::thread::Builder::new().name("dispatch".into());
+        thread.spawn(move || runtime.block_on(run))?;
+        Ok(dispatch)
+    }
+
+    /// Whether the revocations are known, from the ledger or from another backend.
+    pub fn is_caught_up(&self) -> bool {
+        *self.0.caught_up.borrow()
+    }
+
+    /// Await this before serving a session, or a revoked driver may get in.
+    pub async fn caught_up(&self) {
+        let _ = self.0.caught_up.subscribe().wait_for(|&done| done).await;
+    }
+
+    /// Hands this backend's shards to the others and publishes what is queued, within a second.
+    pub async fn stop(&self) {
+        self.0.stop.notify_one();
+        let mut stopped = self.0.stopped.subscribe();
+        if self.0.is_connected() {
+            let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (shared, figures) = (&self.0, *self.0.figures.lock());
+        let outbox = &shared.events.outbox;
+        let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
+        let dropped = LANE_NAMES.into_iter().zip(outbox.dropped());
+        let overruns = ("incoming", shared.overruns.load(Relaxed));
+        Stats {
+            connected: shared.is_connected(),
+            backends: figures.backends,
+            kept_drivers: figures.hints,
+            revocations: figures.revocations,
+            roll_calls: figures.roll_calls,
+            queued_bytes: outbox.bytes(),
+            answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
+            dropped: dropped.chain([overruns]).collect(),
+        }
+    }
+}
+
+impl Shared {
+    pub fn is_connected(&self) -> bool {
+        self.connected.load(Relaxed)
+    }
+
+    fn hear(&self, event: Event) {
+        match event {
+            Event::Connected => {
+                self.connected.store(true, Relaxed);
+                self.reconnected.notify_one();
+                tracing::info!(backend = %self.events.backend, "connected to NATS");
+            }
+            Event::Disconnected => {
+                self.connected.store(false, Relaxed);
+                tracing::warn!("lost NATS; dialling again");
+            }
+            Event::SlowConsumer(_) => _ = self.overruns.fetch_add(1, Relaxed),
+            Event::Closed | Event::Draining => {}
+            other => tracing::warn!(cause = other.to_string(), "trouble with NATS"),
+        }
+    }
+}
+
+async fn connect(
+    options: ConnectOptions,
+    servers: Vec<ServerAddr>,
+    shared: &Arc<Shared>,
+) -> Client {
+    let listener = Arc::clone(shared);
+    options
+        .name(format!("homing backend {}", shared.events.backend))
+        .retry_on_initial_connect()
+        // A server that has hung is left after three of these.
+        .ping_interval(Duration::from_millis(700))
+        .connection_timeout(Duration::from_secs(2))
+        .reconnect_delay_callback(|tries| Duration::from_millis(10 * tries.min(10).pow(2) as u64))
+        .client_capacity(256)
+        .subscription_capacity(16_384)
+        .event_callback(move |event| {
+            listener.hear(event);
+            std::future::ready(())
+        })
+        .connect(servers)
+        .await
+        .expect("the addresses are parsed, and the dialling is in the background")
+}
+
+async fn publish(client: &Client, shared: &Shared) {
+    loop {
+        let letter = shared.events.outbox.take().await;
+        let (subject, payload) = (letter.subject, letter.payload);
+        let outcome = match (letter.reply, letter.headers) {
+            (Some(reply), _) => client.publish_with_reply(subject, reply, payload).await,
+            (_, Some(headers)) => client.publish_with_headers(subject, headers, payload).await,
+            (None, None) => client.publish(subject, payload).await,
+        };
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "cannot publish to NATS");
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Passes an agent whatever comes: from NATS, from phones, from the ledger and from the clock.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_nats::{Client, Message, StatusCode, SubscribeError, Subscriber};
+use futures_util::StreamExt;
+use futures_util::stream::{SelectAll, select_all};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::agent::{Agent, Host};
+use crate::events::unix_micros;
+use crate::link::Link;
+use crate::message::{BackendId, Revocation, Verdict};
+use crate::service::Shared;
+use crate::{Ledger, request};
+
+const STORE_PATIENCE: Duration = Duration::from_secs(8);
+const MAX_STORING: usize = 1024;
+/// How often the ledger is read while NATS cannot bring news of revocations.
+const RELOAD: Duration = Duration::from_secs(5);
+/// How long a backend that is leaving goes on passing along what was already sent to it.
+const LINGER: Duration = Duration::from_millis(200);
+
+pub struct Switchboard<L> {
+    agent: Agent<Link>,
+    shared: Arc<Shared>,
+    ledger: L,
+    started: Instant,
+    /// Each revocation that is being stored, the subject that awaits it, and whether that worked.
+    storing: JoinSet<(Revocation, Option<String>, bool)>,
+}
+
+impl<L: Ledger> Switchboard<L> {
+    pub fn new(agent: Agent<Link>, shared: Arc<Shared>, ledger: L) -> Self {
+        Self {
+            agent,
+            shared,
+            ledger,
+            started: Instant::now(),
+            storing: JoinSet::new(),
+        }
+    }
+
+    /// Returns once it has been told to stop.
+    pub async fn run(mut self, client: &Client, mut moves: mpsc::Receiver<String>) {
+        let subscribed = subscribe(client, &self.shared).await;
+        let (mut requests, mut mail) = subscribed.expect("the subjects are valid");
+        let shared = Arc::clone(&self.shared);
+        let (loaded, mut loads) = mpsc::channel(1);
+        tokio::spawn(reload(self.ledger.clone(), Arc::clone(&shared), loaded));
+        let mut timer = pin!(sleep_until(self.started));
+        let mut leaves_at = None;
+        loop {
+            let due = self.started + self.agent.poll(self.started.elapsed());
+            let due = leaves_at.map_or(due, |at| due.min(at));
+            if due != timer.deadline() {
+                timer.as_mut().reset(due);
+            }
+            *shared.figures.lock() = self.agent.figures();
+            if self.agent.is_caught_up() && !*shared.caught_up.borrow() {
+                shared.caught_up.send_replace(true);
+            }
+            tokio::select! {
+                Some(message) = requests.next() => self.request(&message),
+                Some(message) = mail.next() => drop(self.mail(&message)),
+                Some((push, verdict)) = self.agent.host.settled() => self.agent.delivered(push, verdict),
+                Some(driver) = moves.recv() => self.agent.moved(driver),
+                Some(revocations) = loads.recv() => self.agent.load(&revocations),
+                Some(Ok(stored)) = self.storing.join_next() => match stored {
+                    (revocation, Some(reply), true) => self.agent.confirm(revocation, reply),
+                    (_, reply, _) => self.agent.host.answer(reply.as_deref(), Verdict::Unknown, None),
+                },
+                () = shared.reconnected.notified() => self.agent.reconnected(),
+                () = shared.stop.notified() => {
+                    self.agent.leave();
+                    leaves_at = Some(Instant::now() + LINGER);
+                    for subscription in &mut requests {
+                        let _ = subscription.drain().await;
+                    }
+                }
+                () = &mut timer => {
+                    if leaves_at.is_some_and(|at| at <= Instant::now()) {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    fn request(&mut self, message: &Message) {
+        let reply = message.reply.as_deref();
+        let subject = self.shared.events.prefix.strip(&message.subject);
+        let outcome = match subject.and_then(|subject| subject.split_once('.')) {
+            Some(("update", name)) => {
+                request::update(name, message, unix_micros()).map(|push| self.agent.push(push))
+            }
+            Some(("revoke", name)) => {
+                request::revocation(name, &message.payload, unix_micros() / 1_000_000)
+                    .map(|(driver, until_s)| self.revoke(driver, until_s, reply))
+            }
+            _ => {
+                if let Some(reply) = reply {
+                    let link = &self.agent.host;
+                    let events = &self.shared.events;
+                    events.list(reply, &link.courier.present(), link.fleet());
+                }
+                Ok(())
+            }
+        };
+        if let Err(error) = outcome {
+            self.agent.host.refuse(reply, &error);
+        }
+    }
+
+    fn revoke(&mut self, driver: String, until_s: u64, reply: Option<&str>) {
+        if self.storing.len() >= MAX_STORING {
+            return self.agent.host.answer(reply, Verdict::BackedUp, None);
+        }
+        tracing::info!(driver, until_s, "revoking a driver");
+        let revocation = self.agent.revoke(driver, until_s, unix_micros());
+        let (ledger, reply) = (self.ledger.clone(), reply.map(str::to_owned));
+        self.storing.spawn(async move {
+            let stored = timeout(STORE_PATIENCE, ledger.add(&revocation.to_name())).await;
+            let stored = stored.unwrap_or_else(|late| Err(late.into()));
+            if let Err(error) = &stored {
+                tracing::error!(%error, driver = revocation.driver, "cannot store a revocation");
+            }
+            (revocation, reply, stored.is_ok())
+        });
+    }
+
+    /// Gives `None` for a message that it skips.
+    fn mail(&mut self, message: &Message) -> Option<()> {
+        if message.status == Some(StatusCode::NO_RESPONDERS) {
+            // This is `fleet.OWN.lost.BACKEND`, and for an update then `.SEQUENCE.REPLY`.
+            let subject = self.shared.events.prefix.strip(&message.subject)?;
+            let mut parts = subject.splitn(6, '.').skip(3);
+            self.agent
+                .unreachable(BackendId(parts.next()?.parse().ok()?));
+            let sequence = parts.next()?.parse().ok();
+            self.agent
+                .host
+                .answer(parts.next(), Verdict::Unknown, sequence);
+        } else {
+            let (from, message) = postcard::from_bytes(&message.payload).ok()?;
+            if from != self.shared.events.backend {
+                self.agent.receive(self.started.elapsed(), from, message);
+            }
+        }
+        Some(())
+    }
+}
+
+type Inbox = SelectAll<Subscriber>;
+
+/// The dispatchers' requests, and the other backends' mail.
+async fn subscribe(client: &Client, shared: &Shared) -> Result<(Inbox, Inbox), SubscribeError> {
+    let (own, prefix) = (shared.events.backend, &shared.events.prefix);
+    let any_one = |subject| client.queue_subscribe(prefix.join(subject), "backends".into());
+    let requests = [
+        any_one("update.>").await?,
+        any_one("revoke.>").await?,
+        client.subscribe(prefix.join("online")).await?,
+    ];
+    let own = prefix.join(format_args!("fleet.{own}.>"));
+    let mail = [
+        client.subscribe(own).await?,
+        client.subscribe(prefix.join("fleet.all")).await?,
+    ];
+    Ok((select_all(requests), select_all(mail)))
+}
+
+/// Reads the ledger until that has worked once, and after that only while NATS is away.
+async fn reload(ledger: impl Ledger, shared: Arc<Shared>, loaded: mpsc::Sender<Vec<Revocation>>) {
+    let mut has_loaded = false;
+    loop {
+        if !has_loaded || !shared.is_connected() {
+            match ledger.names().await {
+                Ok(names) => {
+                    let revocations = names.iter().filter_map(|name| Revocation::from_name(name));
+                    has_loaded = loaded.send(revocations.collect()).await.is_ok();
+                }
+                Err(error) => tracing::error!(%error, "cannot read the revocations in the store"),
+            }
+        }
+        sleep(if has_loaded { RELOAD } else { RELOAD / 5 }).await;
+    }
+}
