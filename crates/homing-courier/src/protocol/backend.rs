@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Buf;
+#[cfg(feature = "server")]
+use homing::quic::Account;
 use homing::quic::{Connection, Dir, Event, StreamId};
 
 use super::lease::Lease;
@@ -204,6 +206,8 @@ impl BackendSession {
         now_us: u64,
     ) -> Result<(), Fault> {
         match event {
+            #[cfg(feature = "server")]
+            Event::Connected if self.driver.is_none() => session.set_account(Account::Stranger),
             // What the transport has acknowledged is read even after a close.
             Event::Readable(CONTROL_STREAM) | Event::Closed => {
                 self.read_control(session, desk, config, now_us)?
@@ -286,7 +290,7 @@ impl BackendSession {
         self.outbox.push_message(kind::UPDATE, update);
         let end = (!answers).then_some(self.outbox.end());
         self.unanswered.push(update.len(), end, now_us);
-        self.outbox.flush(session, CONTROL_STREAM);
+        self.write_control(session, now_us);
         Ok(answers)
     }
 
@@ -319,6 +323,7 @@ impl BackendSession {
             }
             session.set_priority(stream, priority::MESSAGE);
             if stream != CONTROL_STREAM {
+                session.mark_upload(stream);
                 self.uploads.reserve_exact(1);
                 self.uploads.push(Upload::new(stream));
                 self.read_photo(session, desk, config, stream);
@@ -339,7 +344,11 @@ impl BackendSession {
         deframer.read(session, |piece| self.take(piece, config, now_us))?;
         self.deframer = deframer;
         match (was_greeted, &self.driver) {
-            (false, Some(_)) => self.accept_streams(session, desk, config, now_us),
+            (false, Some(_driver)) => {
+                #[cfg(feature = "server")]
+                session.set_account(Account::named(_driver.as_bytes()));
+                self.accept_streams(session, desk, config, now_us);
+            }
             (_, None)
                 if config.load.is_none() && self.deframer.awaited_bytes() > MAX_HELLO_BYTES =>
             {
@@ -384,6 +393,7 @@ impl BackendSession {
                 }
             }
             (kind::TEST_PING, _, Some(test)) => {
+                self.next_ping = self.next_ping.wrapping_add(piece.ends.is_some().into());
                 if let Err(offset) = test.pings.check(piece.bytes) {
                     test.report_wrong_byte(&mut self.outbox, Flow::Ping, offset);
                 }
@@ -433,6 +443,8 @@ impl BackendSession {
             && let Some(test) = &mut self.test
             && test.queue_due_update(&mut self.outbox, self.started_us, now_us)
         {}
+        #[cfg(feature = "server")]
+        session.set_application_bytes(self.outbox.held_bytes() + self.deframer.held_bytes());
     }
 
     fn echo_probes(&mut self, session: &mut Connection, now_us: u64) {

@@ -163,6 +163,7 @@ impl PhoneSession {
                 photo.stream = session.open(Dir::Bidi);
                 let Some(stream) = photo.stream else { break };
                 session.set_priority(stream, priority::PHOTO);
+                session.mark_upload(stream);
                 photo.flush(session);
             }
         }

@@ -112,7 +112,7 @@ impl Refusal {
         session.stop(stream, self.code());
     }
 
-    pub(super) fn from_code(code: u64) -> Self {
+    pub(crate) fn from_code(code: u64) -> Self {
         use Refusal::*;
         [Malformed, TooLarge, Conflict, DiskFull, WrongByte]
             .into_iter()
@@ -237,6 +237,11 @@ impl Deframer {
             HEADER_BYTES => u32::from_be_bytes(length) as usize,
             _ => 0,
         }
+    }
+
+    #[cfg(feature = "server")]
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity()
     }
 
     fn feed(

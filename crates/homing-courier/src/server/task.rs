@@ -42,6 +42,7 @@ impl SessionTask {
 
     pub async fn run(&mut self) {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        _ = self.handle(Event::Connected);
         if let Err(fault) = poll_fn(|cx| self.poll(cx, timer.as_mut())).await {
             self.line.refuse(fault);
             // The phone counts a ping as delivered once the transport has acknowledged it.
