@@ -8,10 +8,10 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use homing_fleet::{Event, Secrets, Sightings};
-use homing_udp::{Envelope, SendBatch, Socket};
+use homing_udp::{Class, Envelope, SendBatch, Socket};
 
 use crate::pinning::{self, Pinning};
-use crate::shared::Shared;
+use crate::shared::{Lane, Shared};
 use crate::state_file::StateFile;
 
 /// Inputs to take before the timers get a turn.
@@ -67,6 +67,8 @@ impl Control {
             let next_look = self.pinning.iter().map(Pinning::next_look);
             let due = next_look.fold(self.core.next_timeout(), Ord::min);
             let first = queue.recv_timeout(due - self.shared.now());
+            let sheds = |lane: &Lane| lane.tally.shed(Class::Bulk) > 0.0;
+            self.core.set_shedding(self.shared.lanes.iter().any(sheds));
             for input in first
                 .into_iter()
                 .chain(queue.try_iter().take(INPUTS_PER_TURN))

@@ -76,6 +76,8 @@ pub(crate) struct Extras {
     pub note: Option<Note>,
     /// From a ready balancer to a worker, the rest of the fleet.
     pub outlook: Option<Outlook>,
+    /// From a balancer: it is past its capacity, and is turning phones' packets away.
+    pub shedding: bool,
 }
 
 /// What a balancer tells a worker of the other workers that it hears.

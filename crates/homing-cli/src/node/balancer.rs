@@ -94,6 +94,11 @@ impl Service for Balancer {
             outcomes,
         );
         metrics.dropped(counters.dropped);
+        for (kind, share) in counters.shed {
+            let help = "The share of senders that an overloaded balancer is turning away";
+            let percent = (share * 100.0).ceil() as i64;
+            metrics.gauge(&format!("shed_{kind}_percent"), help, percent);
+        }
         if let homing_fleet::Role::Balancer { workers } = self.report().role {
             metrics.gauge(
                 "workers_heard",

@@ -267,6 +267,7 @@ impl Balancer {
             let random = self.node.rng.next_u32();
             beat.extras.outlook = Some(self.directory.outlook(worker, member, random));
         }
+        beat.extras.shedding = self.shedding;
         edit(&mut beat);
         self.node.send(
             now,

@@ -94,6 +94,7 @@ pub struct Balancer {
     /// From the members, as of the last tick.
     census: members::Census,
     directory: directory::Directory,
+    shedding: bool,
     rotation_overdue: bool,
     stop_at: Time,
 }
@@ -133,6 +134,7 @@ impl Balancer {
             loads_changed: false,
             census: members::Census::default(),
             directory: directory::Directory::default(),
+            shedding: false,
             rotation_overdue: false,
             stop_at: Time::NEVER,
         })
@@ -204,6 +206,11 @@ impl Balancer {
     /// Call with the secret file's contents whenever they may have changed.
     pub fn set_secrets(&mut self, _now: Time, secrets: Secrets) {
         self.node.set_secrets(secrets);
+    }
+
+    /// Says whether the packet loop is past its capacity. Workers are told, and hold photos back.
+    pub fn set_shedding(&mut self, shedding: bool) {
+        self.shedding = shedding;
     }
 
     /// Call when a seed's name resolves to other addresses.
