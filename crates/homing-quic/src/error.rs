@@ -73,6 +73,9 @@ pub enum CloseReason {
     /// A stateless reset: the backend that owned the session is gone.
     #[error("the session's backend is gone")]
     Reset,
+    /// It stayed silent for longer than a backend may pause, while a newer session worked.
+    #[error("the session's backend stayed silent while another answered")]
+    Superseded,
     #[error("nothing was heard for the idle timeout")]
     IdleTimeout,
     #[error("the handshake did not finish in time")]

@@ -12,8 +12,8 @@ pub const MAX_DATAGRAM: usize = 1472;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Route {
     pub remote: SocketAddr,
-    /// The driver's name for this end. On a client it names the path, and a name is used for one
-    /// path only. On a server it is opaque: what is sent to an address carries the value that last
+    /// The driver's name for this end. On a client it names a port of a [`Path`](crate::Path).
+    /// On a server it is opaque: what is sent to an address carries the value that last
     /// came with an authentic packet from there.
     pub local: u32,
 }
@@ -66,6 +66,10 @@ pub enum Event {
     Path(PathEvent),
     /// The server asks the client to move to a new session. Both ends get it.
     Draining,
+    /// Client: nothing has answered for about a second, by any port or path. The session stays open.
+    Silent,
+    /// Client: a silent session's server has been heard again.
+    Heard,
     /// The last event. `close_reason` says why.
     Closed,
 }
@@ -80,7 +84,7 @@ pub enum PathEvent {
     StandbyReady { local: u32 },
     /// A client's NAT gave its active path a new address.
     Rebound { local: u32 },
-    /// A client's path has not answered in time. It is tried until it is lost or replaced.
+    /// A client's path has never answered, or has stopped. It is tried until it is lost or replaced.
     Unresponsive { local: u32 },
 }
 
@@ -127,4 +131,6 @@ pub struct SessionStats {
     pub spare_ids: u32,
     /// Moves that had to wait for a connection ID.
     pub id_waits: u32,
+    /// Further ports that a client has tried because an answer was overdue. Each took an ID.
+    pub ports_tried: u32,
 }

@@ -86,6 +86,16 @@ impl Connection {
         self.end(now, CloseReason::Transport(error), Some(farewell), true);
     }
 
+    /// Client: gives the session up for a newer one. Its backend is told, in case it wakes.
+    pub(crate) fn close_as_superseded(&mut self, now: Time) {
+        let farewell = Farewell {
+            application: false,
+            code: ErrorCode::NO_ERROR.0,
+            text: "superseded".into(),
+        };
+        self.end(now, CloseReason::Superseded, Some(farewell), true);
+    }
+
     pub(super) fn on_peer_close(&mut self, now: Time, application: bool, code: u64, reason: &[u8]) {
         let reason = cut(&String::from_utf8_lossy(reason));
         let reason = match application {

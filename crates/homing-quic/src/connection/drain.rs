@@ -8,9 +8,6 @@ use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
 use crate::{Event, Time};
 
-/// The revision of Homing's extensions that added the notice.
-const NOTICE_REVISION: u64 = 1;
-
 /// The server's last answers must arrive within its grace period, even if a NAT rebinds first.
 const LAST_KEEP_ALIVE: u64 = 500_000;
 
@@ -20,7 +17,6 @@ pub(super) struct Drain {
     notice: Option<Delivery>,
     /// The time that the notice names.
     due: Time,
-    peer_knows_notice: bool,
 }
 
 impl Drain {
@@ -29,12 +25,7 @@ impl Drain {
             request: None,
             notice: None,
             due: Time::NEVER,
-            peer_knows_notice: false,
         }
-    }
-
-    pub fn set_peer_revision(&mut self, revision: u64) {
-        self.peer_knows_notice = revision >= NOTICE_REVISION;
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -94,11 +85,10 @@ impl Connection {
     }
 
     /// Server: has the client move at `due` even if no request reaches it, as none will once its
-    /// NAT has rebound. Does nothing if it has had notice, or is too old to know of them.
+    /// NAT has rebound. Does nothing if it has had notice, or is not Homing's.
     pub fn give_notice(&mut self, due: Time) {
         let drain = &mut self.drain;
         if self.homing
-            && drain.peer_knows_notice
             && self.paths.is_server()
             && drain.notice.is_none()
         {

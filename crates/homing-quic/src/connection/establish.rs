@@ -13,29 +13,29 @@ use crate::paths::{ClientPaths, Gate, Paths, SessionKey};
 use crate::protection::initial_keys;
 use crate::recovery::{Delivery, PacketSpace, Recovery};
 use crate::streams::Streams;
-use crate::time::micros;
 use crate::{
-    ClientConfig, ConnectionId, ErrorCode, Event, Route, Space, Time, TransportConfig,
+    ClientConfig, ConnectionId, ErrorCode, Event, Path, Route, Space, Time, TransportConfig,
     TransportError,
 };
 
 impl Connection {
-    /// Starts a handshake on the path that the driver calls `local`. Streams open after
+    /// Starts a handshake on `path`. Streams open after
     /// `Event::Connected`. The client's own connection ID is empty. `seed` must be unpredictable.
     pub fn connect(
         now: Time,
         config: &ClientConfig,
-        local: u32,
+        path: impl Into<Path>,
         seed: [u8; 32],
     ) -> Result<Self, rustls::Error> {
-        Self::dial(now, config, local, seed, false)
+        let path = path.into();
+        Self::dial(now, config, (path, path.name), seed, false)
     }
 
-    /// Both ends send the first datagrams of an `urgent` session twice.
+    /// Starts a handshake from port `local`. Both ends send the first datagrams of an `urgent` session twice.
     pub(crate) fn dial(
         now: Time,
         config: &ClientConfig,
-        local: u32,
+        (path, local): (Path, u32),
         seed: [u8; 32],
         urgent: bool,
     ) -> Result<Self, rustls::Error> {
@@ -54,7 +54,8 @@ impl Connection {
             remote: config.server,
             local,
         };
-        let paths = ClientPaths::new(now, route, micros(config.transport.standby_refresh));
+        let first_port = SessionKey(*key).hash("first port") as u8;
+        let paths = ClientPaths::new(now, (path, route), config.transport.standby_refresh, first_port);
         let start = (tls.into(), initial_keys(&original, Side::Client), ids);
         let mut session = Self::new(
             now,
@@ -216,7 +217,6 @@ impl Connection {
             return;
         };
         self.homing = peer.homing && self.config.extensions;
-        self.drain.set_peer_revision(peer.homing_revision);
         self.streams.set_peer_limits(peer);
         let head_start = peer.head_start.min(head_start(&self.config).into());
         self.streams.set_head_start(head_start as u32);

@@ -86,10 +86,6 @@ impl Idle {
         }
     }
 
-    pub fn unanswered_since(&self) -> Option<Time> {
-        self.sent_since_receive.then_some(self.since)
-    }
-
     pub fn deadline(&self, probe_timeout: u64) -> Time {
         self.since.after(self.timeout.max(3 * probe_timeout))
     }

@@ -138,12 +138,13 @@ impl Connection {
         }
         match &mut self.paths {
             #[cfg(feature = "server")]
-            Paths::Server(paths) if space == Space::Handshake => {
-                paths.on_handshake_packet();
-                handshake.spaces[Space::Initial as usize] = None;
+            Paths::Server(paths) => {
+                paths.on_long_packet(envelope.route);
+                if space == Space::Handshake {
+                    paths.on_handshake_packet();
+                    handshake.spaces[Space::Initial as usize] = None;
+                }
             }
-            #[cfg(feature = "server")]
-            Paths::Server(_) => {}
             Paths::Client(_) => {}
         }
         if let Some(eliciting) = self.read_packet(envelope, space, &opened, packet, |_| {})

@@ -1,27 +1,49 @@
 //! Moves: the client's calls, and what a change of path does to the rest of the session.
 
+use std::time::Duration;
+
 use super::Connection;
-use crate::paths::{Change, ClientPaths, Context, Paths};
+use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::Fate;
-use crate::{CloseReason, Space, Time};
+use crate::time::micros;
+use crate::{CloseReason, Path, Space, Time};
 
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
     /// until the new one answers. A move before `Event::Connected` waits for it; if the
     /// handshake's own path is lost meanwhile, drop the connection and dial again.
-    pub fn migrate(&mut self, now: Time, local: u32) {
-        self.steer(now, |paths, context| paths.migrate(local, context));
+    pub fn migrate(&mut self, now: Time, path: impl Into<Path>) {
+        self.amend_choice(now, None, |choice| choice.choose(path.into()));
     }
 
     /// Client: keep this path validated whenever the session is not on it. It replaces any other
-    /// standby path. The session moves to it by itself when its active path is lost.
-    pub fn set_standby(&mut self, now: Time, local: u32) {
-        self.steer(now, |paths, context| paths.set_standby(local, context));
+    /// standby path. The session moves to it by itself when its active path is lost or silent.
+    pub fn set_standby(&mut self, now: Time, path: impl Into<Path>) {
+        self.amend_choice(now, None, |choice| choice.set_standby(path.into()));
     }
 
     /// Client: this path carries nothing any more.
-    pub fn path_lost(&mut self, now: Time, local: u32) {
-        self.steer(now, |paths, context| paths.path_lost(local, context));
+    pub fn path_lost(&mut self, now: Time, name: u32) {
+        self.amend_choice(now, Some(name), |choice| choice.lose(name));
+    }
+
+    /// Client: gives up the path that is `lost`, if any, and moves towards `choice`.
+    pub(crate) fn follow(&mut self, now: Time, choice: Choice, lost: Option<u32>) {
+        self.steer(now, |paths, context| {
+            lost.inspect(|&name| paths.drop_path(name, context));
+            paths.follow(choice, context);
+        });
+    }
+
+    /// Client: whether this port's socket is still needed.
+    pub fn uses_path(&self, local: u32) -> bool {
+        let paths = self.paths.as_client();
+        paths.is_some_and(|paths| paths.uses(local))
+    }
+
+    /// Client: the active path, and its port in use.
+    pub(crate) fn active_port(&self) -> Option<(Path, u32)> {
+        self.paths.as_client()?.active_port()
     }
 
     pub(super) fn review_paths(&mut self, now: Time) {
@@ -39,7 +61,10 @@ impl Connection {
             key: self.key,
             ids: &mut self.peer_ids,
             events: &mut self.streams.events,
-            rtt: self.recovery.rtt(),
+            rtt: Duration::from_micros(self.recovery.rtt()),
+            ack_wait: Duration::from_micros(self.recovery.ack_wait()),
+            in_flight: !self.data.sent.packets.is_empty(),
+            crowded: false,
             homing: self.homing,
         };
         call(&mut self.paths, &mut context)
@@ -56,9 +81,9 @@ impl Connection {
                 self.settle(Space::Data, frame, Fate::Lost);
             }
             self.recovery
-                .on_new_path(change.rtt, self.paths.is_server());
+                .on_new_path(change.rtt.map(micros), self.paths.is_server());
         } else if let Some(rtt) = change.rtt {
-            self.recovery.on_path_timed(rtt);
+            self.recovery.on_path_timed(micros(rtt));
             self.gate.cancel_last_chances();
         }
         if change.switched || change.challenged {
@@ -69,11 +94,27 @@ impl Connection {
         }
     }
 
+    /// Does nothing on a server.
+    #[inline]
+    pub(super) fn with_client_paths<T>(
+        &mut self,
+        now: Time,
+        call: impl FnOnce(&mut ClientPaths, &mut Context<'_>) -> T,
+    ) -> Option<T> {
+        self.paths.as_client()?;
+        self.with_paths(now, |paths, context| Some(call(paths.client()?, context)))
+    }
+
+    fn amend_choice(&mut self, now: Time, lost: Option<u32>, amend: impl FnOnce(&mut Choice)) {
+        if let Some(mut choice) = self.paths.as_client().map(ClientPaths::choice) {
+            amend(&mut choice);
+            self.follow(now, choice, lost);
+        }
+    }
+
     fn steer(&mut self, now: Time, call: impl FnOnce(&mut ClientPaths, &mut Context<'_>)) {
         if self.closing.is_none() {
-            self.with_paths(now, |paths, context| {
-                paths.client().map(|paths| call(paths, context))
-            });
+            self.with_client_paths(now, call);
             self.review_paths(now);
         }
     }

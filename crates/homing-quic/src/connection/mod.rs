@@ -13,6 +13,7 @@ mod long_packets;
 mod migration;
 mod packet_writer;
 mod receive;
+mod silence;
 #[cfg(feature = "server")]
 mod streak;
 mod stream_calls;
@@ -126,11 +127,6 @@ impl Connection {
         self.confirmed
     }
 
-    /// When it first asked for an answer that has not come.
-    pub(crate) fn unanswered_since(&self) -> Option<Time> {
-        self.idle.unanswered_since()
-    }
-
     /// Changes the packet keys as soon as RFC 9001 §6.1 allows.
     pub fn update_keys(&mut self) {
         if let Some(keys) = &mut self.keys {
@@ -173,6 +169,7 @@ impl Connection {
             moves: self.moves,
             spare_ids,
             id_waits,
+            ports_tried: self.paths.as_client().map_or(0, |paths| paths.ports_tried),
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
-use crate::paths::{Arrival, ProbeData, Repeat, less_late_reset};
+use crate::paths::{Arrival, ClientPaths, ProbeData, Repeat, less_late_reset};
 use crate::protection::Opened;
 use crate::recovery::{Fate, Novelty, SentFrame, Settled};
 use crate::wire::header::{Header, LONG_FORM, MIN_DATAGRAM};
@@ -277,7 +277,12 @@ impl Connection {
         match frame {
             Frame::Padding | Frame::Ping => {}
             Frame::Ack(ack) => {
+                let delivered_below = self.data.sent.loss_horizon;
                 self.on_ack(now, space, &ack)?;
+                if self.data.sent.loss_horizon > delivered_below {
+                    let local = envelope.route.local;
+                    self.with_client_paths(now, |paths, context| paths.on_progress(local, context));
+                }
                 if space == Space::Data {
                     self.on_receipt(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
                 }
@@ -318,9 +323,7 @@ impl Connection {
                 token,
             } => {
                 self.peer_ids.on_new(sequence, retire_prior_to, id, token)?;
-                if let Some(paths) = self.paths.client() {
-                    paths.on_heard(now);
-                }
+                self.with_client_paths(now, ClientPaths::on_heard);
                 self.review_paths(now);
             }
             Frame::RetireConnectionId(sequence) => {
@@ -350,6 +353,7 @@ impl Connection {
             (_, None) => return Ok(()),
         };
         self.recovery.on_ack(now, space, log, ack, &mut settled)?;
+        self.note_full_packets(now, &settled);
         settled
             .into_iter()
             .for_each(|(frame, fate)| self.settle(space, frame, fate));

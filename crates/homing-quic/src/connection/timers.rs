@@ -2,6 +2,7 @@
 
 use super::Connection;
 use super::idle::OUTAGE;
+use crate::paths::ClientPaths;
 use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
 
@@ -139,6 +140,7 @@ impl Connection {
         let log = long.map_or(&mut self.data.sent, |long| &mut long.packets.sent);
         if log.loss_time.is_some() {
             self.recovery.on_loss_timer(now, space, log, &mut settled);
+            self.note_full_packets(now, &settled);
             return settled
                 .into_iter()
                 .for_each(|(frame, fate)| self.settle(space, frame, fate));
@@ -148,9 +150,7 @@ impl Connection {
         let is_bare = self.paths.is_server() && self.recovery.is_backing_off();
         self.recovery.on_probe_timeout();
         if space == Space::Data {
-            self.with_paths(now, |paths, context| {
-                paths.client().map(|paths| paths.on_probe_timeout(context))
-            });
+            self.with_client_paths(now, ClientPaths::on_probe_timeout);
             return self.owe_probes(now, space, if is_bare { 0 } else { 2 });
         }
         // A handshake's flight is short, so all of it goes again.
@@ -185,9 +185,10 @@ impl Connection {
         };
         // Also when the probe is held by the budget, or the timer would fire without end.
         log.last_eliciting = now;
-        let frames: Vec<_> = log.take_oldest_frames(count).collect();
-        frames
-            .into_iter()
-            .for_each(|frame| self.settle(space, frame, Fate::Lost));
+        let frames = log.take_oldest_frames(count);
+        let lost: Settled = frames.map(|frame| (frame, Fate::Lost)).collect();
+        self.note_full_packets(now, &lost);
+        lost.into_iter()
+            .for_each(|(frame, fate)| self.settle(space, frame, fate));
     }
 }

@@ -1,23 +1,23 @@
 //! How long to wait before a handshake, and for one.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-use crate::Time;
+use crate::{CloseReason, Time};
 
 /// A dead backend's phones return spread over this long, which leaves time for a lost packet
 /// within the two seconds that a new session may take.
 const SPREAD: Duration = Duration::from_millis(500);
-/// The phones of a machine that was lost in silence all get their resets at one verdict, which comes
-/// after this long (P2). They return spread over half the time that each has already waited.
-const VERDICT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Silence after which a first handshake is given up: its backend may have died midway.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long a first handshake goes unanswered before another joins it, from another port.
+const FIRST_STAGGER: Duration = Duration::from_millis(350);
+/// How many handshakes make one of the first two races, and one of the later ones.
+const RACERS: [u8; 2] = [4, 2];
 /// A session that ends sooner counts as a failure, so that a server that turns the application
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);
@@ -34,8 +34,9 @@ pub(super) struct Backoff {
     last_sent: Time,
     /// When it last sent after being quiet.
     woke: Time,
-    /// How long the session that a reset has just ended had been asking for an answer.
-    reset_after: Option<Duration>,
+    /// The session that has just ended did so at a moment of this phone's own.
+    ended_alone: bool,
+    was_reset: bool,
     failures: u8,
     timeouts: u8,
 }
@@ -47,7 +48,8 @@ impl Backoff {
             connected_at: Time::ZERO,
             last_sent: Time::ZERO,
             woke: Time::ZERO,
-            reset_after: None,
+            ended_alone: false,
+was_reset: false,
             failures: 0,
             timeouts: 0,
         }
@@ -70,6 +72,12 @@ impl Backoff {
         FIRST_PATIENCE * (1 << self.timeouts.min(2))
     }
 
+    /// How long after handshake number `racers` of a race the next one starts, if one does.
+    pub fn stagger(&self, racers: u8) -> Option<Duration> {
+        let most = RACERS[usize::from(self.timeouts >= 2)];
+        (racers < most).then(|| FIRST_STAGGER * (1 << self.timeouts.min(2)))
+    }
+
     pub fn connected(&mut self, now: Time) {
         self.connected_at = now;
         self.timeouts = 0;
@@ -86,21 +94,24 @@ impl Backoff {
         }
     }
 
-    pub fn on_reset(&mut self, unanswered_since: Option<Time>) {
-        self.forgive();
-        self.reset_after = Some(self.last_sent - unanswered_since.unwrap_or(self.last_sent));
+    pub fn on_closed(&mut self, reason: &CloseReason) {
+        self.was_reset = *reason == CloseReason::Reset;
+        self.ended_alone = *reason == CloseReason::IdleTimeout;
+        if self.was_reset || self.ended_alone {
+            self.forgive();
+        }
     }
 
     pub fn pause_after_session(&mut self, now: Time) -> Duration {
-        let spread = match self.reset_after.take() {
-            Some(waited) if VERDICT.contains(&waited) => waited / 2,
-            Some(_) if now - self.woke < STRAIGHT_BACK => return Duration::ZERO,
-            _ => SPREAD,
-        };
+        let came_straight_back =
+            std::mem::take(&mut self.was_reset) && now - self.woke < STRAIGHT_BACK;
+        if std::mem::take(&mut self.ended_alone) || came_straight_back {
+            return Duration::ZERO;
+        }
         if now - self.connected_at >= SETTLED {
             self.forgive();
         }
-        let longest = self.next_pause().max(spread);
+        let longest = self.next_pause().max(SPREAD);
         self.up_to(longest)
     }
 
@@ -133,7 +144,7 @@ mod tests {
             let mut backoff = Backoff::new([1; 32]);
             sent.iter().for_each(|&millis| backoff.on_sent(at(millis)));
             if reset {
-                backoff.on_reset(None);
+                backoff.on_closed(&CloseReason::Reset);
             }
             backoff.pause_after_session(at(9100))
         };
@@ -141,25 +152,5 @@ mod tests {
         assert!(!pause(&[5000, 9000], false).is_zero());
         assert!(!pause(&[5000, 8700], true).is_zero());
         assert!(!pause(&[8500, 9000], true).is_zero());
-    }
-
-    #[test]
-    fn the_longer_the_wait_for_a_verdict_the_wider_the_spread() {
-        let longest_pause = |waited: u64| {
-            let at = |millis| Time::ZERO + Duration::from_millis(millis);
-            let pauses = (0..=255).map(|seed| {
-                let mut backoff = Backoff::new([seed; 32]);
-                for millis in (0..=waited).step_by(100) {
-                    backoff.on_sent(at(millis));
-                }
-                backoff.on_reset(Some(at(0)));
-                backoff.pause_after_session(at(waited + 50))
-            });
-            pauses.max().unwrap().as_millis()
-        };
-        assert!((450..=500).contains(&longest_pause(900)));
-        assert!((4500..=5000).contains(&longest_pause(10_000)));
-        // That was the phone's own outage.
-        assert!((450..=500).contains(&longest_pause(60_000)));
     }
 }

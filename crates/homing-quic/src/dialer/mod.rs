@@ -1,19 +1,22 @@
 //! A client that outlives its sessions: it remembers the paths, dials, and dials again.
 
 mod backoff;
-mod paths;
+mod race;
 #[cfg(all(test, feature = "server"))]
 mod tests;
+mod vigil;
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use self::backoff::Backoff;
-use self::paths::Paths;
+use self::race::Goal;
+use self::vigil::Vigil;
+use crate::paths::Choice;
 use crate::{
-    ClientConfig, CloseReason, Connection, DropReason, Ecn, ErrorCode, Event, MAX_DATAGRAM,
-    PathEvent, Route, Time, Transmit,
+    ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
+    Route, Time, Transmit,
 };
 
 /// Names one of a dialer's sessions or handshakes. Later ones have higher numbers.
@@ -24,7 +27,7 @@ pub struct SessionNumber(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DialerEvent {
     /// A session's first event is `Connected`, which makes it the current one, and its last is
-    /// `Closed`. After `Draining` the dialer opens the next session by itself.
+    /// `Closed`. After `Draining` or `Silent` the dialer opens the next session by itself.
     Session(SessionNumber, Event),
     /// A handshake failed. Another follows, after a pause.
     DialFailed(CloseReason),
@@ -35,15 +38,20 @@ pub enum DialerEvent {
 /// Give it a path with [`migrate`](Self::migrate) and call [`dial`](Self::dial). After a session's
 /// `Closed`, read what is left, [`release`](Self::release) it and `dial` again.
 ///
+/// When the current session goes silent, the dialer opens a second one and keeps the first. That
+/// goes on if its backend wakes, and otherwise ends with [`CloseReason::Superseded`] or a reset.
+///
 /// A session is announced only once its handshake is confirmed, since it could not survive a move
 /// before that (RFC 9000 §9).
 pub struct Dialer {
     config: Arc<ClientConfig>,
     /// Oldest first.
     slots: SmallVec<[Slot; 1]>,
-    paths: Paths,
+    choice: Choice,
     backoff: Backoff,
     goal: Goal,
+    /// When the current session went silent, if that is why another is wanted.
+    silent_since: Option<Time>,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
 }
@@ -52,28 +60,20 @@ struct Slot {
     connection: Box<Connection>,
     number: SessionNumber,
     role: Role,
+    /// It is set while a former session is silent.
+    vigil: Option<Vigil>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Handshake,
+    /// An unanswered handshake that a newer one has joined. It listens, and sends no more.
+    Outrun,
     Current,
     /// Followed by a newer session, or closed; the application still holds it.
     Former,
     /// Kept only until its close has been sent.
     Released,
-}
-
-#[derive(Clone, Copy)]
-enum Goal {
-    Satisfied,
-    DialAt(Time),
-    Handshake {
-        path: u32,
-        give_up_at: Time,
-    },
-    /// The handshake's path has rebound. A server holds a handshake to its first address.
-    Restart,
 }
 
 impl Dialer {
@@ -82,9 +82,10 @@ impl Dialer {
         Self {
             config,
             slots: SmallVec::new(),
-            paths: Paths::default(),
+            choice: Choice::default(),
             backoff: Backoff::new(seed),
             goal: Goal::Satisfied,
+            silent_since: None,
             next_number: 0,
             failure: None,
         }
@@ -105,49 +106,65 @@ impl Dialer {
 
     /// Gives up dialling. Open sessions are left alone.
     pub fn stop_dialing(&mut self, now: Time) {
-        self.abandon_handshake(now);
-        self.goal = Goal::Satisfied;
+        self.end_race(now, None);
+        (self.goal, self.silent_since) = (Goal::Satisfied, None);
     }
 
-    /// Moves to a new path, or to the standby one. A name serves for one path only.
-    pub fn migrate(&mut self, now: Time, local: u32) {
-        if self.paths.activate(local) {
-            self.each_session(|session| session.migrate(now, local));
+    /// Moves to a new path, or to the standby one. The old path is used, if it is not lost, until
+    /// the new one answers.
+    pub fn migrate(&mut self, now: Time, path: impl Into<Path>) {
+        let before = self.choice.chosen;
+        self.choice.choose(path.into());
+        if self.choice.chosen != before {
+            self.pass_on_choice(now, None);
             self.dial_afresh(now);
         }
     }
 
-    /// Keeps this path validated without using it, in place of any other standby path.
-    pub fn set_standby(&mut self, now: Time, local: u32) {
-        self.paths.set_standby(local);
-        self.each_session(|session| session.set_standby(now, local));
+    /// Keeps this path validated without using it, in place of any other standby path. Sessions
+    /// move to it by themselves while the chosen path is silent.
+    pub fn set_standby(&mut self, now: Time, path: impl Into<Path>) {
+        self.choice.set_standby(path.into());
+        self.pass_on_choice(now, None);
         self.advance(now);
     }
 
-    /// This path carries nothing any more.
-    pub fn path_lost(&mut self, now: Time, local: u32) {
-        let successor = self.paths.lose(local);
-        for slot in &mut self.slots {
-            slot.connection.path_lost(now, local);
-        }
-        // A session that had not yet reached the lost path would stay on the one before it.
-        if let Some(successor) = successor {
-            self.each_session(|session| session.migrate(now, successor));
-        }
-        if matches!(self.goal, Goal::Handshake { path, .. } if path == local) {
+    /// This path carries nothing any more, by any of its ports.
+    pub fn path_lost(&mut self, now: Time, name: u32) {
+        let was_dialed = self.is_dialing_on(name);
+        self.choice.lose(name);
+        self.pass_on_choice(now, Some(name));
+        if was_dialed {
             self.dial_afresh(now);
         }
     }
 
-    /// The path that the application last chose, or what took its place.
-    pub fn active_path(&self) -> Option<u32> {
-        self.paths.active()
+    /// The application has woken, and `now` counts the sleep. Sessions that have expired close, the
+    /// others find out at once whether they still work, and a pause before dialling ends.
+    pub fn wake(&mut self, now: Time) {
+        let held = self.slots.iter_mut().filter(|slot| slot.is_held());
+        for slot in held {
+            slot.connection.wake(now);
+            slot.vigil = slot.vigil.map(|_| Vigil::new(now));
+        }
+        self.dial_afresh(now);
     }
 
-    /// False once the path's socket may be closed.
+    /// The path that the application last chose, or what took its place when it was lost.
+    pub fn active_path(&self) -> Option<u32> {
+        self.choice.chosen.map(|path| path.name)
+    }
+
+    /// False once the socket of this path, or of this further port, may be closed.
     pub fn uses_path(&self, local: u32) -> bool {
-        let runs_on = |slot: &Slot| slot.connection.route().local == local;
-        self.paths.contains(local) || self.slots.iter().any(runs_on)
+        let uses = |slot: &Slot| slot.connection.uses_path(local);
+        self.choice.find(local).is_some() || self.slots.iter().any(uses)
+    }
+
+    /// Whether this handshake may still become a session.
+    pub fn is_dialing(&self, number: SessionNumber) -> bool {
+        let mut slots = self.slots.iter();
+        slots.any(|slot| slot.number == number && slot.is_racing())
     }
 
     /// The newest session, if it is open. New work belongs on it.
@@ -192,12 +209,10 @@ impl Dialer {
         ecn: Ecn,
         datagram: &mut [u8],
     ) -> Result<SessionNumber, DropReason> {
-        let slot = self.offer(now, route, ecn, datagram);
-        let slot = slot.map(|index| (self.slots[index].number, self.slots[index].role));
-        if let (Ok((_, Role::Handshake)), Goal::Handshake { give_up_at, .. }) =
-            (slot, &mut self.goal)
-        {
-            *give_up_at = now + self.backoff.patience();
+        let index = self.offer(now, route, ecn, datagram);
+        let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
+        if let Ok((number, true)) = slot {
+            self.on_handshake_answered(now, number);
         }
         self.advance(now);
         slot.map(|(number, _)| number)
@@ -222,20 +237,16 @@ impl Dialer {
 
     /// Right only after `poll_event` and `poll_transmit` have given `None`.
     pub fn next_timeout(&self) -> Option<Time> {
-        let own = match self.goal {
-            Goal::Satisfied => None,
-            Goal::DialAt(at) => self.paths.for_dial(0).map(|_| at),
-            Goal::Handshake { give_up_at, .. } => Some(give_up_at),
-            Goal::Restart => Some(Time::ZERO),
-        };
-        let sessions = self.slots.iter();
-        let sessions = sessions.filter_map(|slot| slot.connection.next_timeout());
-        sessions.chain(own).min()
+        let timed = self.slots.iter().filter(|slot| slot.role != Role::Outrun);
+        let sessions = timed.filter_map(|slot| slot.connection.next_timeout());
+        let vigils = self.slots.iter().filter_map(|slot| Some(slot.vigil?.due));
+        sessions.chain(vigils).chain(self.goal_deadline()).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
         for slot in &mut self.slots {
-            if slot.connection.next_timeout().is_some_and(|at| at <= now) {
+            let is_due = slot.connection.next_timeout().is_some_and(|at| at <= now);
+            if is_due && slot.role != Role::Outrun {
                 slot.connection.handle_timeout(now);
             }
         }
@@ -249,25 +260,30 @@ impl Dialer {
         }
         let mut held = self.slots.iter_mut().filter(|slot| slot.is_held());
         let (event, slot) = held.find_map(|slot| Some((slot.connection.poll_event()?, slot)))?;
-        match (event, slot.role, self.goal) {
+        let (number, is_current) = (slot.number, slot.role == Role::Current);
+        match event {
             // The server spreads these requests, so they need no pause here.
-            (Event::Draining, Role::Current, Goal::Satisfied) => {
-                self.goal = Goal::DialAt(Time::ZERO);
-            }
-            (Event::Path(PathEvent::Rebound { local }), _, Goal::Handshake { path, .. })
-                if local == path =>
-            {
-                self.goal = Goal::Restart;
-            }
-            (Event::Closed, Role::Current, _) => {
-                slot.role = Role::Former;
-                if slot.connection.close_reason() == Some(&CloseReason::Reset) {
-                    self.backoff.on_reset(slot.connection.unanswered_since());
+            Event::Draining if is_current => {
+                self.silent_since = None;
+                if !matches!(self.goal, Goal::Racing(_)) {
+                    self.goal = Goal::DialAt(Time::ZERO);
                 }
+            }
+            Event::Closed if is_current => {
+                slot.role = Role::Former;
+                let reason = slot.connection.close_reason();
+                reason.inspect(|reason| self.backoff.on_closed(reason));
+                // The pause before a second session may be long, and `dial` now sets another.
+                if self.silent_since.take().is_some() && matches!(self.goal, Goal::DialAt(_)) {
+                    self.goal = Goal::Satisfied;
+                }
+            }
+            Event::Path(PathEvent::Rebound { local }) if self.is_dialing_on(local) => {
+                self.goal = Goal::Restart;
             }
             _ => {}
         }
-        Some(DialerEvent::Session(slot.number, event))
+        Some(DialerEvent::Session(number, event))
     }
 
     /// Our connection IDs are empty, so only decryption tells sessions apart. It spoils the
@@ -293,92 +309,59 @@ impl Dialer {
         Ok(0)
     }
 
-    /// Judges the handshake under way, and starts one that is due.
+    /// Does what the time and the state of the sessions call for.
     fn advance(&mut self, now: Time) {
-        if matches!(self.goal, Goal::Restart) {
-            return self.dial_afresh(now);
-        }
-        if let (Goal::Handshake { path, give_up_at }, Some(slot)) = (self.goal, self.slots.last()) {
-            if let Some(reason) = slot.connection.close_reason() {
-                self.fail(now, reason.clone());
-            } else if slot.connection.is_confirmed() {
-                self.promote(now, path);
-            } else if give_up_at <= now {
-                self.fail(now, CloseReason::HandshakeTimeout);
+        self.mind_silence(now);
+        self.pursue_goal(now);
+        self.keep_vigils(now);
+    }
+
+    /// Dials a second session when the current one goes silent, and stops if it is heard again.
+    fn mind_silence(&mut self, now: Time) {
+        let Some(current) = self.current().and_then(|number| self.session(number)) else {
+            return;
+        };
+        match (current.is_silent(), self.silent_since, self.goal) {
+            (true, None, Goal::Satisfied) => {
+                self.backoff.forgive();
+                (self.goal, self.silent_since) = (Goal::DialAt(now), Some(now));
             }
-        }
-        if matches!(self.goal, Goal::DialAt(at) if at <= now)
-            && let Some(path) = self.paths.for_dial(self.backoff.timeouts())
-        {
-            self.start_handshake(now, path);
+            (false, Some(_), _) => self.stop_dialing(now),
+            _ => {}
         }
     }
 
-    fn start_handshake(&mut self, now: Time, path: u32) {
-        let number = SessionNumber(self.next_number);
-        self.next_number = self.next_number.wrapping_add(1);
-        // A session that is open is draining, and may have little time left.
-        let urgent = self.current().is_some();
-        match Connection::dial(now, &self.config, path, self.backoff.draw(), urgent) {
-            Ok(connection) => {
-                self.slots.push(Slot {
-                    connection: Box::new(connection),
-                    number,
-                    role: Role::Handshake,
-                });
-                let give_up_at = now + self.backoff.patience();
-                self.goal = Goal::Handshake { path, give_up_at };
+    fn keep_vigils(&mut self, now: Time) {
+        let current = self.slots.iter().position(|it| it.role == Role::Current);
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            if slot.role != Role::Former || !slot.connection.is_silent() {
+                slot.vigil = None;
+                continue;
             }
-            Err(error) => {
-                let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
-                self.fail(now, CloseReason::Transport(error));
+            slot.connection.supersede();
+            if slot.vigil.get_or_insert(Vigil::new(now)).due > now {
+                continue;
+            }
+            let (older, newer) = self.slots.split_at_mut(index + 1);
+            let witness = current.and_then(|current| newer.get_mut(current.checked_sub(index + 1)?));
+            let witness = witness.map(|slot| &mut *slot.connection);
+            let slot = &mut older[index];
+            if let Some(vigil) = &mut slot.vigil {
+                let witness = witness.filter(|witness| witness.is_established());
+                vigil.check(now, &mut slot.connection, witness);
             }
         }
     }
 
-    fn promote(&mut self, now: Time, path: u32) {
-        self.goal = Goal::Satisfied;
-        self.backoff.connected(now);
+    fn pass_on_choice(&mut self, now: Time, lost: Option<u32>) {
         for slot in &mut self.slots {
-            match slot.role {
-                Role::Current => slot.role = Role::Former,
-                Role::Handshake => {
-                    slot.role = Role::Current;
-                    self.paths.tell(now, &mut slot.connection, path);
-                }
-                Role::Former | Role::Released => {}
+            if slot.is_held() {
+                slot.connection.follow(now, self.choice, lost);
+            } else if let Some(name) = lost {
+                slot.connection.path_lost(now, name);
             }
         }
-    }
-
-    fn fail(&mut self, now: Time, reason: CloseReason) {
-        self.abandon_handshake(now);
-        let timed_out = reason == CloseReason::HandshakeTimeout;
-        self.goal = Goal::DialAt(now + self.backoff.pause_after_failure(timed_out));
-        self.failure = Some(Box::new(reason));
-    }
-
-    /// A handshake cannot change paths, and the old path's failures say nothing of the new one.
-    fn dial_afresh(&mut self, now: Time) {
-        if !matches!(self.goal, Goal::Satisfied) {
-            self.abandon_handshake(now);
-            self.backoff.forgive();
-            self.goal = Goal::DialAt(now);
-            self.advance(now);
-        }
-    }
-
-    fn abandon_handshake(&mut self, now: Time) {
-        if let Some(slot) = self.slots.last_mut()
-            && slot.role == Role::Handshake
-        {
-            slot.release(now);
-        }
-    }
-
-    fn each_session(&mut self, mut act: impl FnMut(&mut Connection)) {
-        let held = self.slots.iter_mut().filter(|slot| slot.is_held());
-        held.for_each(|slot| act(&mut slot.connection));
     }
 
     fn drop_drained(&mut self) {
@@ -395,8 +378,12 @@ impl Slot {
         matches!(self.role, Role::Current | Role::Former)
     }
 
+    fn is_racing(&self) -> bool {
+        matches!(self.role, Role::Handshake | Role::Outrun)
+    }
+
     fn release(&mut self, now: Time) {
-        self.role = Role::Released;
+        (self.role, self.vigil) = (Role::Released, None);
         if self.connection.close_reason().is_none() {
             self.connection.close(now, 0, "");
         }

@@ -202,33 +202,6 @@ fn phones_return_spread_out_and_within_a_second() {
 }
 
 #[test]
-fn phones_that_waited_long_for_their_resets_return_spread_over_seconds() {
-    let returns = (0..12).map(|seed| {
-        let mut world = World::new(seed);
-        let first = world.connected(Duration::from_secs(1));
-        world.assert_carries(first);
-        world.dead_paths.push(0);
-        let session = world.dialer.session_mut(first).unwrap();
-        let stream = session.open(Dir::Uni).unwrap();
-        session.write(stream, b"hello").unwrap();
-        world.run(Duration::from_secs(10));
-
-        let session = world.dialer.session_mut(first).unwrap();
-        session.abandon(world.now, CloseReason::Reset);
-        world.step();
-        world.dead_paths.clear();
-        let ended = world.now;
-        world.dialer.release(ended, first);
-        world.dialer.dial(ended);
-        world.connected(Duration::from_millis(5200));
-        world.now - ended
-    });
-    let mut returns: Vec<_> = returns.collect();
-    returns.sort();
-    assert!(returns[11] - returns[0] > Duration::from_millis(2500));
-}
-
-#[test]
 fn a_draining_session_works_and_moves_beside_its_successor() {
     let mut world = World::new(0);
     let old = world.connected(Duration::from_secs(1));

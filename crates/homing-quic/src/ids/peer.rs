@@ -12,6 +12,9 @@ use crate::{ConnectionId, ErrorCode, ResetToken, TransportError};
 /// Gaps in the retired numbers, beyond those that held IDs leave, that reordering could explain.
 const MAX_GAPS: usize = 64;
 
+/// This many spares are never few, however deep the pool.
+const LOW_SPARES: u32 = 18;
+
 #[derive(Debug)]
 struct PeerId {
     sequence: u64,
@@ -98,7 +101,7 @@ impl PeerIds {
 
     /// Moves have outrun the replacement of IDs, which takes a path that lasts two round trips.
     pub fn is_low(&self) -> bool {
-        self.spare() < self.limit * 3 / 4
+        self.spare() < (self.limit * 3 / 4).min(LOW_SPARES)
     }
 
     /// An ID that has never been sent anywhere.

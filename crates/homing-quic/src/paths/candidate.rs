@@ -1,5 +1,6 @@
 //! An address, other than the active one, that a server has heard a session from.
 
+use super::challenge::Purpose;
 use super::gate::Budget;
 use super::{Arrival, ProbeData};
 use crate::{Route, Time};
@@ -52,6 +53,10 @@ pub(super) struct Candidate {
     pub wants_ids: bool,
     /// All that it has sent is one copy of a packet that the active address had delivered.
     pub mere_replay: bool,
+    /// Its last packet came from a port that Homing's client is trying among others.
+    pub only_checks: bool,
+    /// One more than the number of the packet that set the way back.
+    pub delivered_below: u64,
     last_challenge: Option<Time>,
     challenge_at: Time,
     /// The challenge that is due was drawn by a packet, not by the timer.
@@ -76,6 +81,8 @@ impl Candidate {
             original: false,
             wants_ids: false,
             mere_replay: false,
+            only_checks: false,
+            delivered_below: 0,
             last_challenge: None,
             challenge_at: Time::NEVER,
             drawn: false,
@@ -85,9 +92,14 @@ impl Candidate {
     }
 
     /// `leads` says that the packet is numbered above all of the active address's.
-    pub fn on_arrival(&mut self, now: Time, arrival: &Arrival, leads: bool) {
+    pub fn on_arrival(&mut self, now: Time, arrival: &Arrival, leads: bool, homing: bool) {
         self.mere_replay = self.claim.is_none() && arrival.non_probing && !arrival.fresh && !leads;
-        (self.route, self.id, self.last_heard) = (arrival.route, arrival.id, now);
+        (self.id, self.last_heard) = (arrival.id, now);
+        if arrival.fresh && arrival.number >= self.delivered_below {
+            (self.route, self.delivered_below) = (arrival.route, arrival.number + 1);
+        }
+        let is_check = |data| Purpose::of(data) == Purpose::Check;
+        self.only_checks = homing && arrival.challenges.iter().any(is_check);
         self.budget.earn(super::less_late_reset(arrival.len));
         self.original |= arrival.fresh;
         if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {
@@ -152,7 +164,7 @@ impl Candidate {
         }
         (self.challenge_at, self.drawn) = (earliest, true);
         // Most duplicates are replays, and get no more than they draw.
-        self.repeats_left = if self.original { TIMED_REPEATS } else { 0 };
+        self.repeats_left = if self.original && !self.only_checks { TIMED_REPEATS } else { 0 };
         true
     }
 
@@ -174,7 +186,7 @@ impl Candidate {
     /// Whether the probe that is leaving is the one that a move waits on. If so, the challenge is
     /// repeated after `last_chance`, which makes up for a lost response too.
     pub fn take_hurry(&mut self, now: Time, last_chance: Option<u64>) -> bool {
-        if self.mere_replay || std::mem::replace(&mut self.hurried, true) {
+        if self.mere_replay || self.only_checks || std::mem::replace(&mut self.hurried, true) {
             return false;
         }
         if let Some(wait) = last_chance.filter(|_| self.original && self.claim.is_some())

@@ -19,19 +19,20 @@ const LIFETIME: u64 = 6_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
     /// To let a session use the path.
-    NewPath = 0,
-    /// To learn whether the path in use still works (RFC 9000 §9.3.3). An answer never validates
-    /// an address that has been left meanwhile.
-    ActivePath = 1,
+    Move = 0,
+    /// To learn whether a path works. A server checks the path in use (RFC 9000 §9.3.3), and the
+    /// answer never validates an address that has been left meanwhile. A client checks further
+    /// ports, and gets one answer with no copies or repeats.
+    Check = 1,
 }
 
 impl Purpose {
     /// Meaningful only for a challenge from Homing.
     pub fn of(data: u64) -> Self {
         if data >> 63 == 0 {
-            Self::NewPath
+            Self::Move
         } else {
-            Self::ActivePath
+            Self::Check
         }
     }
 }
@@ -71,7 +72,7 @@ mod tests {
     fn an_answer_counts_only_for_its_own_path_and_only_for_a_while() {
         let key = SessionKey([7; 16]);
         let sent = Time::from_micros(1000 * TICK);
-        let data = key.challenge(sent, Purpose::NewPath, 1);
+        let data = key.challenge(sent, Purpose::Move, 1);
         assert_eq!(key.verify(sent.after(700_000), data, 1), Some(sent));
         assert_eq!(key.verify(sent.after(700_000), data, 2), None);
         assert_eq!(SessionKey([8; 16]).verify(sent, data, 1), None);

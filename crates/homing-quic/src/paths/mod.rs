@@ -8,17 +8,19 @@ mod candidate;
 mod challenge;
 mod client;
 mod gate;
-mod leg;
 mod repeats;
 #[cfg(feature = "server")]
 mod reply_ids;
 #[cfg(feature = "server")]
 mod server;
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 pub(crate) use self::challenge::SessionKey;
-pub(crate) use self::client::ClientPaths;
+pub(crate) use self::client::{Choice, ClientPaths};
+pub use self::client::{Path, path_of};
 pub(crate) use self::gate::{Cargo, Gate, Repeat, less_late_reset};
 pub use self::gate::{LATE_RESET_LEN, SMALL_DATAGRAM};
 pub(crate) use self::repeats::Schedule;
@@ -106,6 +108,13 @@ impl Probe {
         self.challenge.is_none() && self.responses.is_empty()
     }
 
+    fn with_copies(self, with_copies: bool) -> Self {
+        Self {
+            with_copies,
+            ..self
+        }
+    }
+
     /// Writes as much as fits, the challenge first.
     pub fn write(&self, out: &mut Writer<'_>) {
         let challenge = self.challenge.map(|data| (kind::PATH_CHALLENGE, data));
@@ -142,7 +151,7 @@ pub(crate) struct Change {
     /// The active path is another one.
     pub switched: bool,
     /// A challenge has timed the active path.
-    pub rtt: Option<u64>,
+    pub rtt: Option<Duration>,
     /// The server is about to switch, and the packets that follow decide how soon.
     pub challenged: bool,
     /// There is no path, and no ID for a new one.
@@ -155,7 +164,13 @@ pub(crate) struct Context<'a> {
     pub key: SessionKey,
     pub ids: &'a mut PeerIds,
     pub events: &'a mut EventQueue,
-    pub rtt: u64,
+    pub rtt: Duration,
+    /// How long an acknowledgement takes at most, on a steady path.
+    pub ack_wait: Duration,
+    /// Packets on the active path await acknowledgement.
+    pub in_flight: bool,
+    /// The fleet is full, so a late answer probably waits in a queue.
+    pub crowded: bool,
     /// The peer follows Homing's extensions.
     pub homing: bool,
 }
@@ -201,6 +216,20 @@ impl Paths {
     /// The last validated path.
     pub fn route(&self) -> Route {
         either!(self, paths => paths.route())
+    }
+
+    /// Names the active path's network. It stays the same when only the port changes.
+    #[allow(dead_code)]
+    pub fn network(&self) -> u64 {
+        either!(self, paths => paths.network())
+    }
+
+    pub fn as_client(&self) -> Option<&ClientPaths> {
+        match self {
+            Self::Client(paths) => Some(paths),
+            #[cfg(feature = "server")]
+            Self::Server(_) => None,
+        }
     }
 
     /// `None` while a client has no path to send on.

@@ -1,6 +1,7 @@
 //! A server's paths: validate, then switch.
 
 use std::cmp::Reverse;
+use std::net::IpAddr;
 
 use super::candidate::{CHALLENGE_INTERVAL, Candidate};
 use super::challenge::Purpose;
@@ -8,6 +9,7 @@ use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
 use super::{Arrival, Cargo, Change, Context, Destination, Probe, ProbeData};
+use crate::time::micros;
 use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
@@ -24,6 +26,8 @@ pub(crate) struct ServerPaths {
     budget: Option<Budget>,
     /// One more than the highest-numbered non-probing packet from the active address.
     claimed_below: u64,
+    /// One more than the number of the packet that set the way back.
+    delivered_below: u64,
     reply_ids: ReplyIds,
     owed: ProbeData,
     /// When the active path is next challenged, when it last was, and when it last answered.
@@ -42,6 +46,7 @@ impl ServerPaths {
             route,
             budget: Some(Budget::default()),
             claimed_below: 0,
+            delivered_below: 0,
             reply_ids: ReplyIds::new(),
             owed: ProbeData::default(),
             check_at: Time::NEVER,
@@ -50,6 +55,13 @@ impl ServerPaths {
             size_checks_left: 0,
             claims: 0,
             candidates: Vec::new(),
+        }
+    }
+
+    /// A fresh packet of the handshake has come by `route`, which becomes the way back.
+    pub fn on_long_packet(&mut self, route: Route) {
+        if route.remote == self.route.remote {
+            self.route = route;
         }
     }
 
@@ -69,6 +81,14 @@ impl ServerPaths {
         self.route
     }
 
+    /// A carrier gives a phone one IPv4 address or IPv6 /64 for all its ports.
+    pub(super) fn network(&self) -> u64 {
+        match self.route.remote.ip().to_canonical() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        }
+    }
+
     pub(super) fn active(&self) -> Option<Destination> {
         let allowance = self.budget.map_or(usize::MAX, Budget::left);
         Some(Destination {
@@ -82,7 +102,6 @@ impl ServerPaths {
         if confirmed || route.remote != self.route.remote {
             return confirmed;
         }
-        self.route = route;
         if let Some(budget) = &mut self.budget {
             budget.earn(len);
         }
@@ -106,7 +125,10 @@ impl ServerPaths {
         let is_highest = arrival.non_probing && arrival.number >= self.claimed_below;
         let (mut from, mut persists) = (None, false);
         if from_active {
-            self.route = arrival.route;
+            // A replay to another address of the server must not turn the replies that way.
+            if arrival.fresh && arrival.number >= self.delivered_below {
+                (self.route, self.delivered_below) = (arrival.route, arrival.number + 1);
+            }
             if is_highest {
                 self.claimed_below = arrival.number + 1;
                 self.reply_ids.activate(arrival.id, context.ids);
@@ -135,7 +157,7 @@ impl ServerPaths {
             let candidate = &mut self.candidates[index];
             self.claims += u32::from(is_highest && candidate.claim.is_none());
             let was_replay = candidate.mere_replay;
-            candidate.on_arrival(now, arrival, is_highest);
+            candidate.on_arrival(now, arrival, is_highest, context.homing);
             persists = was_replay;
             from = Some(index);
         }
@@ -146,7 +168,8 @@ impl ServerPaths {
         }
         let contends = from.is_some_and(|index| {
             let candidate = &mut self.candidates[index];
-            (candidate.consider_challenge(now, arrival) || persists) && !candidate.mere_replay
+            (candidate.consider_challenge(now, arrival) || persists)
+&& !candidate.mere_replay && !candidate.only_checks
         });
         // A copy of the answer to one check must not draw the next, or a racer could keep it going.
         let checked_lately = self
@@ -175,14 +198,14 @@ impl ServerPaths {
         if self.check_at <= now {
             probe.challenge = Some(context.key.challenge(
                 now,
-                Purpose::ActivePath,
+                Purpose::Check,
                 self.route.remote,
             ));
             self.last_check = Some(now);
             self.size_checks_left = self.size_checks_left.saturating_sub(1);
             self.check_at = match self.size_checks_left {
                 0 => Time::NEVER,
-                _ => now.after(3 * context.rtt + CHALLENGE_INTERVAL),
+                _ => now.after(3 * micros(context.rtt) + CHALLENGE_INTERVAL),
             };
         }
         probe.padded = !context.homing && !probe.is_empty();
@@ -208,11 +231,11 @@ impl ServerPaths {
             return None;
         };
         let candidate = &mut self.candidates[index];
-        let drawn = candidate.take_challenge(now, context.rtt);
+        let drawn = candidate.take_challenge(now, micros(context.rtt));
         // After a rebinding the ID is the same, and so is the network.
         let is_rebinding = candidate.id == self.reply_ids.active().0;
         let rtt = if is_rebinding {
-            context.rtt
+            micros(context.rtt)
         } else {
             UNTIMED_RTT
         };
@@ -222,7 +245,7 @@ impl ServerPaths {
             challenge: drawn.map(|_| {
                 context
                     .key
-                    .challenge(now, Purpose::NewPath, candidate.route.remote)
+                    .challenge(now, Purpose::Move, candidate.route.remote)
             }),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),
@@ -277,7 +300,7 @@ impl ServerPaths {
         let now = context.now;
         let mut answers_check = false;
         for data in arrival.responses.iter() {
-            if Purpose::of(data) == Purpose::ActivePath {
+            if Purpose::of(data) == Purpose::Check {
                 answers_check = true;
                 if arrival.fresh && context.key.verify(now, data, self.route.remote).is_some() {
                     self.last_answer = Some(now);
@@ -326,7 +349,7 @@ impl ServerPaths {
         self.candidates.shrink_to_fit();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
         self.route = candidate.route;
-        self.claimed_below = claim.number + 1;
+        (self.claimed_below, self.delivered_below) = (claim.number + 1, candidate.delivered_below);
         self.reply_ids.choose(claim.id, context.ids);
         self.reply_ids.activate(claim.id, context.ids);
         self.owed = candidate.owed;
@@ -340,7 +363,7 @@ impl ServerPaths {
         }));
         Change {
             switched: true,
-            rtt: Some(proof.answered.micros_since(proof.asked)),
+            rtt: Some(proof.answered - proof.asked),
             ..Change::default()
         }
     }

@@ -37,7 +37,7 @@ pub(crate) mod kind {
     pub const HANDSHAKE_DONE: u64 = 0x1e;
     /// Homing's own; sent only to a client that offered the `homing` transport parameter.
     pub const DRAIN: u64 = 0x3d48;
-    /// Homing's own, from revision 1.
+    /// Homing's own, likewise.
     pub const DRAIN_NOTICE: u64 = 0x3d4f;
     /// Homing's own; sent only to a client that offered a head start for uploads.
     pub const LOAD: u64 = 0x3d50;

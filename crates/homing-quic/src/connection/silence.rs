@@ -1,0 +1,63 @@
+//! What a client's session tells its dialer about silence, and what the dialer may ask of it.
+
+use super::Connection;
+use crate::paths::ClientPaths;
+use crate::recovery::{Fate, SentFrame, Settled};
+use crate::{Path, Time};
+
+/// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
+const FULL_FRAME: u16 = 1100;
+
+impl Connection {
+    /// Client: `Event::Silent` has been raised, and `Event::Heard` has not followed.
+    pub fn is_silent(&self) -> bool {
+        let paths = self.paths.as_client();
+        self.closing.is_none() && paths.is_some_and(ClientPaths::is_silent)
+    }
+
+    /// Client: the application has woken, perhaps from a long sleep. A session that has expired
+    /// closes, and any other finds out at once whether it still works.
+    pub fn wake(&mut self, now: Time) {
+        if let Some(paths) = self.paths.client() {
+            paths.restart_searches();
+        }
+        self.handle_timeout(now);
+        self.recovery.clear_backoff();
+        self.ping();
+    }
+
+    /// Asks the peer for an acknowledgement.
+    pub(crate) fn ping(&mut self) {
+        self.ping_owed |= self.confirmed;
+    }
+
+    pub(crate) fn last_heard(&self) -> Time {
+        let paths = self.paths.as_client();
+        paths.map_or(Time::ZERO, ClientPaths::last_heard)
+    }
+
+    /// Client: challenges once from this port. Returns false if it cannot.
+    pub(crate) fn check_by(&mut self, now: Time, (path, local): (Path, u32)) -> bool {
+        self.with_client_paths(now, |paths, context| paths.check_by(path, local, context))
+            .unwrap_or(false)
+    }
+
+    /// Client: a silent session sends only what `check_by` asks, until its server is heard.
+    pub(crate) fn supersede(&mut self) {
+        if let Some(paths) = self.paths.client() {
+            paths.supersede();
+        }
+    }
+
+    /// A path that loses every full packet is as good as dead, though small ones pass.
+    pub(super) fn note_full_packets(&mut self, now: Time, settled: &Settled) {
+        let Some(paths) = self.paths.client() else {
+            return;
+        };
+        let is_full = |frame| matches!(frame, SentFrame::Stream { len, .. } if len >= FULL_FRAME);
+        let full = settled.iter().filter(|(frame, _)| is_full(*frame));
+        if let Some(arrived) = full.map(|(_, fate)| *fate == Fate::Acked).max() {
+            paths.on_full_packet(now, arrived);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What the application has said about its paths, and the names of their ports.
+
+/// The bits of a port's name that name its path. The rest number the port, from 0.
+const PATH_BITS: u32 = 24;
+
+/// One attachment of a phone to a network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// The driver's name for the path and its first port. It is below 2^24, and is not used again
+    /// while any session may remember it.
+    pub name: u32,
+    /// Paths with the same number share a network, and so what has been learned of its speed.
+    pub network: u32,
+    /// The driver makes a socket on this network for any port that a [`Transmit`](crate::Transmit)
+    /// names. Routers hash the source port, so another port leads to another balancer.
+    pub has_ports: bool,
+}
+
+impl From<u32> for Path {
+    /// A path with one port, on a network of its own.
+    fn from(name: u32) -> Self {
+        Self {
+            name,
+            network: name,
+            has_ports: false,
+        }
+    }
+}
+
+impl Path {
+    /// The name of one of its further ports. Any 255 counts in a row give different names.
+    pub(crate) fn port(self, count: u32) -> u32 {
+        self.name | (count % 255 + 1) << PATH_BITS
+    }
+}
+
+/// The name of the path that a client's port belongs to.
+pub const fn path_of(local: u32) -> u32 {
+    local & ((1 << PATH_BITS) - 1)
+}
+
+/// The paths that the application wants used. A dialer holds one, and its sessions follow it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Choice {
+    /// The path to be on.
+    pub chosen: Option<Path>,
+    /// The path to keep validated whenever the session is on another.
+    pub standby: Option<Path>,
+    /// The path that was chosen before, if it has not been lost since.
+    earlier: Option<Path>,
+}
+
+impl Choice {
+    pub fn choose(&mut self, path: Path) {
+        let path = self.find(path.name).unwrap_or(path);
+        if self.chosen != Some(path) {
+            self.earlier.take_if(|earlier| *earlier == path);
+            self.earlier = self.chosen.replace(path).or(self.earlier);
+        }
+    }
+
+    pub fn set_standby(&mut self, path: Path) {
+        self.standby = self.find(path.name).or(Some(path));
+    }
+
+    /// The standby path takes the place of a chosen one that is lost.
+    pub fn lose(&mut self, name: u32) {
+        for slot in [&mut self.chosen, &mut self.standby, &mut self.earlier] {
+            slot.take_if(|path| path.name == name);
+        }
+        self.chosen = self.chosen.or(self.standby);
+    }
+
+    pub fn find(&self, name: u32) -> Option<Path> {
+        let mut known = [self.chosen, self.standby, self.earlier].into_iter();
+        known.find_map(|slot| slot.filter(|path| path.name == name))
+    }
+
+    /// The path for a handshake. The chosen and the standby path take turns.
+    pub fn for_dial(&self, turn: u8) -> Option<Path> {
+        let preferred = match turn % 2 {
+            0 => self.chosen.or(self.standby),
+            _ => self.standby.or(self.chosen),
+        };
+        preferred.or(self.earlier)
+    }
+}

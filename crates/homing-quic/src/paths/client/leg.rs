@@ -1,0 +1,238 @@
+//! One port of one of a client's paths, with the ID that is sent from it.
+
+use std::time::Duration;
+
+use super::Path;
+use super::search::Search;
+use crate::paths::challenge::Purpose;
+use crate::paths::{Arrival, Context, Probe, ProbeData};
+use crate::{Event, PathEvent, Time};
+
+/// A move cannot afford the second that RFC 9000 §8.2.1 allows between challenges.
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// The longest wait if the path before was slower than that. The cause may be a queue before the fleet.
+const LONGEST_SLOW_RETRY: Duration = Duration::from_secs(2);
+/// A path that has never answered is reported after this long.
+const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
+/// After this many losses of full packets in a row, the path may be too narrow for them.
+const NARROW_AFTER: u8 = 3;
+
+#[derive(Debug)]
+pub(super) struct Leg {
+    pub path: Path,
+    /// The name of its port.
+    pub local: u32,
+    /// The sequence number of the server's ID that is sent from this port, and from no other.
+    pub id: Option<u64>,
+    /// When the client began to move to its path, or to validate it.
+    pub since: Time,
+    /// The round trip of its latest answered challenge.
+    pub rtt: Option<Duration>,
+    /// Challenges from the server that await a response.
+    pub owed: ProbeData,
+    /// When the server last asked to validate it.
+    pub challenged: Option<Time>,
+    pub challenge_at: Time,
+    /// That challenge left the server before our response to an earlier one could reach it.
+    pub crossed: bool,
+    /// The round trip of the path that the client is leaving for this one.
+    pub former_rtt: Duration,
+    /// It is set while an answer is awaited here.
+    pub search: Option<Search>,
+    /// How often full packets have been lost since one arrived, and when that last happened.
+    pub full_losses: (u8, Time),
+    /// Challenges sent since the last answer.
+    tries: u8,
+    reported_unresponsive: bool,
+}
+
+/// What a packet's path frames meant to one leg.
+pub(super) struct News {
+    /// One of its challenges was answered, after this long.
+    pub rtt: Option<Duration>,
+    /// The server asks to validate it.
+    pub challenged: bool,
+}
+
+impl Leg {
+    pub fn new(now: Time, path: Path, local: u32) -> Self {
+        Self {
+            path,
+            local,
+            id: None,
+            since: now,
+            rtt: None,
+            owed: ProbeData::default(),
+            challenged: None,
+            challenge_at: now,
+            crossed: false,
+            former_rtt: Duration::ZERO,
+            search: None,
+            full_losses: (0, Time::ZERO),
+            tries: 0,
+            reported_unresponsive: false,
+        }
+    }
+
+    /// Starts validation again, under the same ID.
+    pub fn restart(&mut self, now: Time, first_challenge: Time) {
+        *self = Self {
+            id: self.id,
+            former_rtt: self.former_rtt,
+            challenge_at: first_challenge,
+            ..Self::new(now, self.path, self.local)
+        };
+    }
+
+    /// Stops challenging until `next`.
+    pub fn rest(&mut self, next: Time) {
+        (self.challenge_at, self.tries) = (next, 0);
+    }
+
+    pub fn challenge_by(&mut self, time: Time) {
+        self.challenge_at = self.challenge_at.min(time);
+    }
+
+    pub fn awaits_response(&self) -> bool {
+        self.tries > 0
+    }
+
+    pub fn was_retried(&self) -> bool {
+        self.tries > 1
+    }
+
+    /// Whether it may carry small packets only. Its challenges are then padded, and nothing but
+    /// the arrival of a full packet shows that it works.
+    pub fn may_be_narrow(&self) -> bool {
+        self.full_losses.0 >= NARROW_AFTER
+    }
+
+    pub fn on_full_packet_lost(&mut self, now: Time) {
+        let (count, last) = self.full_losses;
+        self.full_losses = (count.saturating_add((last != now).into()), now);
+    }
+
+    /// Takes the path frames that concern it. A response may come by any port (RFC 9000 §8.2.3).
+    pub fn read(&mut self, arrival: &Arrival, context: &Context<'_>) -> News {
+        let now = context.now;
+        let responses = arrival.responses.iter();
+        let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
+        let rtt = asked.max().map(|asked| now - asked);
+        if let Some(rtt) = rtt {
+            self.on_response(rtt);
+        }
+        let mut challenged = false;
+        if self.local == arrival.route.local {
+            for data in arrival.challenges.iter() {
+                self.owed.push(data);
+                challenged |= !context.homing || Purpose::of(data) == Purpose::Move;
+            }
+        }
+        if challenged {
+            let last = self.challenged.replace(now);
+            self.crossed = last.is_some_and(|at| now < at + context.rtt);
+        }
+        News { rtt, challenged }
+    }
+
+    pub fn on_response(&mut self, rtt: Duration) {
+        self.rtt = Some(rtt);
+        if self.may_be_narrow() {
+            self.full_losses.0 = 0;
+        }
+    }
+
+    /// Ends the wait for an answer, and returns it.
+    pub fn end_search(&mut self) -> Option<Search> {
+        self.reported_unresponsive = false;
+        self.search.take()
+    }
+
+    /// Raises the event once for each silence.
+    pub fn report_unresponsive(&mut self, context: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.reported_unresponsive, true) {
+            let local = self.path.name;
+            let event = PathEvent::Unresponsive { local };
+            context.events.push(Event::Path(event));
+        }
+    }
+
+    /// Makes sure that it has a live ID, if one is spare. Returns whether it took one.
+    pub fn acquire_id(&mut self, context: &mut Context<'_>) -> bool {
+        if self.has_live_id(context) {
+            return false;
+        }
+        self.id = context.ids.take_spare();
+        self.id.is_some()
+    }
+
+    pub fn has_live_id(&self, context: &Context<'_>) -> bool {
+        self.id.is_some_and(|id| context.ids.get(id).is_some())
+    }
+
+    pub fn abandon(self, context: &mut Context<'_>) {
+        if let Some(id) = self.id {
+            context.ids.leave(id);
+        }
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.id.is_some() && (self.challenge_at <= now || !self.owed.is_empty())
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.id.map_or(Time::NEVER, |_| self.challenge_at)
+    }
+
+    pub fn take_probe(&mut self, context: &mut Context<'_>) -> Probe {
+        let now = context.now;
+        let responses = std::mem::take(&mut self.owed);
+        let decisive = responses
+            .iter()
+            .any(|data| !context.homing || Purpose::of(data) == Purpose::Move);
+
+        let mut probe = Probe {
+            responses,
+            repeated: decisive && !self.crossed,
+            with_copies: decisive,
+            ..Probe::default()
+        };
+        if self.challenge_at <= now {
+            probe.challenge = Some(context.key.challenge(now, Purpose::Move, self.local));
+            probe.repeated |= self.tries == 0;
+            self.challenge_at = now + self.retry_wait();
+            self.tries = self.tries.saturating_add(1);
+            if self.rtt.is_none() && now >= self.since + UNRESPONSIVE_AFTER {
+                self.report_unresponsive(context);
+            }
+        }
+        // Between Homing's ends the first data tests the path's size, and probes stay small. There,
+        // padding asks for IDs to come back with the response, and pays for them.
+        probe.with_ids = probe.challenge.is_some() && context.wants_ids();
+        let tests_size = !context.homing || self.may_be_narrow();
+        probe.padded = probe.with_ids || (tests_size && !probe.is_empty());
+        probe
+    }
+
+    /// A single challenge, which asks the server for a single answer.
+    pub fn take_check(&mut self, context: &Context<'_>) -> Probe {
+        self.challenge_at = Time::NEVER;
+        let challenge = (context.key).challenge(context.now, Purpose::Check, self.local);
+        Probe {
+            challenge: Some(challenge),
+            padded: !context.homing || self.may_be_narrow(),
+            ..Probe::default()
+        }
+    }
+
+    fn retry_wait(&self) -> Duration {
+        let first = (self.rtt.unwrap_or_default() * 3 / 2).max(FIRST_RETRY);
+        let backed_off = (first * (1 << self.tries.min(4))).min(LONGEST_RETRY.max(first));
+        // Only the first retry can meet the handover bound, so only it assumes a quick path.
+        match self.tries {
+            0 => first,
+            _ => backed_off.max(self.former_rtt.min(LONGEST_SLOW_RETRY)),
+        }
+    }
+}

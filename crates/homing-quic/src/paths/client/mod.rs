@@ -1,0 +1,522 @@
+//! A client's paths: the one in use, the one it is moving to, one held in reserve, and the ports
+//! that it tries when an answer is overdue.
+
+mod choice;
+mod leg;
+mod search;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub(crate) use self::choice::Choice;
+pub use self::choice::{Path, path_of};
+use self::leg::Leg;
+use self::search::Caution;
+use super::challenge::Purpose;
+use super::{Arrival, Cargo, Change, Context, Destination, Probe};
+use crate::{Event, PathEvent, Route, Time};
+
+/// How often new small messages are at once also sent on a path that is still being validated.
+const COPIES_ON_NEXT_PATH: u8 = 4;
+/// Later ones wait this long, to go together.
+const LATER_COPY_DELAY: Duration = Duration::from_millis(100);
+/// When a standby path is challenged again, if only an earlier challenge has been answered.
+const RETRIED_REFRESH: Duration = Duration::from_millis(600);
+/// Challenges closer together than two round trips and this belong to one change of address.
+const SAME_MOVE: Duration = Duration::from_millis(200);
+/// How long a move waits for an ID over a silent old path. A backend may pause for 8 s.
+const ID_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the chosen path is left alone after the standby path has taken over from it.
+const RETURN_AFTER: Duration = Duration::from_secs(1);
+/// The most ports that are tried at once, however many IDs there are.
+const MAX_TRIALS: usize = 12;
+
+#[derive(Debug)]
+pub(crate) struct ClientPaths {
+    server: SocketAddr,
+    /// What the legs below are being brought into line with.
+    choice: Choice,
+    /// `None` once it is lost.
+    active: Option<Leg>,
+    /// The chosen path, until it answers.
+    next: Option<Leg>,
+    standby: Option<Leg>,
+    /// Legs that take over if they answer: further ports, and a move that the next one overtook.
+    trials: Vec<Leg>,
+    /// The last path that was validated and used, and since when.
+    shown: u32,
+    switched_at: Time,
+    standby_refresh: Duration,
+    caution: Caution,
+    /// The handshake is confirmed, and the server allows migration.
+    may_move: bool,
+    confirmed: bool,
+    silent: bool,
+    /// It is silent while a newer session works. Its dialer then decides what it sends.
+    superseded: bool,
+    copies_left: u8,
+    waiting_for_id: bool,
+    last_heard: Time,
+    /// Where the numbers of its ports begin, so that two sessions seldom try the same ones.
+    first_port: u32,
+    pub id_waits: u32,
+    pub ports_tried: u32,
+}
+
+impl ClientPaths {
+    /// `route` names the port of `path` that the handshake uses.
+    pub fn new(
+        now: Time,
+        (path, route): (Path, Route),
+        standby_refresh: Duration,
+        first_port: u8,
+    ) -> Self {
+        let mut first = Leg::new(now, path, route.local);
+        (first.id, first.challenged) = (Some(0), Some(Time::ZERO));
+        first.on_response(Duration::ZERO);
+        first.rest(Time::NEVER);
+        let mut choice = Choice::default();
+        choice.choose(path);
+        Self {
+            server: route.remote,
+            choice,
+            active: Some(first),
+            next: None,
+            standby: None,
+            trials: Vec::new(),
+            shown: path.name,
+            switched_at: now,
+            standby_refresh,
+            caution: Caution::default(),
+            may_move: false,
+            confirmed: false,
+            silent: false,
+            superseded: false,
+            copies_left: 0,
+            waiting_for_id: false,
+            last_heard: now,
+            first_port: first_port.into(),
+            id_waits: 0,
+            ports_tried: 0,
+        }
+    }
+
+    pub fn on_confirmed(&mut self, may_move: bool) {
+        (self.confirmed, self.may_move) = (true, may_move);
+    }
+
+    pub fn choice(&self) -> Choice {
+        self.choice
+    }
+
+    /// Moves towards what the application now wants.
+    pub fn follow(&mut self, choice: Choice, context: &mut Context<'_>) {
+        let before = std::mem::replace(&mut self.choice, choice);
+        if let Some(path) = choice.chosen.filter(|&path| before.chosen != Some(path)) {
+            self.begin_move(path, context);
+        }
+        if choice.standby != before.standby {
+            if let Some(old) = self.standby.take_if(|leg| Some(leg.path) != choice.standby) {
+                old.abandon(context);
+            }
+            if let Some(path) = choice.standby
+                && ![&self.active, &self.next, &self.standby]
+                    .into_iter()
+                    .any(|slot| is_on(slot, path))
+            {
+                self.standby = Some(Leg::new(context.now, path, path.name));
+            }
+        }
+    }
+
+    /// Gives up every port of a path.
+    pub fn drop_path(&mut self, name: u32, context: &mut Context<'_>) {
+        for slot in [&mut self.active, &mut self.next, &mut self.standby] {
+            if let Some(leg) = slot.take_if(|leg| leg.path.name == name) {
+                leg.abandon(context);
+            }
+        }
+        self.end_trials(|trial| trial.path.name == name, context);
+    }
+
+    /// The active path, and its port in use.
+    pub fn active_port(&self) -> Option<(Path, u32)> {
+        self.active.as_ref().map(|leg| (leg.path, leg.local))
+    }
+
+    /// Whether it may still send from this port, or make further ports on the path of this name.
+    pub fn uses(&self, local: u32) -> bool {
+        let is_it = |leg: &Leg| leg.local == local || leg.path.name == local;
+        self.shown == local || self.legs().any(is_it)
+    }
+
+    pub fn last_heard(&self) -> Time {
+        self.last_heard
+    }
+
+    /// The server is alive, though the packet that shows it may not have been read to its end.
+    pub fn on_heard(&mut self, context: &mut Context<'_>) {
+        self.last_heard = context.now;
+        self.superseded = false;
+        if std::mem::take(&mut self.silent) {
+            context.events.push(Event::Heard);
+        }
+    }
+
+    /// Stops searching and resending until the server is heard.
+    pub fn supersede(&mut self) {
+        self.superseded = self.silent;
+    }
+
+    /// The active path is silent. Only a challenge brings IDs back with the first answer, which
+    /// may be the last before the next move.
+    pub fn on_probe_timeout(&mut self, context: &mut Context<'_>) {
+        if let Some(active) = self.active.as_mut().filter(|_| context.wants_ids()) {
+            active.challenge_by(context.now);
+        }
+    }
+
+    /// Whether new small messages would be copied to the next path.
+    pub fn is_copying(&self) -> bool {
+        self.next.is_some() && self.copies_left > 0
+    }
+
+    /// New small messages have left by the active path.
+    pub fn on_small_sent(&mut self, now: Time) {
+        let Some(next) = &mut self.next else { return };
+        if self.copies_left > 0 {
+            self.copies_left -= 1;
+            next.rest(now);
+        } else if !is_on(&self.active, self.choice.standby) || now < next.since + RETURN_AFTER {
+            next.challenge_by(now + LATER_COPY_DELAY);
+        }
+    }
+
+    pub(super) fn route(&self) -> Route {
+        Route {
+            remote: self.server,
+            local: self.shown,
+        }
+    }
+
+    pub(super) fn network(&self) -> u64 {
+        let active = self.active.as_ref();
+        active.map_or(u64::MAX, |leg| leg.path.network.into())
+    }
+
+    pub(super) fn active(&self) -> Option<Destination> {
+        self.destination(self.active.as_ref()?)
+    }
+
+    pub(super) fn is_answered(&self) -> bool {
+        !self.superseded && self.active.as_ref().is_some_and(|leg| leg.rtt.is_some())
+    }
+
+    /// A server does not migrate (RFC 9000 §9). Data may still come by a path that has been left.
+    pub(super) fn admit(&self, route: Route, _len: usize, _confirmed: bool) -> bool {
+        route.remote == self.server
+    }
+
+    pub(super) fn permit(&self, route: Route, _cargo: Cargo, _len: usize) -> bool {
+        self.legs().any(|leg| leg.local == route.local)
+    }
+
+    pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
+        self.on_heard(context);
+        if arrival.challenges.is_empty() && arrival.responses.is_empty() {
+            return Change::default();
+        }
+        let change = self.on_active_frames(arrival, context);
+        let mut relief = false;
+        let wanted_since = self.active.as_ref().and_then(|leg| leg.search);
+        let wanted_since = wanted_since.filter(|search| search.has_asked_standby());
+        let others = [&mut self.next, &mut self.standby].into_iter().flatten();
+        for leg in others.chain(&mut self.trials) {
+            let is_first = leg.rtt.is_none() || leg.challenged.is_none();
+            let news = leg.read(arrival, context);
+            let Some(rtt) = news.rtt.filter(|_| self.choice.standby == Some(leg.path)) else {
+                continue;
+            };
+            relief |= wanted_since.is_some_and(|search| search.since() + rtt <= context.now);
+            // Without a challenge of its own, the server has not noted the path.
+            if news.challenged || !context.homing {
+                // A later challenge that gets no answer may have found the backend dead.
+                let wait = match leg.was_retried() {
+                    true => RETRIED_REFRESH,
+                    false => self.standby_refresh,
+                };
+                leg.rest(context.now + wait);
+                if is_first {
+                    let local = leg.path.name;
+                    let event = PathEvent::StandbyReady { local };
+                    context.events.push(Event::Path(event));
+                }
+            }
+        }
+        if let Some(mut leg) = self.standby.take_if(|_| relief) {
+            leg.since = wanted_since.map_or(leg.since, |search| search.since());
+            if let Some(active) = &mut self.active {
+                active.report_unresponsive(context);
+            }
+            return self.switch(leg, context);
+        }
+        let moved = self.review(context);
+        if moved.switched { moved } else { change }
+    }
+
+    /// Gives out IDs, runs the searches, and switches to a leg that has answered or is the only one.
+    pub(super) fn review(&mut self, context: &mut Context<'_>) -> Change {
+        if !self.confirmed {
+            return Change::default();
+        }
+        let alone = self.active.is_none();
+        let is_stuck = |next: &Leg| next.id.is_none() && context.ids.spare() == 0;
+        if alone
+            && self.next.as_ref().is_none_or(is_stuck)
+            && let Some(standby) = &self.standby
+        {
+            self.begin_move(standby.path, context);
+        }
+        self.assign_ids(context);
+        let is_ready = |next: &mut Leg| next.id.is_some() && (alone || next.rtt.is_some());
+        let winner = self.next.take_if(is_ready).or_else(|| {
+            let place = self.trials.iter().position(|trial| trial.rtt.is_some())?;
+            Some(self.trials.remove(place))
+        });
+        if let Some(leg) = winner {
+            return self.switch(leg, context);
+        }
+        self.search(context);
+        Change {
+            stranded: (alone && self.next.is_some()) || self.id_deadline() <= context.now,
+            ..Change::default()
+        }
+    }
+
+    pub(super) fn take_active_probe(&mut self, context: &mut Context<'_>) -> Probe {
+        let Some(leg) = self.active.as_mut().filter(|leg| leg.is_due(context.now)) else {
+            return Probe::default();
+        };
+        if self.superseded {
+            return leg.take_check(context);
+        }
+        let probe = leg.take_probe(context);
+        if probe.challenge.is_some() {
+            leg.await_answer(self.caution, context);
+        }
+        Probe {
+            with_ack: true,
+            with_copies: probe.with_copies || probe.challenge.is_some(),
+            ..probe
+        }
+    }
+
+    pub(super) fn take_other_probe(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Option<(Destination, Probe)> {
+        let now = context.now;
+        // The old path may be slow or dying. Another server would take data as a move.
+        let with_copies = context.homing && !self.superseded;
+        let mut trials = self.trials.iter_mut();
+        let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
+            let probe = leg.take_probe(context);
+            leg.await_answer(self.caution, context);
+            (leg.local, leg.id, probe.with_copies(with_copies))
+        } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
+            let probe = leg.take_check(context);
+            (leg.local, leg.id, probe.with_copies(with_copies))
+        } else {
+            let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
+            let probe = leg.take_probe(context);
+            (leg.local, leg.id, probe.with_copies(false))
+        };
+        Some((self.destination_of(local, id?), probe))
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        let others = self.id_deadline().min(self.search_deadline());
+        self.legs().map(Leg::deadline).fold(others, Time::min)
+    }
+
+    fn legs(&self) -> impl Iterator<Item = &Leg> {
+        let named = [&self.active, &self.next, &self.standby].into_iter();
+        named.flatten().chain(&self.trials)
+    }
+
+    fn begin_move(&mut self, path: Path, context: &mut Context<'_>) {
+        let now = context.now;
+        if is_on(&self.next, path) {
+            return;
+        }
+        if let Some(mut overtaken) = self.next.take() {
+            self.end_trials(|trial| trial.path == overtaken.path, context);
+            // Moves may come faster than paths answer. Then one is seen through now and then,
+            // since the active path will not last.
+            let is_worth_finishing = overtaken.awaits_response()
+                && now < overtaken.since + RETURN_AFTER
+                && self.choice.standby != Some(overtaken.path)
+                && now >= self.switched_at + 2 * context.rtt
+                && !is_on(&self.active, path)
+                && !(self.trials.iter()).any(|trial| now < trial.since + RETURN_AFTER);
+            if is_worth_finishing {
+                let active = self.active.as_ref().map(|leg| leg.path);
+                self.end_trials(|trial| Some(trial.path) != active, context);
+                overtaken.rest(Time::NEVER);
+                overtaken.end_search();
+                self.trials.push(overtaken);
+            } else {
+                self.leave(overtaken, now, context);
+            }
+        }
+        if is_on(&self.active, path) {
+            return self.end_trials(|trial| trial.path != path, context);
+        }
+        let standby = self.standby.take_if(|leg| leg.path == path);
+        let mut leg = standby.unwrap_or(Leg::new(now, path, path.name));
+        self.end_trials(|trial| trial.path == path, context);
+        (leg.since, leg.former_rtt) = (now, context.rtt);
+        leg.rest(now);
+        self.next = Some(leg);
+        (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
+    }
+
+    fn on_active_frames(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
+        let now = context.now;
+        let Some(leg) = &mut self.active else {
+            return Change::default();
+        };
+        let last_challenged = leg.challenged;
+        let news = leg.read(arrival, context);
+        let (local, since) = (leg.path.name, leg.since);
+        let challenged = news.challenged && !leg.crossed;
+        if news.rtt.is_some() {
+            leg.rest(Time::NEVER);
+            self.show(local, since, context);
+            self.on_active_answered(context);
+        }
+        let settled = |at: Time| at.max(since) + 2 * context.rtt + SAME_MOVE < now;
+        if challenged && last_challenged.is_some_and(settled) {
+            let event = PathEvent::Rebound { local };
+            context.events.push(Event::Path(event));
+        }
+        Change {
+            rtt: news.rtt,
+            challenged,
+            ..Change::default()
+        }
+    }
+
+    /// Makes `leg` the active one.
+    fn switch(&mut self, mut leg: Leg, context: &mut Context<'_>) -> Change {
+        let (now, path, rtt) = (context.now, leg.path, leg.rtt);
+        if rtt.is_some() {
+            self.show(path.name, leg.since, context);
+            leg.end_search();
+        }
+        // A standby path may have died since it answered, so it is challenged as it is taken.
+        let just_answered = rtt.is_some() && leg.since < now;
+        leg.rest(if just_answered { Time::NEVER } else { now });
+        for slot in [&mut self.next, &mut self.standby] {
+            if let Some(outrun) = slot.take_if(|other| other.path == path) {
+                outrun.abandon(context);
+            }
+        }
+        self.switched_at = now;
+        match self.active.replace(leg) {
+            Some(old) if old.path == path => old.abandon(context),
+            // The standby path has taken over. The search of the chosen one goes on.
+            Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
+                (old.rtt, old.challenged) = (None, None);
+                old.rest(now + RETURN_AFTER);
+                (self.next, self.copies_left) = (Some(old), 0);
+            }
+            // The server must have left the old path before it can validate it as a standby.
+            Some(old) => self.leave(old, now + rtt.unwrap_or_default(), context),
+            None => {}
+        }
+        let awaited = match rtt {
+            Some(_) => self.next.as_ref().map(|next| next.path),
+            None => Some(path),
+        };
+        self.end_trials(|trial| Some(trial.path) != awaited, context);
+        Change {
+            switched: true,
+            rtt,
+            ..Change::default()
+        }
+    }
+
+    /// Tells the application if the session has come to another path.
+    fn show(&mut self, local: u32, since: Time, context: &mut Context<'_>) {
+        if std::mem::replace(&mut self.shown, local) != local {
+            let took = context.now - since;
+            let event = PathEvent::Moved { local, took };
+            context.events.push(Event::Path(event));
+        }
+    }
+
+    fn id_deadline(&self) -> Time {
+        let waiting = self
+            .next
+            .as_ref()
+            .filter(|next| next.id.is_none() && self.confirmed);
+        waiting.map_or(Time::NEVER, |next| {
+            next.since.max(self.last_heard) + ID_PATIENCE
+        })
+    }
+
+    fn destination(&self, leg: &Leg) -> Option<Destination> {
+        Some(self.destination_of(leg.local, leg.id?))
+    }
+
+    fn destination_of(&self, local: u32, id: u64) -> Destination {
+        let remote = self.server;
+        Destination {
+            route: Route { remote, local },
+            id,
+            allowance: usize::MAX,
+        }
+    }
+
+    fn assign_ids(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        let may_move = self.may_move;
+        self.trials.retain(|trial| trial.has_live_id(context));
+        if let Some(active) = &mut self.active {
+            active.acquire_id(context);
+        }
+        // A proof holds for one ID, so a path whose ID was replaced is validated again.
+        for leg in [&mut self.next, &mut self.standby]
+            .into_iter()
+            .flatten()
+            .filter(|_| may_move)
+        {
+            if leg.acquire_id(context) {
+                leg.restart(leg.since, now);
+            }
+        }
+        if self.next.as_ref().is_some_and(|next| next.id.is_none()) {
+            self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
+            // With a small pool, the standby path may hold the ID that the move is waiting for.
+            if let Some(id) = self.standby.as_mut().and_then(|standby| standby.id.take()) {
+                context.ids.leave(id);
+            }
+        }
+    }
+
+    /// Keeps a leg as the standby one, or gives it up.
+    fn leave(&mut self, mut leg: Leg, first_challenge: Time, context: &mut Context<'_>) {
+        if self.choice.standby == Some(leg.path) && self.standby.is_none() {
+            leg.restart(context.now, first_challenge);
+            self.standby = Some(leg);
+        } else {
+            leg.abandon(context);
+        }
+    }
+}
+
+fn is_on(slot: &Option<Leg>, path: impl Into<Option<Path>>) -> bool {
+    let path = path.into();
+    slot.as_ref().is_some_and(|leg| Some(leg.path) == path)
+}

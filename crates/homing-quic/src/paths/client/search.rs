@@ -1,0 +1,284 @@
+//! The search for another way to the fleet when an answer is overdue.
+//!
+//! A search runs in rounds. Each challenges from further ports of the same path, which lead to
+//! other balancers, and the second also asks the standby path. The session moves to the first that
+//! answers, unless its own port answers sooner. See `journal/another-port.md`.
+
+use std::time::Duration;
+
+use super::leg::Leg;
+use super::{ClientPaths, MAX_TRIALS, Path};
+use crate::paths::Context;
+use crate::{Event, Time};
+
+/// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
+const UNTIMED_WAIT: Duration = Duration::from_millis(130);
+/// A path slower than this may be a queue before the fleet, which the next path would share.
+const SLOW_RTT: Duration = Duration::from_millis(200);
+/// The wait while the fleet says that it is full.
+const CROWDED_WAIT: Duration = Duration::from_millis(1300);
+/// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
+const QUICK_ROUNDS: u8 = 3;
+const QUICK_PORTS: usize = 2;
+const LONGEST_GAP: Duration = Duration::from_secs(4);
+/// The round that asks the standby path, counting from 1.
+const STANDBY_ROUND: u8 = 2;
+/// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
+const IDS_KEPT_FOR_MOVES: u32 = 18;
+/// A session is silent once nothing has answered for this long, and for this many waits.
+const SILENCE: Duration = Duration::from_secs(1);
+const SILENT_WAITS: u32 = 3;
+/// How long a needless search makes the client more patient, and by how much at most.
+const CAUTION_LASTS: Duration = Duration::from_secs(20);
+const LONGEST_CAUTION: Duration = Duration::from_secs(1);
+
+/// The wait for an answer on one leg.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Search {
+    /// When the wait began.
+    since: Time,
+    /// How long an answer should take.
+    wait: Duration,
+    next_round: Time,
+    rounds: u8,
+}
+
+/// What a needless search has taught: answers are slow by every way, and more packets will not help.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Caution {
+    wait: Duration,
+    until: Time,
+}
+
+impl Search {
+    /// Whether the standby path has been asked to take over.
+    pub fn has_asked_standby(&self) -> bool {
+        self.rounds >= STANDBY_ROUND
+    }
+
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    fn is_young(&self) -> bool {
+        self.rounds <= QUICK_ROUNDS
+    }
+}
+
+impl Leg {
+    /// Starts the wait for an answer, unless one is running.
+    pub(super) fn await_answer(&mut self, caution: Caution, context: &Context<'_>) {
+        if self.search.is_some() {
+            return;
+        }
+        let now = context.now;
+        let mut wait = match self.rtt {
+            Some(_) => context.ack_wait,
+            None if self.former_rtt > SLOW_RTT => self.former_rtt * 5 / 4,
+            None => UNTIMED_WAIT,
+        };
+        if now < caution.until {
+            wait = wait.max(caution.wait);
+        }
+        if context.crowded {
+            wait = wait.max(CROWDED_WAIT);
+        }
+        self.search = Some(Search {
+            since: now,
+            wait,
+            next_round: now + wait,
+            rounds: 0,
+        });
+    }
+}
+
+impl ClientPaths {
+    /// A packet that must be acknowledged has left by the active port.
+    pub fn on_question(&mut self, context: &mut Context<'_>) {
+        if let Some(active) = self.active.as_mut().filter(|_| self.confirmed) {
+            active.await_answer(self.caution, context);
+        }
+    }
+
+    /// An acknowledgement that came to port `local` shows that more of the active port's packets have arrived.
+    pub fn on_progress(&mut self, local: u32, context: &mut Context<'_>) {
+        let works = |leg: &Leg| leg.local == local && leg.rtt.is_some() && !leg.may_be_narrow();
+        if self.active.as_ref().is_some_and(works) {
+            self.on_active_answered(context);
+        }
+    }
+
+    /// A full packet of stream data has arrived, or has been given up.
+    pub fn on_full_packet(&mut self, now: Time, arrived: bool) {
+        match &mut self.active {
+            Some(active) if arrived => active.full_losses.0 = 0,
+            Some(active) => active.on_full_packet_lost(now),
+            None => {}
+        }
+    }
+
+    /// The time since the last question says nothing of the network, as after a sleep.
+    pub fn restart_searches(&mut self) {
+        for leg in [&mut self.active, &mut self.next].into_iter().flatten() {
+            leg.search = None;
+        }
+    }
+
+    /// Nothing has answered for about a second, by any port or path.
+    pub fn is_silent(&self) -> bool {
+        self.silent
+    }
+
+    /// Challenges once from this port, which another session has found to work. Returns false if
+    /// no ID can be spared for it.
+    pub fn check_by(&mut self, path: Path, local: u32, context: &mut Context<'_>) -> bool {
+        let legs = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
+        let mut legs = legs.flatten().chain(&mut self.trials);
+        if let Some(leg) = legs.find(|leg| leg.local == local) {
+            leg.challenge_by(context.now);
+            return leg.id.is_some();
+        }
+        // This port is worth more than those that have failed, so it may take one more ID.
+        let affordable = self.may_move && context.ids.spare() >= IDS_KEPT_FOR_MOVES;
+        if affordable {
+            if self.trials.len() >= MAX_TRIALS {
+                self.trials.remove(0).abandon(context);
+            }
+            self.open_trial(Leg::new(context.now, path, local), context);
+        }
+        affordable
+    }
+
+    pub(super) fn on_active_answered(&mut self, context: &mut Context<'_>) {
+        let Some(active) = &mut self.active else {
+            return;
+        };
+        let (path, ended) = (active.path, active.end_search());
+        if let Some(search) = ended.filter(|search| search.rounds > 0) {
+            self.caution = Caution {
+                wait: ((context.now - search.since) * 5 / 4).min(LONGEST_CAUTION),
+                until: context.now + CAUTION_LASTS,
+            };
+            self.end_trials(|trial| trial.path == path, context);
+        }
+        if context.in_flight {
+            self.on_question(context);
+        }
+    }
+
+    pub(super) fn end_trials(&mut self, ends: impl Fn(&Leg) -> bool, context: &mut Context<'_>) {
+        for trial in self.trials.extract_if(.., |trial| ends(trial)) {
+            trial.abandon(context);
+        }
+        self.trials.shrink_to_fit();
+    }
+
+    /// Runs the rounds that are due, and notices silence.
+    pub(super) fn search(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        if let Some(active) = &mut self.active
+            && !(context.in_flight || active.awaits_response() || active.may_be_narrow())
+        {
+            active.end_search();
+        }
+        if self.silence_deadline() <= now {
+            self.silent = true;
+            context.events.push(Event::Silent);
+        }
+        if self.round_deadline() > now {
+            return;
+        }
+        for is_active in [false, true] {
+            let slot = if is_active { &self.active } else { &self.next };
+            let search = slot.as_ref().and_then(|leg| leg.search);
+            if search.is_some_and(|search| search.next_round <= now)
+                && !(is_active && self.is_leaving())
+            {
+                self.run_round(is_active, context);
+            }
+        }
+    }
+
+    pub(super) fn search_deadline(&self) -> Time {
+        self.round_deadline().min(self.silence_deadline())
+    }
+
+    fn silence_deadline(&self) -> Time {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        search.filter(|_| !self.silent).map_or(Time::NEVER, |it| {
+            it.since.max(self.last_heard) + SILENCE.max(it.wait * SILENT_WAITS)
+        })
+    }
+
+    fn round_deadline(&self) -> Time {
+        let active = self.active.as_ref().filter(|_| !self.is_leaving());
+        let searches = active.into_iter().chain(&self.next);
+        let rounds = searches.filter_map(|leg| Some(leg.search?.next_round));
+        let first = rounds.min().filter(|_| !self.superseded);
+        first.unwrap_or(Time::NEVER)
+    }
+
+    /// Whether a move has just begun, so that the active path is not worth a search.
+    fn is_leaving(&self) -> bool {
+        let search = self.next.as_ref().and_then(|next| next.search);
+        search.is_some_and(|search| search.is_young())
+    }
+
+    fn run_round(&mut self, is_active: bool, context: &mut Context<'_>) {
+        let now = context.now;
+        let slot = match is_active {
+            true => &mut self.active,
+            false => &mut self.next,
+        };
+        let Some(leg) = slot else { return };
+        let Some(search) = &mut leg.search else {
+            return;
+        };
+        search.rounds = search.rounds.checked_add(1).unwrap_or(u8::MAX / 2);
+        let doublings = (search.rounds + 1).saturating_sub(QUICK_ROUNDS).min(8);
+        search.next_round = now + (search.wait * (1 << doublings)).min(LONGEST_GAP);
+        let search = *search;
+        if leg.rtt.is_some() && now >= search.since + SILENCE {
+            leg.report_unresponsive(context);
+        }
+        if leg.may_be_narrow() && !leg.awaits_response() {
+            leg.challenge_by(now);
+        }
+        let (path, since, full_losses) = (leg.path, leg.since, leg.full_losses);
+        if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
+            && search.rounds == STANDBY_ROUND
+        {
+            standby.challenge_by(now);
+        }
+        if !(path.has_ports && self.may_move) {
+            return;
+        }
+        let is_quick = search.is_young() && !context.crowded;
+        for turn in 0..if is_quick { QUICK_PORTS } else { 1 } {
+            if context.ids.spare() > IDS_KEPT_FOR_MOVES && self.trials.len() < MAX_TRIALS {
+                let mut trial = Leg::new(now, path, self.fresh_port(path));
+                (trial.since, trial.full_losses) = (since, full_losses);
+                self.open_trial(trial, context);
+                continue;
+            }
+            let mut ports: Vec<_> = self.trials.iter_mut().collect();
+            ports.retain(|trial| trial.path == path);
+            let place = (usize::from(search.rounds) + turn).checked_rem(ports.len());
+            if let Some(trial) = place.map(|place| &mut ports[place]) {
+                (trial.challenge_at, trial.full_losses) = (now, full_losses);
+            }
+        }
+    }
+
+    fn open_trial(&mut self, mut trial: Leg, context: &mut Context<'_>) {
+        trial.acquire_id(context);
+        self.trials.push(trial);
+        self.ports_tried += 1;
+    }
+
+    fn fresh_port(&self, path: Path) -> u32 {
+        let mut ports = (self.first_port..).map(|count| path.port(count + self.ports_tried));
+        let unused = ports.find(|&port| self.legs().all(|leg| leg.local != port));
+        unused.expect("a session has fewer legs than a path has ports")
+    }
+}
