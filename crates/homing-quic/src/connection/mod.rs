@@ -31,7 +31,6 @@ use self::drain::Drain;
 pub use self::holdings::Account;
 use self::idle::Idle;
 pub use self::load::Load;
-use crate::Time;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
 use crate::paths::{Gate, Paths, SessionKey};

@@ -12,7 +12,6 @@ pub(crate) use self::choice::Choice;
 pub use self::choice::{Path, path_of};
 use self::leg::Leg;
 use self::search::Caution;
-use super::challenge::Purpose;
 use super::{Arrival, Cargo, Change, Context, Destination, Probe};
 use crate::{Event, PathEvent, Route, Time};
 

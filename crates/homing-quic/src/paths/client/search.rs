@@ -133,8 +133,7 @@ impl ClientPaths {
     /// no ID can be spared for it.
     pub fn check_by(&mut self, path: Path, local: u32, context: &mut Context<'_>) -> bool {
         let legs = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
-        let mut legs = legs.flatten().chain(&mut self.trials);
-        if let Some(leg) = legs.find(|leg| leg.local == local) {
+        if let Some(leg) = (legs.flatten().chain(&mut self.trials)).find(|leg| leg.local == local) {
             leg.challenge_by(context.now);
             return leg.id.is_some();
         }

@@ -105,15 +105,6 @@ impl Phone {
         Some(())
     }
 
-    /// The dialer starts and abandons handshakes unannounced; their datagrams give them away.
-    pub(super) fn notice_connection(&mut self, number: SessionNumber, stage: &mut Stage) {
-        if number.0 >= self.connections_seen {
-            self.connections_seen = number.0 + 1;
-            self.end_handshake(Ending::Failed("the handshake was abandoned".into()), stage);
-            self.handshake = Some(number);
-        }
-    }
-
     /// Says whether there was anything to do.
     pub(super) fn run_application(&mut self, stage: &mut Stage) -> bool {
         let mut acted = false;
@@ -121,7 +112,7 @@ impl Phone {
             acted = true;
             trace!(self, stage, "{event:?}");
             match event {
-                DialerEvent::DialFailed(reason) => self.end_handshake(ending(&reason), stage),
+                DialerEvent::DialFailed(_) => {}
                 DialerEvent::Session(number, Transport::Connected) => {
                     self.start_session(number, stage)
                 }
@@ -172,7 +163,6 @@ impl Phone {
     }
 
     fn start_session(&mut self, number: SessionNumber, stage: &mut Stage) {
-        self.handshake.take_if(|handshake| *handshake == number);
         let token = stage.token_key.sign(&self.driver(), u64::MAX);
         let plan = self.plan_updates(number, stage);
         let courier = PhoneSession::new(&token, Some(&plan)).expect("the token was just signed");
@@ -266,14 +256,6 @@ impl Phone {
         }
     }
 
-    fn end_handshake(&mut self, ending: Ending, stage: &mut Stage) {
-        if let Some(number) = self.handshake.take() {
-            stage
-                .judge
-                .session_ended(stage.at(), self.session_id(number), ending);
-        }
-    }
-
     fn end_session(&mut self, number: SessionNumber, ending: Ending, stage: &mut Stage) {
         trace!(self, stage, "session {} ended: {ending:?}", number.0);
         stage
@@ -353,7 +335,7 @@ fn probe_name(session: SessionId, number: u32) -> u64 {
 
 fn ending(reason: &CloseReason) -> Ending {
     match reason {
-        CloseReason::Reset => Ending::Reset,
+        CloseReason::Reset | CloseReason::Superseded => Ending::Reset,
         CloseReason::Application { .. } => Ending::ClosedByOwner,
         CloseReason::PeerTransport(error) if error.code == ErrorCode::NO_ERROR => {
             Ending::ClosedByOwner

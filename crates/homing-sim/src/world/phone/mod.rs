@@ -1,6 +1,7 @@
 //! One phone: the real client, the application above it and the paths below it.
 
 mod application;
+mod handshakes;
 mod moves;
 mod paths;
 
@@ -33,10 +34,10 @@ pub(super) struct Phone {
     current: Option<u32>,
     standby: Option<u32>,
 
-    /// Oldest first. There are two while one drains.
+    /// Oldest first. There are two while one drains or is silent.
     sessions: SmallVec<[Session; 1]>,
-    /// A connection that has sent something and is not yet a session.
-    handshake: Option<SessionNumber>,
+    /// Connections that have sent something and are not yet sessions.
+    handshakes: Vec<SessionNumber>,
     connections_seen: u32,
     backlog: Option<Box<Backlog>>,
     /// A delivery is named by the microsecond at which its photo was taken.
@@ -67,7 +68,7 @@ impl Phone {
             current: None,
             standby: None,
             sessions: SmallVec::new(),
-            handshake: None,
+            handshakes: Vec::new(),
             connections_seen: 0,
             backlog: None,
             last_photo_micros: 0,
@@ -161,7 +162,7 @@ impl Phone {
         let mut buffer = std::mem::take(&mut stage.outgoing);
         loop {
             while let Some((number, transmit)) = self.dialer.poll_transmit(stage.now, &mut buffer) {
-                self.notice_connection(number, stage);
+                self.notice_connection(number);
                 self.send(number, transmit.route.local, &buffer[..transmit.len], stage);
             }
             // Sending makes room in streams, which the application may fill.
@@ -170,6 +171,8 @@ impl Phone {
             }
         }
         stage.outgoing = buffer;
+        self.end_lost_handshakes(stage);
+        self.close_unused_ports(stage);
         self.update_totals(stage);
         // Never in the past, so that a client whose timer is stuck cannot stop the clock.
         let soonest = Time::from_micros(stage.now.as_micros() + 1);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use homing_quic::Path;
+
 use super::Phone;
 use crate::scenario::{MoveKind, NetworkId};
 use crate::world::address::Holder;
@@ -67,7 +69,7 @@ impl Phone {
         };
         let path = taken.unwrap_or_else(|| self.add_path(network, stage));
         self.current = Some(path);
-        self.client(stage).migrate(stage.now, path);
+        self.client(stage).migrate(stage.now, described(path, network));
 
         let standby_network = stage.scenario.groups[self.group()].standby;
         if let Some(standby_network) = standby_network.filter(|standby| *standby != network) {
@@ -76,12 +78,20 @@ impl Phone {
                 .standby
                 .unwrap_or_else(|| self.add_path(standby_network, stage));
             self.standby = Some(standby);
-            self.client(stage).set_standby(stage.now, standby);
+            self.client(stage).set_standby(stage.now, described(standby, standby_network));
         }
     }
 
     fn has_standby_on(&self, network: NetworkId) -> bool {
         let standby = self.standby.and_then(|name| self.path(name));
         standby.is_some_and(|path| path.network() == network)
+    }
+}
+
+fn described(name: u32, network: NetworkId) -> Path {
+    Path {
+        name,
+        network: network as u32,
+        has_ports: true,
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use homing_quic::dialer::SessionNumber;
 use homing_quic::prefetch::prefetch;
-use homing_quic::{Direction, Time};
+use homing_quic::{Direction, Time, path_of};
+use smallvec::{SmallVec, smallvec};
 
 use super::Phone;
 use crate::check::{Load, Loss, Note};
@@ -25,22 +26,42 @@ pub(super) struct Path {
     pub name: u32,
     network: u32,
     pub rtt: Duration,
-    binding: Binding,
-    /// When a packet from the phone last got through.
-    last_used: Time,
+    /// Its first port comes first. All share the links, and each has an address of its own.
+    ports: SmallVec<[Port; 1]>,
+    /// How it lost all its addresses, until it has one again.
+    lapse: Option<Binding>,
     up: Link,
     down: Link,
 }
 
+struct Port {
+    /// The client's name for it.
+    name: u32,
+    binding: Binding,
+    /// When a packet from the phone last got through.
+    last_used: Time,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Binding {
-    /// The phone has sent nothing yet.
-    Unused,
     Held(SocketAddrV4),
-    /// Lost to a `rebind`. The next packet sent gets a new address.
+    /// It is a path's first, or was lost to a `rebind`. The next packet sent gets a new address.
     Revoked,
-    /// Lost to `nat_timeout`. The next packet that gets through gets a new address.
+    /// It is a further port, or was lost to `nat_timeout`. The next packet that gets through gets
+    /// a new address.
     TimedOut,
+}
+
+impl Port {
+    fn release(&mut self, becomes: Binding, stage: &mut Stage) {
+        if let Binding::Held(address) = std::mem::replace(&mut self.binding, becomes) {
+            stage.addresses.release(address);
+        }
+    }
+
+    fn is_held(&self) -> bool {
+        matches!(self.binding, Binding::Held(_))
+    }
 }
 
 impl Path {
@@ -48,18 +69,24 @@ impl Path {
         self.network as NetworkId
     }
 
-    fn release(&mut self, becomes: Binding, stage: &mut Stage) {
-        if let Binding::Held(address) = std::mem::replace(&mut self.binding, becomes) {
-            stage.addresses.release(address);
+    fn revoke(&mut self, stage: &mut Stage) {
+        for port in &mut self.ports {
+            port.release(Binding::Revoked, stage);
         }
+        self.lapse = Some(Binding::Revoked);
     }
 
-    /// Timeouts have no timer: they are applied when the binding is next needed.
+    /// Timeouts have no timer: they are applied when a binding is next needed.
     fn apply_timeout(&mut self, timeout: Option<Duration>, stage: &mut Stage) {
-        if matches!(self.binding, Binding::Held(_))
-            && timeout.is_some_and(|timeout| stage.now >= self.last_used + timeout)
-        {
-            self.release(Binding::TimedOut, stage);
+        let Some(timeout) = timeout else { return };
+        let was_bound = self.ports.iter().any(Port::is_held);
+        for port in &mut self.ports {
+            if port.is_held() && stage.now >= port.last_used + timeout {
+                port.release(Binding::TimedOut, stage);
+            }
+        }
+        if was_bound && !self.ports.iter().any(Port::is_held) {
+            self.lapse = Some(Binding::TimedOut);
         }
     }
 
@@ -69,27 +96,37 @@ impl Path {
         len: usize,
         stage: &mut Stage,
     ) -> Result<(SocketAddrV4, Arrivals), Loss> {
-        let conditions = &stage.networks[self.network()].conditions;
+        let network = self.network();
+        let conditions = &stage.networks[network].conditions;
         let fate = self
             .up
             .carry(stage.now, len, self.rtt, conditions, &mut stage.dice);
-        let needs_address = match self.binding {
+        let known = self.ports.iter().position(|port| port.name == holder.path);
+        let place = known.unwrap_or_else(|| {
+            self.ports.push(Port {
+                name: holder.path,
+                binding: Binding::TimedOut,
+                last_used: stage.now,
+            });
+            self.ports.len() - 1
+        });
+        let port = &mut self.ports[place];
+        let needs_address = match port.binding {
             Binding::Held(_) => false,
-            Binding::Unused | Binding::Revoked => true,
+            Binding::Revoked => true,
             Binding::TimedOut => fate.is_ok(),
         };
         if needs_address
-            && let Some(address) = stage
-                .addresses
-                .assign(self.network(), holder, &mut stage.dice)
+            && let Some(address) = stage.addresses.assign(network, holder, &mut stage.dice)
         {
-            (self.binding, self.last_used) = (Binding::Held(address), stage.now);
+            (port.binding, port.last_used) = (Binding::Held(address), stage.now);
+            self.lapse = None;
         }
         let arrivals = fate?;
-        let Binding::Held(address) = self.binding else {
+        let Binding::Held(address) = port.binding else {
             return Err(Loss::PathGone);
         };
-        self.last_used = stage.now;
+        port.last_used = stage.now;
         Ok((address, arrivals))
     }
 }
@@ -107,9 +144,7 @@ impl Phone {
     /// From now on the path carries nothing, packets in flight included.
     pub fn drop_path(&mut self, name: u32, stage: &mut Stage) {
         if let Some(position) = self.paths.iter().position(|path| path.name == name) {
-            self.paths
-                .swap_remove(position)
-                .release(Binding::Revoked, stage);
+            self.paths.swap_remove(position).revoke(stage);
             self.paths.shrink_to_fit();
         }
     }
@@ -156,12 +191,28 @@ impl Phone {
     pub(super) fn nat_admits(&mut self, packet: &Packet, stage: &mut Stage) -> bool {
         self.path_mut(packet.holder.path).is_some_and(|path| {
             path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
-            path.binding == Binding::Held(packet.address)
+            let held = Binding::Held(packet.address);
+ path.ports.iter().any(|port| port.name == packet.holder.path && port.binding == held)
         })
     }
 
+    /// Closes the sockets of the further ports that the client has done with.
+    pub(super) fn close_unused_ports(&mut self, stage: &mut Stage) {
+        for path in self.paths.iter_mut().filter(|path| path.ports.spilled()) {
+            path.ports.retain(|port| {
+                let is_used = port.name == path.name || self.dialer.uses_path(port.name);
+                if !is_used {
+                    port.release(Binding::Revoked, stage);
+                }
+                is_used
+            });
+            path.ports.shrink_to_fit();
+        }
+    }
+
+    /// The path of this name, or the one that has a port of this name.
     pub(super) fn path(&self, name: u32) -> Option<&Path> {
-        self.paths.iter().find(|path| path.name == name)
+        self.paths.iter().find(|path| path.name == path_of(name))
     }
 
     pub(super) fn current_path(&self) -> Option<&Path> {
@@ -175,8 +226,12 @@ impl Phone {
             name,
             network: network as u32,
             rtt: draw_rtt(self.number, name, network, stage),
-            binding: Binding::Unused,
-            last_used: stage.now,
+            ports: smallvec![Port {
+                name,
+                binding: Binding::Revoked,
+                last_used: stage.now,
+            }],
+            lapse: None,
             up: Link::default(),
             down: Link::default(),
         });
@@ -185,7 +240,7 @@ impl Phone {
 
     pub(super) fn revoke_address(&mut self, name: u32, stage: &mut Stage) {
         if let Some(path) = self.path_mut(name) {
-            path.release(Binding::Revoked, stage);
+            path.revoke(stage);
         }
     }
 
@@ -218,9 +273,9 @@ impl Phone {
             return stage.judge.lost(at, note, Loss::PathGone);
         };
         path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
-        let before = path.binding;
+        let lapse = path.lapse;
         let mut fate = path.carry_up(holder, datagram.len(), stage);
-        let rebound = path.binding != before && before != Binding::Unused;
+        let rebound = lapse.is_some() && path.lapse.is_none();
         if self.expose_to_attacker(holder, note, datagram, stage) {
             fate = Err(Loss::Rewritten);
         }
@@ -243,8 +298,8 @@ impl Phone {
             }
             Err(loss) => stage.judge.lost(at, note, loss),
         }
-        if rebound && self.current == Some(name) && self.owner().is_some() {
-            if before == Binding::TimedOut {
+        if rebound && self.current == Some(path_of(name)) && self.owner().is_some() {
+            if lapse == Some(Binding::TimedOut) {
                 self.begin_move(MoveKind::Rebind, stage);
             }
             self.write_probe(false, stage);
@@ -275,7 +330,7 @@ impl Phone {
     }
 
     fn path_mut(&mut self, name: u32) -> Option<&mut Path> {
-        self.paths.iter_mut().find(|path| path.name == name)
+        self.paths.iter_mut().find(|path| path.name == path_of(name))
     }
 }
 
