@@ -4,7 +4,8 @@ use std::fmt;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use homing_quic::StreamId;
+use homing_quic::{StreamId, path_of};
+use smallvec::SmallVec;
 
 use super::faults::FaultLog;
 use super::holes::Holes;
@@ -33,8 +34,8 @@ pub(super) struct Handover {
     kind: MoveKind,
     path: NewPath,
     began: Duration,
-    /// The new path's address, once the fleet has heard from it.
-    address: Option<SocketAddrV4>,
+    /// The addresses of the new path's ports that the fleet has heard from.
+    addresses: SmallVec<[SocketAddrV4; 1]>,
     /// When the phone first used the new path.
     first_sent: Option<Duration>,
     first_heard: Option<Leg>,
@@ -89,7 +90,7 @@ impl Handover {
             kind,
             path,
             began: at,
-            address: None,
+            addresses: SmallVec::new(),
             first_sent: None,
             first_heard: None,
             challenge_sent: None,
@@ -125,10 +126,10 @@ impl Handover {
     }
 
     pub fn phone_sent(&mut self, note: &Note) {
-        if note.path == self.path.path {
+        if path_of(note.path) == self.path.path {
             self.first_sent.get_or_insert(note.sent);
         }
-        if self.address.is_some() && note.proves.contains(&self.address) {
+        if note.proves.iter().any(|&proved| self.is_at(proved)) {
             self.proof_sent.get_or_insert(note.sent);
         }
     }
@@ -139,27 +140,32 @@ impl Handover {
         if note.has_probe && note.sent >= self.began {
             self.probe_up.get_or_insert(leg);
         }
-        if from.is_some() && note.path == self.path.path && note.sent >= self.began {
+        if let Some(from) = from
+            && path_of(note.path) == self.path.path
+            && note.sent >= self.began
+        {
             self.slowest.0 = self.slowest.0.max(leg.took);
-            self.address = self.address.or(from);
+            if !self.addresses.contains(&from) {
+                self.addresses.push(from);
+            }
             self.first_heard.get_or_insert(leg);
             if let Some(number) = note.number {
                 self.holes.reached_fleet(number.into());
             }
         }
-        if self.address.is_some() && note.proves.contains(&self.address) {
+        if note.proves.iter().any(|&proved| self.is_at(proved)) {
             self.proof.get_or_insert(leg);
         }
     }
 
     pub fn left_fleet(&mut self, at: Duration, to: SocketAddrV4) {
-        if self.address == Some(to) {
+        if self.is_at(Some(to)) {
             self.challenge_sent.get_or_insert(at);
         }
     }
 
     pub fn data_left_fleet(&mut self, at: Duration, to: SocketAddrV4) {
-        if self.address == Some(to) {
+        if self.is_at(Some(to)) {
             self.first_data_sent.get_or_insert(at);
         }
     }
@@ -167,7 +173,7 @@ impl Handover {
     /// Returns whether it came by the new path.
     pub fn reached_phone(&mut self, at: Duration, note: &Note) -> bool {
         let leg = Leg::of(note, at);
-        let on_new_path = note.to == self.address;
+        let on_new_path = self.is_at(note.to);
         if on_new_path {
             self.slowest.1 = self.slowest.1.max(leg.took);
             self.challenge.get_or_insert(leg);
@@ -278,6 +284,10 @@ impl Handover {
                 format!("{}: {}", fault.unwrap_or_default(), describe())
             });
         }
+    }
+
+    fn is_at(&self, address: Option<SocketAddrV4>) -> bool {
+        address.is_some_and(|address| self.addresses.contains(&address))
     }
 
     fn interrupted(&self, at: Duration, session: &Session, faults: &FaultLog) -> bool {
