@@ -88,10 +88,7 @@ impl Connection {
     /// NAT has rebound. Does nothing if it has had notice, or is not Homing's.
     pub fn give_notice(&mut self, due: Time) {
         let drain = &mut self.drain;
-        if self.homing
-            && self.paths.is_server()
-            && drain.notice.is_none()
-        {
+        if self.homing && self.paths.is_server() && drain.notice.is_none() {
             (drain.notice, drain.due) = (Some(Delivery::Unsent), due);
         }
     }

@@ -49,7 +49,7 @@ impl Backoff {
             last_sent: Time::ZERO,
             woke: Time::ZERO,
             ended_alone: false,
-was_reset: false,
+            was_reset: false,
             failures: 0,
             timeouts: 0,
         }

@@ -344,7 +344,8 @@ impl Dialer {
                 continue;
             }
             let (older, newer) = self.slots.split_at_mut(index + 1);
-            let witness = current.and_then(|current| newer.get_mut(current.checked_sub(index + 1)?));
+            let witness =
+                current.and_then(|current| newer.get_mut(current.checked_sub(index + 1)?));
             let witness = witness.map(|slot| &mut *slot.connection);
             let slot = &mut older[index];
             if let Some(vigil) = &mut slot.vigil {

@@ -119,7 +119,10 @@ impl Dialer {
 
     fn start_handshake(&mut self, now: Time, mut race: Race) {
         // A race's third handshake goes by the other path, and the next race begins there.
-        let turn = self.backoff.timeouts().wrapping_add((race.racers == 2).into());
+        let turn = self
+            .backoff
+            .timeouts()
+            .wrapping_add((race.racers == 2).into());
         let Some(path) = self.choice.for_dial(turn) else {
             if race.racers > 0 {
                 race.next_racer_at = Time::NEVER;
@@ -132,13 +135,14 @@ impl Dialer {
         self.next_number = self.next_number.wrapping_add(1);
         // A session that is open and not silent is draining, and may have little time left.
         let urgent = self.current().is_some() && self.silent_since.is_none();
-        let connection = match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
-            Ok(connection) => Box::new(connection),
-            Err(error) => {
-                let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
-                return self.fail(now, CloseReason::Transport(error));
-            }
-        };
+        let connection =
+            match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
+                Ok(connection) => Box::new(connection),
+                Err(error) => {
+                    let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
+                    return self.fail(now, CloseReason::Transport(error));
+                }
+            };
         for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
             slot.role = Role::Outrun;
         }
@@ -162,7 +166,9 @@ impl Dialer {
         }
         let current = self.current().and_then(|number| self.session(number));
         let in_use = current.and_then(Connection::active_port);
-        in_use.filter(|it| it.0 == path).map_or(path.name, |it| it.1)
+        in_use
+            .filter(|it| it.0 == path)
+            .map_or(path.name, |it| it.1)
     }
 
     fn check_silent_session(&mut self, now: Time, port: Option<(Path, u32)>) {

@@ -164,7 +164,11 @@ impl Candidate {
         }
         (self.challenge_at, self.drawn) = (earliest, true);
         // Most duplicates are replays, and get no more than they draw.
-        self.repeats_left = if self.original && !self.only_checks { TIMED_REPEATS } else { 0 };
+        self.repeats_left = if self.original && !self.only_checks {
+            TIMED_REPEATS
+        } else {
+            0
+        };
         true
     }
 

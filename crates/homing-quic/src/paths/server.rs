@@ -169,7 +169,8 @@ impl ServerPaths {
         let contends = from.is_some_and(|index| {
             let candidate = &mut self.candidates[index];
             (candidate.consider_challenge(now, arrival) || persists)
-&& !candidate.mere_replay && !candidate.only_checks
+                && !candidate.mere_replay
+                && !candidate.only_checks
         });
         // A copy of the answer to one check must not draw the next, or a racer could keep it going.
         let checked_lately = self
@@ -196,11 +197,11 @@ impl ServerPaths {
             ..Probe::default()
         };
         if self.check_at <= now {
-            probe.challenge = Some(context.key.challenge(
-                now,
-                Purpose::Check,
-                self.route.remote,
-            ));
+            probe.challenge = Some(
+                context
+                    .key
+                    .challenge(now, Purpose::Check, self.route.remote),
+            );
             self.last_check = Some(now);
             self.size_checks_left = self.size_checks_left.saturating_sub(1);
             self.check_at = match self.size_checks_left {

@@ -69,7 +69,8 @@ impl Phone {
         };
         let path = taken.unwrap_or_else(|| self.add_path(network, stage));
         self.current = Some(path);
-        self.client(stage).migrate(stage.now, described(path, network));
+        self.client(stage)
+            .migrate(stage.now, described(path, network));
 
         let standby_network = stage.scenario.groups[self.group()].standby;
         if let Some(standby_network) = standby_network.filter(|standby| *standby != network) {
@@ -78,7 +79,8 @@ impl Phone {
                 .standby
                 .unwrap_or_else(|| self.add_path(standby_network, stage));
             self.standby = Some(standby);
-            self.client(stage).set_standby(stage.now, described(standby, standby_network));
+            self.client(stage)
+                .set_standby(stage.now, described(standby, standby_network));
         }
     }
 

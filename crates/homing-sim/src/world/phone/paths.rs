@@ -192,7 +192,9 @@ impl Phone {
         self.path_mut(packet.holder.path).is_some_and(|path| {
             path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
             let held = Binding::Held(packet.address);
- path.ports.iter().any(|port| port.name == packet.holder.path && port.binding == held)
+            path.ports
+                .iter()
+                .any(|port| port.name == packet.holder.path && port.binding == held)
         })
     }
 
@@ -330,7 +332,9 @@ impl Phone {
     }
 
     fn path_mut(&mut self, name: u32) -> Option<&mut Path> {
-        self.paths.iter_mut().find(|path| path.name == path_of(name))
+        self.paths
+            .iter_mut()
+            .find(|path| path.name == path_of(name))
     }
 }
 
