@@ -53,6 +53,8 @@ pub enum Ending {
     ClosedByOwner,
     /// The phone closed it after the backend asked it to move.
     Drained,
+    /// The application closed it by choice, having left it for a second session when it went silent.
+    Left,
     TimedOut,
     OutOfIds,
     /// Anything else, such as a transport error from either end.

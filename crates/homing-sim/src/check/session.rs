@@ -304,6 +304,8 @@ impl Session {
         } else if faults.lost(owner, self.opened, at) {
             results.sessions.ended_with_owner += 1;
             self.judge_close(at, true, faults, results);
+        } else if *ending == Ending::Left {
+            // P3 calls this a choice, and not an ending.
         } else if *ending == Ending::OutOfIds {
             results.sessions.broken += 1;
             results.check(Promise::P9, at, self.may_lack_ids(), || {

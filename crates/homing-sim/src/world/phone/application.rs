@@ -31,6 +31,7 @@ struct Tally {
     updates_read: u32,
     awaits_updates: bool,
     is_draining: bool,
+    was_silent: bool,
 }
 
 impl Session {
@@ -130,7 +131,11 @@ impl Phone {
             && let Some(drained) = older.iter().find(|session| !session.has_work_under_way())
             && newest.tally.owner.is_some()
         {
-            self.end_session(drained.number, Ending::Drained, stage);
+            let ending = match drained.tally.was_silent && !drained.tally.is_draining {
+                true => Ending::Left,
+                false => Ending::Drained,
+            };
+            self.end_session(drained.number, ending, stage);
             acted = true;
         }
         acted
@@ -231,6 +236,7 @@ impl Phone {
             return;
         };
         session.tally.is_draining |= event == Transport::Draining;
+        session.tally.was_silent |= event == Transport::Silent;
         let mut sizes = Vec::new();
         if stage.receipts.is_some() {
             sizes.extend(
