@@ -4,7 +4,6 @@
 use smallvec::SmallVec;
 
 use super::Connection;
-use crate::paths::ClientPaths;
 use crate::protection::seal;
 use crate::recovery::{Fate, SentFrames, SentPacket};
 use crate::wire::header::{FIXED_BIT, TAG_LEN, number_len, set_long_length, write_long};
@@ -214,7 +213,6 @@ impl Connection {
                         frames,
                     },
                 );
-                self.with_client_paths(now, ClientPaths::on_question);
             }
         }
         Some(len)

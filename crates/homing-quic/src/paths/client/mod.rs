@@ -315,6 +315,8 @@ impl ClientPaths {
         context: &mut Context<'_>,
     ) -> Option<(Destination, Probe)> {
         let now = context.now;
+        // This ends every bout of sending, so the packets that have just left are counted.
+        self.await_acknowledgement(context);
         // The old path may be slow or dying. Another server would take data as a move.
         let with_copies = context.homing && !self.superseded;
         let mut trials = self.trials.iter_mut();

@@ -93,9 +93,10 @@ impl Leg {
 }
 
 impl ClientPaths {
-    /// A packet that must be acknowledged has left by the active port.
-    pub fn on_question(&mut self, context: &mut Context<'_>) {
-        if let Some(active) = self.active.as_mut().filter(|_| self.confirmed) {
+    /// Starts the wait on the active port, if packets are in flight there.
+    pub(super) fn await_acknowledgement(&mut self, context: &Context<'_>) {
+        let awaits = self.confirmed && context.in_flight;
+        if let Some(active) = self.active.as_mut().filter(|_| awaits) {
             active.await_answer(self.caution, context);
         }
     }
@@ -160,9 +161,7 @@ impl ClientPaths {
             };
             self.end_trials(|trial| trial.path == path, context);
         }
-        if context.in_flight {
-            self.on_question(context);
-        }
+        self.await_acknowledgement(context);
     }
 
     pub(super) fn end_trials(&mut self, ends: impl Fn(&Leg) -> bool, context: &mut Context<'_>) {
