@@ -14,7 +14,7 @@ mod store;
 mod token;
 
 #[cfg(feature = "client")]
-pub use client::{ClientError, CourierClient, Updates};
+pub use client::*;
 pub use name::{InvalidName, Name};
 pub use protocol::{
     ALPN, Config, Fault, Load, Mark, Origin, Refusal, UpdateError, UpdateId, UpdateOutcome,
@@ -26,7 +26,7 @@ pub use store::{Draft, PhotoStore, StoreError};
 pub use token::{TokenError, TokenKey};
 
 /// Tells one run of a program from every other.
-#[cfg(feature = "server")]
+#[cfg(any(feature = "client", feature = "server"))]
 fn random_number() -> u64 {
     let mut bytes = [0; 8];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
