@@ -192,6 +192,9 @@ impl Worker {
                     .control
                     .last_heard
                     .max(Time::from_micros(message.echo.micros));
+                if !beat.urgent {
+                    self.time_answer(now, link, Time::from_micros(message.echo.micros));
+                }
                 self.hear_beat(now, link, beat);
             }
             None => self.beat_one(now, link),
@@ -292,7 +295,7 @@ impl Worker {
         self.control.next_beat = now + (gap - gap / 1024 * (self.node.rng.next_u32() % 128));
     }
 
-    fn beat_one(&mut self, now: Time, link: u16) {
+    pub(super) fn beat_one(&mut self, now: Time, link: u16) {
         let mut beat = Beat {
             // A balancer that forwards may be unknown to another, which must not judge without it.
             balancers: self.links.sample(self.node.rng.next_u32()),

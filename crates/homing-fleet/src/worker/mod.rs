@@ -7,6 +7,7 @@ mod impairment;
 mod intake;
 mod issuer;
 mod links;
+mod queues;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -96,6 +97,7 @@ pub struct Worker {
     server: ServerConfig,
     control: Control,
     intake: Intake,
+    queues: queues::Queues,
     drain: Option<Drain>,
     resets: VecDeque<Reset>,
     stats: WorkerStats,
@@ -142,6 +144,7 @@ impl Worker {
             ticketer,
             control: Control::new(now),
             intake: Intake::default(),
+            queues: Default::default(),
             drain: None,
             resets: VecDeque::new(),
             stats: WorkerStats::default(),
@@ -193,6 +196,7 @@ impl Worker {
             remote: header.client,
             local,
         };
+        self.count_arrivals(now, (local >> 16) as u16, packets.len());
         let ecn = Ecn::from_bits(header.ecn);
         if self.listener.receive_run(now, route, ecn, packets) {
             return;

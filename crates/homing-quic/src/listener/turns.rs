@@ -43,6 +43,10 @@ impl Turns {
         self.waiting.len()
     }
 
+    pub fn granted_lately(&self, now: Time) -> usize {
+        self.running.iter().filter(|it| now - it.0 < LEASE).count()
+    }
+
     fn enqueue(&mut self, now: Time, claimant: Claimant, upload: Upload) {
         let last = self.last_places.get(&claimant);
         let place = last.map_or(now, |&last| now.max(last + SPACING));
@@ -80,23 +84,33 @@ impl<I: IdIssuer> Listener<I> {
 
     /// Grants as many turns as the governor allows, to those that have waited longest.
     pub(super) fn grant_turns(&mut self, now: Time) {
-        let mut running = std::mem::take(&mut self.turns.running);
-        running.retain(|&(since, upload)| now - since < LEASE && self.is_arriving(upload));
-        self.turns.running = running;
-        while !self.turns.waiting.is_empty()
-            && !self.ledger.is_short(self.config.memory)
-            && self.governor.has_room(now, self.turns.running.len())
-            && let Some((_, upload)) = self.turns.waiting.pop_first()
+        let mut running = self.running_uploads(now);
+        while !self.ledger.is_short(self.config.memory)
+            && self.governor.has_room(running)
+            && let Some(&next) = self.turns.waiting.iter().take(16).find(|(_, upload)| {
+                !self.is_arriving(*upload)
+                    || self.governor.is_open(now, self.slots[upload.key as usize].session.route())
+            })
         {
+            self.turns.waiting.remove(&next);
+            let upload = next.1;
             if self.is_arriving(upload) {
                 self.grant(now, upload, TURN_BYTES);
-                self.governor.on_grant(now);
+                self.governor.on_grant();
                 self.touch(upload.key);
+                running += 1;
             }
         }
         if self.turns.waiting.is_empty() {
             (self.turns.last_places, self.turns.swept_len) = Default::default();
         }
+    }
+
+    pub(super) fn running_uploads(&self, now: Time) -> usize {
+        let running = self.turns.running.iter();
+        running
+            .filter(|&&(since, upload)| now - since < LEASE && self.is_arriving(upload))
+            .count()
     }
 
     fn grant(&mut self, now: Time, upload: Upload, most: u32) {
