@@ -3,6 +3,7 @@
 use rand_chacha::rand_core::RngCore;
 use rustls::Side;
 
+use super::governor::HANDSHAKE_PACKETS;
 use super::lobby::Lobby;
 use super::shares::is_spent;
 use super::stateless::{Token, refusal};
@@ -75,7 +76,7 @@ impl<I: IdIssuer> Listener<I> {
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
             let is_proven = matches!(token, Token::Valid(_));
-            return lobby.enter(route, ecn, is_proven, datagram).map(|()| None);
+            return lobby.enter(now, route, ecn, is_proven, datagram).map(|()| None);
         }
         let keys = initial_keys(&header.destination, Side::Server);
         open(
@@ -128,6 +129,7 @@ impl<I: IdIssuer> Listener<I> {
         {
             session.set_observer(observer);
         }
+        self.governor.spend(now, HANDSHAKE_PACKETS);
         self.handshakes.insert(name, key);
         match retry {
             Some(_) => self.proven_handshakes.add(origin, 1),

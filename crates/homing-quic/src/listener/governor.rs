@@ -1,12 +1,13 @@
-//! Decides how many uploads may run, from how long packets queue on their way to this worker.
+//! Decides how much work that can wait may start, from how long packets queue on their way here.
+//!
+//! Handshakes, downloads and uploads spend one allowance of packets a second, in that order. While
+//! the queues are short there is no limit. Once they pass a target, the allowance starts from what
+//! was being spent. It then follows the delay in two ways: it is scaled at once, down to nothing at
+//! twice the target, and it drifts until the delay rests at the target.
 
 use std::time::Duration;
 
-use super::Listener;
-use crate::{IdIssuer, Load, Route, Time};
-
-/// How often the queue of uploads is looked at while there is one.
-const STEP: Duration = Duration::from_millis(5);
+use crate::{Load, Route, Time};
 
 macro_rules! tune {
     ($name:literal, $default:expr) => {{
@@ -16,157 +17,137 @@ macro_rules! tune {
         *V
     }};
 }
-pub(super) use tune;
 
+/// How often waiting work is looked at.
+pub(super) const STEP: Duration = Duration::from_millis(5);
+/// A lane's delay counts for this long.
+const FRESH: Duration = Duration::from_secs(1);
+/// A load is kept for this long after its cause was last seen.
+const LINGER: Duration = Duration::from_secs(2);
+/// The least allowance, in packets a second, which is spent whatever the delay.
+const FLOOR: f64 = 150.0;
+
+/// The packets that a piece of work is taken to cost. The allowance adapts to any error.
+pub(super) const HANDSHAKE_PACKETS: u32 = 14;
+pub(super) const UPLOAD_PACKETS: u32 = 200;
+
+/// One way to the worker, such as a balancer, and the delay last measured on it.
 #[derive(Clone, Copy, Default)]
 struct Lane {
-    delay: f64,
-    heard: Time,
+    delay: Duration,
+    measured: Time,
 }
 
+#[derive(Default)]
 pub(super) struct Governor {
-    next_step: Time,
-    last_step: Time,
     lanes: Vec<Lane>,
-    /// In ms.
-    delay: f64,
+    /// The mean over the lanes, less the slowest quarter.
+    delay: Duration,
+    load: Load,
     busy_until: Time,
     full_until: Time,
+    /// When the delay was last over half of the target.
+    last_queued: Time,
+    /// In packets a second.
     allowance: f64,
-    tokens: f64,
-    handshake_tokens: f64,
-    pub load: Load,
+    /// The packets that may be spent now.
+    balance: f64,
+    /// The packets spent in about the last second.
+    spent: f64,
+    updated: Time,
 }
 
 impl Governor {
-    pub fn new() -> Self {
-        Self {
-            next_step: Time::NEVER,
-            last_step: Time::ZERO,
-            lanes: Vec::new(),
-            delay: 0.0,
-            busy_until: Time::ZERO,
-            full_until: Time::ZERO,
-            allowance: 0.0,
-            tokens: 0.0,
-            handshake_tokens: 0.0,
-            load: Load::Normal,
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    pub fn on_delay(&mut self, now: Time, lane: u16, delay: Duration) {
+        let lane = usize::from(lane);
+        self.lanes
+            .resize(self.lanes.len().max(lane + 1), Lane::default());
+        self.lanes[lane] = Lane {
+            delay,
+            measured: now,
+        };
+        let fresh = self.lanes.iter().filter(|it| now - it.measured < FRESH);
+        let mut delays: Vec<_> = fresh.map(|it| it.delay).collect();
+        // One slow balancer must not hold back the phones of the others.
+        delays.sort_unstable();
+        delays.truncate((delays.len() * 3).div_ceil(4));
+        let mean = delays.iter().sum::<Duration>() / delays.len() as u32;
+        // A single slow answer may be a hiccup of the balancer's.
+        let lasting = mean.min(std::mem::replace(&mut self.delay, mean));
+        let ms = lasting.as_secs_f64() * 1e3;
+        if ms > tune!("FULL", 25.0) {
+            self.full_until = now + LINGER;
+        }
+        if ms > tune!("ENTER", 5.0) {
+            (self.busy_until, self.last_queued) = (now + LINGER, now);
+            if self.load == Load::Normal {
+                self.age(now);
+                (self.allowance, self.balance) = (self.spent * tune!("START", 0.7), 0.0);
+                self.load = Load::Busy;
+            }
         }
     }
 
-    pub fn deadline(&self) -> Option<Time> {
-        (self.next_step != Time::NEVER).then_some(self.next_step)
-    }
-
-    pub fn on_request(&mut self, now: Time) {
-        self.next_step = self.next_step.min(now + STEP);
-    }
-
-    fn factor(&self) -> f64 {
-        let p = tune!("P", 1.0);
-        (1.0 + p * (1.0 - self.delay / tune!("TARGET", 10.0))).max(0.0)
-    }
-
-    pub fn has_room(&self, running: usize) -> bool {
-        if self.load == Load::Normal {
-            return true;
+    /// Call it every `STEP` while the load is not normal.
+    pub fn step(&mut self, now: Time, is_work_waiting: bool) {
+        let seconds = self.age(now).min(0.1);
+        if self.lanes.iter().all(|it| now - it.measured >= FRESH) {
+            self.delay = Duration::ZERO;
         }
-        if tune!("RATE", 1.0) > 0.0 {
-            self.tokens >= 1.0
-        } else {
-            (running as f64) + 0.5 < self.allowance * self.factor() || (self.tokens >= 1.0)
+        let error = (1.0 - self.delay.as_secs_f64() * 1e3 / tune!("TARGET", 10.0)).max(-1.0);
+        if is_work_waiting || error < 0.0 {
+            // Queues that stay empty while work waits mean that there is much more room.
+            let is_far_off = now - self.last_queued > FRESH;
+            let gain = if is_far_off { tune!("FAST", 2.0) } else { tune!("I", 0.5) };
+            self.allowance *= 1.0 + gain * error * seconds;
         }
-    }
-
-    pub fn is_open(&self, now: Time, route: Route) -> bool {
-        self.lanes.get((route.local >> 16) as usize).is_none_or(|lane| {
-            now - lane.heard > Duration::from_secs(1) || lane.delay <= self.delay.max(tune!("GATE", 15.0))
-        })
-    }
-
-    pub fn on_grant(&mut self) {
-        self.tokens = (self.tokens - 1.0).max(0.0);
-    }
-
-    pub fn admits_handshake(&mut self) -> bool {
-        if self.load == Load::Normal || self.delay < tune!("HS", 1e9) {
-            return true;
-        }
-        let admits = self.handshake_tokens >= 1.0;
-        self.handshake_tokens -= f64::from(admits);
-        admits
-    }
-
-    fn step(&mut self, now: Time, waiting: usize) {
-        let dt = (now - std::mem::replace(&mut self.last_step, now)).as_secs_f64().min(0.05);
-        let error = (1.0 - self.delay / tune!("TARGET", 10.0)).max(-tune!("DOWN", 1.0));
-        if waiting > 0 {
-            self.busy_until = self.busy_until.max(now + Duration::from_millis(tune!("LINGER", 3000.0) as u64 * u64::from(error < 0.5)));
-        }
-        if waiting > 0 || error < 0.0 {
-            self.allowance = (self.allowance * (1.0 + tune!("I", 0.5) * error * dt)).max(tune!("MIN", 2.0));
-        }
-        let rate = if tune!("RATE", 1.0) > 0.0 { self.allowance * self.factor() } else { 0.0 }.max(0.5);
-        self.tokens = (self.tokens + rate * dt).min(1.0 + rate * 0.02);
-        self.handshake_tokens = (self.handshake_tokens + tune!("HSRATE", 20.0) * dt).min(2.0);
+        self.allowance = self.allowance.max(tune!("MIN", 400.0));
+        let rate = (self.allowance * (1.0 + error)).max(FLOOR);
+        let most = f64::from(UPLOAD_PACKETS) + rate * 4.0 * STEP.as_secs_f64();
+        self.balance = (self.balance + rate * seconds).min(most);
         self.load = if now < self.full_until {
             Load::Full
-        } else if now < self.busy_until || (waiting > 0 && self.load > Load::Normal) {
+        } else if now < self.busy_until || (is_work_waiting && self.load > Load::Normal) {
             Load::Busy
         } else {
             Load::Normal
         };
     }
-}
 
-impl<I: IdIssuer> Listener<I> {
-    /// What this worker is holding back.
-    pub fn load(&self) -> Load {
-        if self.ledger.is_short(self.config.memory) || self.turns.waiting() > 0 {
-            self.governor.load.max(Load::Busy)
-        } else {
-            self.governor.load
-        }
+    /// Small work may run into debt, so it never waits for the balance that an upload needs.
+    pub fn affords(&self, packets: u32) -> bool {
+        let least = if packets < UPLOAD_PACKETS { -tune!("DEBT", 50.0) } else { f64::from(packets) };
+        self.load == Load::Normal || self.balance >= least
     }
 
-    pub fn on_queue_delay(&mut self, now: Time, lane: u16, delay: Duration) {
-        let it = &mut self.governor;
-        let lane = usize::from(lane);
-        if it.lanes.len() <= lane {
-            it.lanes.resize(lane + 1, Lane::default());
+    pub fn spend(&mut self, now: Time, packets: u32) {
+        if self.load == Load::Normal {
+            self.age(now);
         }
-        it.lanes[lane] = Lane { delay: delay.as_secs_f64() * 1000.0, heard: now };
-        let fresh = it.lanes.iter().filter(|lane| now - lane.heard < Duration::from_secs(1));
-        let mut delays: Vec<_> = fresh.map(|lane| lane.delay).collect();
-        delays.sort_by(f64::total_cmp);
-        it.delay = if tune!("MEAN", 1.0) > 0.0 {
-            delays.truncate((delays.len() * 3).div_ceil(4));
-            delays.iter().sum::<f64>() / delays.len() as f64
-        } else {
-            delays[(delays.len() - 1) / 2]
-        };
-        if it.delay > tune!("ENTER", 5.0) {
-            it.busy_until = now + Duration::from_millis(tune!("LINGER", 3000.0) as u64);
-            if it.delay > tune!("FULL", 50.0) {
-                it.full_until = now + Duration::from_secs(1);
-            }
-            if it.load == Load::Normal {
-                (it.load, it.last_step, it.tokens) = (Load::Busy, now, 0.0);
-                it.next_step = now + STEP;
-                let recent = if tune!("RATE", 1.0) > 0.0 { self.turns.granted_lately(now) } else { self.running_uploads(now) };
-                self.governor.allowance = recent as f64 * tune!("START", 0.5);
-            }
-        }
+        self.balance -= f64::from(packets);
+        self.spent += f64::from(packets);
     }
 
-    pub(super) fn govern(&mut self, now: Time) {
-        if now >= self.governor.next_step {
-            self.governor.step(now, self.turns.waiting());
-            self.grant_turns(now);
-            self.governor.next_step = match self.load() {
-                Load::Normal => Time::NEVER,
-                _ => now + STEP,
-            };
-        }
+    /// Whether the route's lane has a queue that is longer than the others, and too long.
+    pub fn is_jammed(&self, now: Time, route: Route) -> bool {
+        let lane = self.lanes.get((route.local >> 16) as usize);
+        lane.is_some_and(|it| {
+            now - it.measured < FRESH && it.delay > self.delay.max(Duration::from_secs_f64(tune!("GATE", 15.0) / 1e3))
+        })
+    }
+
+    /// Lets `spent` decay, and returns the seconds since it last did.
+    fn age(&mut self, now: Time) -> f64 {
+        let seconds = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
+        self.spent /= 1.0 + seconds;
+        seconds
     }
 }

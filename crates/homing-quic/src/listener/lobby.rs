@@ -8,12 +8,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Listener;
+use super::governor::HANDSHAKE_PACKETS;
 use super::shares::{Origin, Shares, is_spent};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{DropReason, Ecn, IdIssuer, Route, Time};
 
 /// A few tenths of a second's work.
 const MAX_WAITING_BYTES: usize = 2048 * MIN_DATAGRAM;
+/// A client sends its first packet again after little more than this.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// About a millisecond's work, which is what a session's packet may wait behind.
 const A_TURN: usize = 8;
 /// A worker that never has time to spare still takes a turn this often.
@@ -29,6 +32,7 @@ pub(super) struct Lobby {
 }
 
 struct Waiting {
+    came: Time,
     route: Route,
     ecn: Ecn,
     proven: Option<Origin>,
@@ -43,6 +47,7 @@ impl Lobby {
 
     pub fn enter(
         &mut self,
+        now: Time,
         route: Route,
         ecn: Ecn,
         is_proven: bool,
@@ -60,6 +65,7 @@ impl Lobby {
             self.proven.add(origin, datagram.len());
         }
         self.waiting.push_back(Waiting {
+            came: now,
             route,
             ecn,
             proven,
@@ -85,20 +91,32 @@ impl<I: IdIssuer> Listener<I> {
         self.lobby.get_or_insert_default();
     }
 
-    /// Serves a few of the first packets that wait, and says whether more do. Call it after each
-    /// batch of datagrams, with whether that batch emptied the socket.
+    /// Serves a few of the first packets that wait, and says whether more could be served at once.
+    /// Call it after each batch of datagrams, with whether that batch emptied the socket.
     pub fn admit_waiting(&mut self, now: Time, caught_up: bool) -> bool {
         let Some(mut lobby) = self.lobby.take_if(|lobby| !lobby.waiting.is_empty()) else {
             return false;
         };
+        while (lobby.waiting.front()).is_some_and(|first| now - first.came > LONGEST_WAIT) {
+            lobby.leave();
+            self.stats.dropped[DropReason::Overloaded as usize] += 1;
+        }
         if caught_up || now >= lobby.next_turn {
             lobby.next_turn = now + LONGEST_GAP;
-            for mut next in std::iter::from_fn(|| lobby.leave()).take(A_TURN) {
-                if let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram) {
+            for _ in 0..A_TURN {
+                if self.governor.affords(HANDSHAKE_PACKETS)
+                    && let Some(mut next) = lobby.leave()
+                    && let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram)
+                {
                     self.stats.dropped[reason as usize] += 1;
                 }
             }
         }
-        !self.lobby.insert(lobby).waiting.is_empty()
+        self.lobby = Some(lobby);
+        self.has_waiting_handshakes() && self.governor.affords(HANDSHAKE_PACKETS)
+    }
+
+    pub(super) fn has_waiting_handshakes(&self) -> bool {
+        (self.lobby.as_ref()).is_some_and(|lobby| !lobby.waiting.is_empty())
     }
 }

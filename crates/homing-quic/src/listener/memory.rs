@@ -46,7 +46,7 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn is_short(&self, budget: usize) -> bool {
+    fn is_short(&self, budget: usize) -> bool {
         self.buffers > budget / 2
     }
 
@@ -84,6 +84,10 @@ impl Ledger {
 }
 
 impl<I: IdIssuer> Listener<I> {
+    pub(super) fn is_short_of_memory(&self) -> bool {
+        self.ledger.is_short(self.config.memory)
+    }
+
     /// Brings the ledger up to date with what a session holds now.
     #[inline]
     pub(super) fn charge(&mut self, key: u32) {

@@ -77,6 +77,8 @@ pub struct ListenerStats {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OverloadStats {
     pub load: Load,
+    /// How long packets queue on their way here.
+    pub queue_delay: Duration,
     /// What the sessions' buffers take of `ServerConfig::memory`.
     pub buffered_bytes: u64,
     pub memory_budget: u64,
@@ -179,7 +181,7 @@ impl<I: IdIssuer> Listener<I> {
             lobby: None,
             ledger: Ledger::default(),
             turns: Turns::default(),
-            governor: Governor::new(),
+            governor: Governor::default(),
             to_send: VecDeque::new(),
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
@@ -227,7 +229,7 @@ impl<I: IdIssuer> Listener<I> {
             .next()
             .into_iter()
             .chain(self.renewal.deadline())
-            .chain(self.governor.deadline())
+            .chain(self.turns_deadline())
             .min()
     }
 
@@ -243,7 +245,7 @@ impl<I: IdIssuer> Listener<I> {
             self.slots[key as usize].session.handle_timeout(now);
             self.touch(key);
         }
-        self.govern(now);
+        self.grant_turns(now);
         let generation = self.directory.issuer.generation();
         for key in self.renewal.step(now) {
             if let Some(slot) = self.slots.get_mut(key) {
@@ -360,11 +362,12 @@ impl<I: IdIssuer> Listener<I> {
             handshakes_in_progress: self.handshakes.len() as u64,
             overload: OverloadStats {
                 load: self.load(),
+                queue_delay: self.governor.delay(),
                 buffered_bytes: self.ledger.buffers as u64,
                 memory_budget: self.config.memory as u64,
                 evictions: self.ledger.evictions,
-                uploads_waiting: self.turns.waiting() as u64,
-                uploads_delayed: self.turns.delayed,
+                uploads_waiting: self.turns.uploads_waiting() as u64,
+                uploads_delayed: self.turns.uploads_delayed,
             },
             ..self.stats
         }

@@ -1,17 +1,18 @@
-//! The queue of uploads that wait for a turn.
+//! The uploads and downloads that wait for a turn, and the order in which they get one.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use super::{Listener, Load};
-use crate::{Account, IdIssuer, StreamId, Time};
+use super::Listener;
+use super::governor::{STEP, UPLOAD_PACKETS};
+use crate::{Account, IdIssuer, Load, StreamId, Time};
 
 /// What one turn lets an upload send while others may be waiting: most photos whole.
 const TURN_BYTES: u32 = 512 << 10;
-/// An upload stops counting as running after this long, so that a slow one keeps nobody waiting.
-const LEASE: Duration = Duration::from_secs(1);
 /// One account's uploads stand this far apart in the queue, however fast they come.
 const SPACING: Duration = Duration::from_secs(1);
+/// An upload on a jammed lane lets those behind it pass, from among this many.
+const PASSING: usize = 16;
 /// Uploads that have ended are swept out when the queue has doubled, from this length up.
 const SHORTEST_SWEEP: usize = 1024;
 
@@ -29,35 +30,53 @@ type Claimant = (Account, u32);
 #[derive(Default)]
 pub(super) struct Turns {
     /// By place in the queue, which is the time of asking unless the account has others waiting.
-    waiting: BTreeSet<(Time, Upload)>,
+    uploads: BTreeSet<(Time, Upload)>,
     /// The last place given to each account that may still be ahead of the clock.
     last_places: HashMap<Claimant, Time>,
     swept_len: usize,
-    /// With the time of each one's grant, oldest first.
-    running: VecDeque<(Time, Upload)>,
-    pub delayed: u64,
+    /// The keys of sessions that have bulk data to send.
+    downloads: VecDeque<u32>,
+    next_step: Time,
+    pub uploads_delayed: u64,
 }
 
 impl Turns {
-    pub fn waiting(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub fn granted_lately(&self, now: Time) -> usize {
-        self.running.iter().filter(|it| now - it.0 < LEASE).count()
+    pub fn uploads_waiting(&self) -> usize {
+        self.uploads.len()
     }
 
     fn enqueue(&mut self, now: Time, claimant: Claimant, upload: Upload) {
         let last = self.last_places.get(&claimant);
         let place = last.map_or(now, |&last| now.max(last + SPACING));
         self.last_places.insert(claimant, place);
-        self.waiting.insert((place, upload));
-        self.delayed += 1;
+        self.uploads.insert((place, upload));
+        self.uploads_delayed += 1;
     }
 }
 
 impl<I: IdIssuer> Listener<I> {
-    /// Grants or queues the turns that a session's uploads have come to want.
+    /// What this worker is holding back.
+    #[inline]
+    pub fn load(&self) -> Load {
+        if self.is_short_of_memory() || !self.turns.uploads.is_empty() {
+            self.governor.load().max(Load::Busy)
+        } else {
+            self.governor.load()
+        }
+    }
+
+    /// Reports how long a packet has queued on its way here. `lane` names the way, as the upper 16
+    /// bits of `Route::local` do. Without such reports, only memory limits the uploads.
+    pub fn on_queue_delay(&mut self, now: Time, lane: u16, delay: Duration) {
+        self.governor.on_delay(now, lane, delay);
+    }
+
+    pub(super) fn turns_deadline(&self) -> Option<Time> {
+        let is_active = self.load() > Load::Normal || !self.turns.downloads.is_empty();
+        is_active.then_some(self.turns.next_step)
+    }
+
+    /// Grants or queues the turns that a session has come to want.
     #[inline]
     pub(super) fn take_requests(&mut self, now: Time, key: u32) {
         while let Some(stream) = self.slots[key as usize].session.streams.poll_turn_wanted() {
@@ -78,51 +97,62 @@ impl<I: IdIssuer> Listener<I> {
             let claimant = (account, if account == Account::Own { key } else { 0 });
             self.turns.enqueue(now, claimant, upload);
             self.sweep(now);
-            self.governor.on_request(now);
+        }
+        // Sending frees memory, so downloads wait only for the queues.
+        let is_rationed = self.governor.load() > Load::Normal;
+        let streams = &mut self.slots[key as usize].session.streams;
+        if streams.ration_downloads(is_rationed) {
+            self.turns.downloads.push_back(key);
         }
     }
 
-    /// Grants as many turns as the governor allows, to those that have waited longest.
+    /// Grants as many turns as the governor affords, to those that have waited longest.
     pub(super) fn grant_turns(&mut self, now: Time) {
-        let mut running = self.running_uploads(now);
-        while !self.ledger.is_short(self.config.memory)
-            && self.governor.has_room(running)
-            && let Some(&next) = self.turns.waiting.iter().take(16).find(|(_, upload)| {
-                !self.is_arriving(*upload)
-                    || self.governor.is_open(now, self.slots[upload.key as usize].session.route())
-            })
+        if self.turns_deadline().is_none_or(|due| now < due) {
+            return;
+        }
+        self.turns.next_step = now + STEP;
+        let is_work_waiting = self.has_waiting_handshakes()
+            || !self.turns.downloads.is_empty()
+            || !(self.turns.uploads.is_empty() || self.is_short_of_memory());
+        self.governor.step(now, is_work_waiting);
+        while self.governor.affords(1)
+            && let Some(key) = self.turns.downloads.pop_front()
         {
-            self.turns.waiting.remove(&next);
-            let upload = next.1;
-            if self.is_arriving(upload) {
-                self.grant(now, upload, TURN_BYTES);
-                self.governor.on_grant();
-                self.touch(upload.key);
-                running += 1;
+            if let Some(slot) = self.slots.get_mut(key as usize) {
+                let packets = slot.session.streams.grant_download();
+                self.governor.spend(now, packets);
+                self.touch(key);
             }
         }
-        if self.turns.waiting.is_empty() {
+        while self.governor.affords(UPLOAD_PACKETS)
+            && !self.is_short_of_memory()
+            && let Some(upload) = self.next_upload(now)
+        {
+            if self.is_arriving(upload) {
+                self.grant(now, upload, TURN_BYTES);
+                self.touch(upload.key);
+            }
+        }
+        if self.turns.uploads.is_empty() {
             (self.turns.last_places, self.turns.swept_len) = Default::default();
         }
     }
 
-    pub(super) fn running_uploads(&self, now: Time) -> usize {
-        let running = self.turns.running.iter();
-        running
-            .filter(|&&(since, upload)| now - since < LEASE && self.is_arriving(upload))
-            .count()
+    fn next_upload(&mut self, now: Time) -> Option<Upload> {
+        let mut first = self.turns.uploads.iter().take(PASSING).copied();
+        let may_go = |&(_, upload): &(Time, Upload)| {
+            let session = self.slots.get(upload.key as usize).map(|it| &it.session);
+            session.is_none_or(|it| !self.governor.is_jammed(now, it.route()))
+        };
+        let next = first.clone().find(may_go).or(first.next())?;
+        self.turns.uploads.take(&next).map(|(_, upload)| upload)
     }
 
     fn grant(&mut self, now: Time, upload: Upload, most: u32) {
         let session = &mut self.slots[upload.key as usize].session;
         session.streams.grant_turn(upload.stream, most);
-        let running = &mut self.turns.running;
-        while running.pop_front_if(|it| now - it.0 >= LEASE).is_some() {}
-        // A large upload asks for its next turn before the last is over.
-        if most == TURN_BYTES {
-            running.retain(|&(_, other)| other != upload);
-        }
-        running.push_back((now, upload));
+        self.governor.spend(now, UPLOAD_PACKETS);
     }
 
     fn is_arriving(&self, upload: Upload) -> bool {
@@ -135,15 +165,15 @@ impl<I: IdIssuer> Listener<I> {
 
     /// Bounds the queue by the streams that are open, whatever peers open and reset.
     fn sweep(&mut self, now: Time) {
-        let len = self.turns.waiting.len().max(self.turns.last_places.len());
+        let len = self.turns.uploads.len().max(self.turns.last_places.len());
         if len < SHORTEST_SWEEP.max(2 * self.turns.swept_len) {
             return;
         }
-        let mut waiting = std::mem::take(&mut self.turns.waiting);
-        waiting.retain(|&(_, upload)| self.is_arriving(upload));
+        let mut uploads = std::mem::take(&mut self.turns.uploads);
+        uploads.retain(|&(_, upload)| self.is_arriving(upload));
         let turns = &mut self.turns;
         turns.last_places.retain(|_, last| *last + SPACING > now);
-        turns.swept_len = waiting.len().max(turns.last_places.len());
-        turns.waiting = waiting;
+        turns.swept_len = uploads.len().max(turns.last_places.len());
+        turns.uploads = uploads;
     }
 }

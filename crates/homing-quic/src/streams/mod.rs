@@ -20,7 +20,7 @@ pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
 pub(crate) use self::uploads::HEAD_START;
-use self::uploads::Turn;
+use self::uploads::{Download, Turn};
 pub(crate) use self::windows::Windows;
 use crate::TransportConfig;
 use crate::event_queue::EventQueue;
@@ -53,6 +53,7 @@ pub(crate) struct Streams {
     is_busy: bool,
     /// Some upload may want a turn.
     turns_wanted: bool,
+    download: Download,
     pub events: EventQueue,
 }
 
@@ -101,6 +102,7 @@ impl Streams {
             head_start: 0,
             is_busy: false,
             turns_wanted: false,
+            download: Download::default(),
             events: EventQueue::default(),
         }
     }

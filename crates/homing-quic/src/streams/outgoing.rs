@@ -28,7 +28,7 @@ impl Streams {
         for (_, index) in self.ready() {
             let small = self.table[index].send.is_small();
             backlog.small |= small;
-            backlog.bulk |= !small;
+            backlog.bulk |= !small && self.download.may_send();
         }
         backlog
     }
@@ -42,6 +42,9 @@ impl Streams {
                 return;
             };
             let Stream { id, send, .. } = &mut self.table[index];
+            if !send.is_small() {
+                self.download.on_packet();
+            }
             let Some(frame) = send.write_frame(*id, out, &mut self.send_credit) else {
                 return;
             };

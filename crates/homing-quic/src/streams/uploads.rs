@@ -24,6 +24,29 @@ pub(super) enum Turn {
     Granted,
 }
 
+/// The most packets in one turn of a server's bulk data.
+#[cfg(feature = "server")]
+const DOWNLOAD_TURN: u64 = 32;
+
+/// A server's bulk data takes turns too, one queue place for the whole session.
+#[derive(Debug, Default)]
+pub(super) struct Download {
+    is_rationed: bool,
+    #[cfg(feature = "server")]
+    is_queued: bool,
+    packets_left: u8,
+}
+
+impl Download {
+    pub fn may_send(&self) -> bool {
+        !self.is_rationed || self.packets_left > 0
+    }
+
+    pub fn on_packet(&mut self) {
+        self.packets_left = self.packets_left.saturating_sub(1);
+    }
+}
+
 impl Streams {
     pub fn mark_upload(&mut self, id: StreamId) {
         let Some(index) = self.find(id) else { return };
@@ -74,6 +97,29 @@ impl Streams {
             stream.turn = Turn::Queued;
             stream.id
         })
+    }
+
+    /// Says whether bulk data needs turns. Returns true if the session must join the queue for one.
+    #[inline]
+    pub fn ration_downloads(&mut self, is_rationed: bool) -> bool {
+        self.download.is_rationed = is_rationed;
+        let joins = !self.download.may_send() && !self.download.is_queued && self.bulk_bytes() > 0;
+        self.download.is_queued |= joins;
+        joins
+    }
+
+    /// Gives the session's bulk data a turn, and returns how many packets that is.
+    pub fn grant_download(&mut self) -> u32 {
+        let packets = self.bulk_bytes().div_ceil(OPENING).min(DOWNLOAD_TURN);
+        (self.download.is_queued, self.download.packets_left) = (false, packets as u8);
+        packets as u32
+    }
+
+    /// What the streams that are ready and not small hold.
+    fn bulk_bytes(&self) -> u64 {
+        let sends = self.table.iter().map(|stream| &stream.send);
+        let bulk = sends.filter(|send| send.queued && !send.is_small());
+        bulk.map(|send| send.buffer.len() as u64).sum()
     }
 
     /// Whether more of the stream is to come.
