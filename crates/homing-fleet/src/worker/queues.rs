@@ -47,8 +47,13 @@ impl Worker {
     /// Phones' datagrams have come by `link`.
     #[inline]
     pub(super) fn count_arrivals(&mut self, now: Time, link: u16, datagrams: usize) {
-        static W: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("W").map_or(4, |v| v.parse().unwrap()));
-        let weight = if self.listener.load() == Load::Normal { 1 } else { *W };
+        static W: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| std::env::var("W").map_or(4, |v| v.parse().unwrap()));
+        let weight = if self.listener.load() == Load::Normal {
+            1
+        } else {
+            *W
+        };
         let queues = &mut self.queues;
         queues.datagrams = queues.datagrams.saturating_add(weight * datagrams as u32);
         if queues.datagrams >= DATAGRAMS_A_SOUNDING && now >= queues.next_sounding {

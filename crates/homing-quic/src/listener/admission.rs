@@ -76,7 +76,9 @@ impl<I: IdIssuer> Listener<I> {
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
             let is_proven = matches!(token, Token::Valid(_));
-            return lobby.enter(now, route, ecn, is_proven, datagram).map(|()| None);
+            return lobby
+                .enter(now, route, ecn, is_proven, datagram)
+                .map(|()| None);
         }
         let keys = initial_keys(&header.destination, Side::Server);
         open(

@@ -83,10 +83,10 @@ impl Governor {
         // A single slow answer may be a hiccup of the balancer's.
         let lasting = mean.min(std::mem::replace(&mut self.delay, mean));
         let ms = lasting.as_secs_f64() * 1e3;
-        if ms > tune!("FULL", 25.0) {
+        if ms > tune!("FULL", 15.0) {
             self.full_until = now + LINGER;
         }
-        if ms > tune!("ENTER", 5.0) {
+        if ms > tune!("ENTER", 4.0) {
             (self.busy_until, self.last_queued) = (now + LINGER, now);
             if self.load == Load::Normal {
                 self.age(now);
@@ -102,11 +102,15 @@ impl Governor {
         if self.lanes.iter().all(|it| now - it.measured >= FRESH) {
             self.delay = Duration::ZERO;
         }
-        let error = (1.0 - self.delay.as_secs_f64() * 1e3 / tune!("TARGET", 10.0)).max(-1.0);
+        let error = (1.0 - self.delay.as_secs_f64() * 1e3 / tune!("TARGET", 6.0)).max(-1.0);
         if is_work_waiting || error < 0.0 {
             // Queues that stay empty while work waits mean that there is much more room.
             let is_far_off = now - self.last_queued > FRESH;
-            let gain = if is_far_off { tune!("FAST", 2.0) } else { tune!("I", 0.5) };
+            let gain = if is_far_off {
+                tune!("FAST", 2.0)
+            } else {
+                tune!("I", 0.5)
+            };
             self.allowance *= 1.0 + gain * error * seconds;
         }
         self.allowance = self.allowance.max(tune!("MIN", 400.0));
@@ -124,7 +128,11 @@ impl Governor {
 
     /// Small work may run into debt, so it never waits for the balance that an upload needs.
     pub fn affords(&self, packets: u32) -> bool {
-        let least = if packets < UPLOAD_PACKETS { -tune!("DEBT", 50.0) } else { f64::from(packets) };
+        let least = if packets < UPLOAD_PACKETS {
+            -tune!("DEBT", 50.0)
+        } else {
+            f64::from(packets)
+        };
         self.load == Load::Normal || self.balance >= least
     }
 
@@ -140,7 +148,11 @@ impl Governor {
     pub fn is_jammed(&self, now: Time, route: Route) -> bool {
         let lane = self.lanes.get((route.local >> 16) as usize);
         lane.is_some_and(|it| {
-            now - it.measured < FRESH && it.delay > self.delay.max(Duration::from_secs_f64(tune!("GATE", 15.0) / 1e3))
+            now - it.measured < FRESH
+                && it.delay
+                    > self
+                        .delay
+                        .max(Duration::from_secs_f64(tune!("GATE", 15.0) / 1e3))
         })
     }
 
