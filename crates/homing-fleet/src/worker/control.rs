@@ -295,7 +295,20 @@ impl Worker {
         self.control.next_beat = now + (gap - gap / 1024 * (self.node.rng.next_u32() % 128));
     }
 
-    pub(super) fn beat_one(&mut self, now: Time, link: u16) {
+    fn beat_one(&mut self, now: Time, index: u16) {
+        let link = self.links.get_mut(index);
+        let (address, quiet) = (link.address, link.is_quiet(now));
+        link.asked.get_or_insert(now);
+        if quiet && self.state() != State::Starting {
+            // Heartbeats may be lost where sessions' packets pass.
+            self.show_life(address);
+        }
+        self.send_beat(now, index);
+        self.control.next_check = self.control.next_check.min(now + UNANSWERED);
+    }
+
+    /// Unlike `beat_one`, it draws no conclusion from a missing answer.
+    pub(super) fn send_beat(&mut self, now: Time, link: u16) {
         let mut beat = Beat {
             // A balancer that forwards may be unknown to another, which must not judge without it.
             balancers: self.links.sample(self.node.rng.next_u32()),
@@ -303,14 +316,8 @@ impl Worker {
         };
         beat.extras.note = self.control.note.clone();
         let link = self.links.get_mut(link);
-        let (address, echo, quiet) = (link.address, link.contact.stamp, link.is_quiet(now));
-        link.asked.get_or_insert(now);
-        if quiet && self.state() != State::Starting {
-            // Heartbeats may be lost where sessions' packets pass.
-            self.show_life(address);
-        }
+        let (address, echo) = (link.address, link.contact.stamp);
         self.node.send(now, address, echo, Body::Beat(beat));
-        self.control.next_check = self.control.next_check.min(now + UNANSWERED);
     }
 
     pub(super) fn check_links(&mut self, now: Time) {

@@ -58,7 +58,7 @@ impl Worker {
         queues.datagrams = queues.datagrams.saturating_add(weight * datagrams as u32);
         if queues.datagrams >= DATAGRAMS_A_SOUNDING && now >= queues.next_sounding {
             (queues.datagrams, queues.next_sounding) = (0, now + SHORTEST_GAP);
-            self.beat_one(now, link);
+            self.send_beat(now, link);
         }
     }
 
