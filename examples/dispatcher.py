@@ -49,4 +49,5 @@ async def main(urls: str = "nats://127.0.0.1:4222") -> None:
         await asyncio.Event().wait()
 
 
-asyncio.run(main(*sys.argv[1:]))
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))

@@ -5,22 +5,47 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
 use h3::error::StreamError;
 use h3::server::RequestStream;
 use hyper::body::{Body, Frame};
+use parking_lot::Mutex;
 
 use super::transport::Receiver;
 
 pub(super) struct RequestBody {
-    stream: RequestStream<Receiver, Bytes>,
+    upload: Upload,
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
     next: Option<Bytes>,
     phase: Phase,
     progress: Arc<Progress>,
+}
+
+/// A request's stream. hyper keeps a body for as long as the service neither reads nor closes, so
+/// the exchange needs a handle of its own with which to end it.
+#[derive(Clone)]
+pub(super) struct Upload(Arc<Mutex<Option<Reading>>>);
+
+struct Reading {
+    stream: RequestStream<Receiver, Bytes>,
+    reader: Waker,
+}
+
+impl Upload {
+    pub fn new(stream: RequestStream<Receiver, Bytes>) -> Self {
+        let reader = Waker::noop().clone();
+        Self(Arc::new(Mutex::new(Some(Reading { stream, reader }))))
+    }
+
+    /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.
+    pub fn stop(&self) {
+        if let Some(reading) = self.0.lock().take() {
+            reading.reader.wake();
+        }
+    }
 }
 
 #[derive(PartialEq)]
@@ -34,6 +59,8 @@ enum Phase {
 pub(super) enum BodyError {
     #[error("the body does not match its content-length")]
     Length,
+    #[error("the request was refused before its end")]
+    Stopped,
     #[error(transparent)]
     Stream(#[from] StreamError),
 }
@@ -60,12 +87,9 @@ impl Progress {
 
 impl RequestBody {
     /// Where the headers leave it open, waits to see whether there is a body at all.
-    pub async fn begin(
-        stream: RequestStream<Receiver, Bytes>,
-        length: Option<u64>,
-    ) -> Result<Self, BodyError> {
+    pub async fn begin(upload: Upload, length: Option<u64>) -> Result<Self, BodyError> {
         let mut body = Self {
-            stream,
+            upload,
             missing: length,
             next: None,
             phase: Phase::Data,
@@ -88,8 +112,11 @@ impl RequestBody {
     /// The last bytes of a declared length are held until the stream has ended well, because they
     /// would make the request complete.
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BodyError>> {
+        let mut reading = self.upload.0.lock();
+        let Reading { stream, reader } = reading.as_mut().ok_or(BodyError::Stopped)?;
+        reader.clone_from(cx.waker());
         while self.phase == Phase::Data && (self.next.is_none() || self.missing == Some(0)) {
-            let Some(mut data) = ready!(self.stream.poll_recv_data(cx))? else {
+            let Some(mut data) = ready!(stream.poll_recv_data(cx))? else {
                 self.phase = Phase::Trailers;
                 break;
             };
@@ -102,7 +129,7 @@ impl RequestBody {
         }
         if self.phase == Phase::Trailers {
             // They are dropped: few services read them, and they could overrule our headers.
-            ready!(self.stream.poll_recv_trailers(cx))?;
+            ready!(stream.poll_recv_trailers(cx))?;
             if self.missing.is_some_and(|missing| missing > 0) {
                 return Poll::Ready(Err(BodyError::Length));
             }

@@ -9,10 +9,11 @@ use h3::error::{Code, StreamError};
 use h3::server::{RequestResolver, RequestStream};
 use homing::Session;
 use http::{Request, Response, StatusCode, header};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 
-use super::body::{BodyError, RequestBody};
+use super::body::{BodyError, RequestBody, Upload};
+use super::connector::Used;
 use super::transport::{Receiver, Sender, Transport};
 use super::{HttpGateway, headers};
 
@@ -63,9 +64,11 @@ async fn answer(
     recv: RequestStream<Receiver, Bytes>,
     send: &mut RequestStream<Sender, Bytes>,
 ) -> Result<(), Failure> {
-    match ask_service(gateway, session, request, recv).await {
+    let upload = Upload::new(recv);
+    match ask_service(gateway, session, request, upload.clone()).await {
         Ok(response) => {
             let (mut head, mut body) = response.into_parts();
+            let is_refusal = !head.status.is_success();
             headers::remove_hop_by_hop(&mut head.headers);
             send.send_response(Response::from_parts(head, ())).await?;
             while let Some(frame) = body.frame().await {
@@ -77,6 +80,10 @@ async fn answer(
                     }
                 }
             }
+            // After a success, the service may still be reading the request.
+            if is_refusal {
+                upload.stop();
+            }
         }
         Err(status) => {
             let mut response = Response::new(());
@@ -85,6 +92,7 @@ async fn answer(
                 .headers_mut()
                 .insert(header::CONTENT_LENGTH, 0.into());
             send.send_response(response).await?;
+            upload.stop();
         }
     }
     Ok(send.finish().await?)
@@ -94,11 +102,11 @@ async fn ask_service(
     gateway: &HttpGateway,
     session: &Session,
     request: Request<()>,
-    recv: RequestStream<Receiver, Bytes>,
+    upload: Upload,
 ) -> Result<Response<Incoming>, StatusCode> {
     let (mut head, ()) = request.into_parts();
     let length = headers::translate_request(&mut head, &gateway.service, session)?;
-    let body = RequestBody::begin(recv, length)
+    let body = RequestBody::begin(upload, length)
         .await
         .map_err(|_| StatusCode::BAD_REQUEST)?;
     if length.is_none() && !body.is_empty() {
@@ -109,7 +117,18 @@ async fn ask_service(
         );
     }
     let progress = body.progress();
-    let mut response = pin!(gateway.pool().request(Request::from_parts(head, body)));
+    let repeat = (head.method.is_idempotent() && body.is_empty()).then(|| head.clone());
+    let mut response = pin!(async {
+        let first = gateway.pool().request(Request::from_parts(head, body));
+        match (first.await, repeat) {
+            // The service may have closed all its kept connections, so this takes a new one.
+            (Err(error), Some(head)) if Used::was_behind(&error) => {
+                let request = Request::from_parts(head, Empty::<Bytes>::new());
+                gateway.new_pool().request(request).await
+            }
+            (outcome, _) => outcome,
+        }
+    });
     let outcome = loop {
         match tokio::time::timeout(gateway.response_timeout, &mut response).await {
             Ok(outcome) => break outcome,
@@ -123,7 +142,10 @@ async fn ask_service(
     match outcome {
         // HTTP/3 has no upgrades, and none was asked for.
         Ok(response) if response.status().is_informational() => Err(StatusCode::BAD_GATEWAY),
-        Ok(response) => Ok(response),
+        Ok(mut response) => {
+            Used::note(response.extensions_mut());
+            Ok(response)
+        }
         Err(error) if BodyError::caused(&error) => Err(StatusCode::BAD_REQUEST),
         Err(error) => {
             tracing::warn!(service = %gateway.service, ?error, "the service gave no response");

@@ -1,6 +1,7 @@
 //! Terminates HTTP/3, and passes each request to an HTTP/1.1 service.
 
 mod body;
+mod connector;
 mod exchange;
 mod frames;
 mod headers;
@@ -17,23 +18,22 @@ use h3::error::{Code, ConnectionError};
 use h3::frame::FrameStream;
 use h3::stream::BufRecvStream;
 use homing::Session;
+use hyper::body::Body;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use thread_local::ThreadLocal;
 
 use self::body::RequestBody;
-
+use self::connector::Connector;
 use self::transport::Transport;
 use crate::Service;
 use crate::relay::CHUNK_BYTES;
-use crate::service::CONNECT_TIMEOUT;
 
 pub const HTTP3_ALPN: &[u8] = b"h3";
 
 const MAX_HEADER_BYTES: u64 = 64 * 1024;
 
-/// Shorter than any common server's keep-alive, so that no request races the service's close.
+/// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
 
 /// How long a drained session stays open, for its GOAWAY to arrive.
@@ -48,7 +48,7 @@ pub struct HttpGateway {
     service: Service,
     response_timeout: Duration,
     /// One for each worker, so that a request never crosses threads.
-    pools: Arc<ThreadLocal<Client<HttpConnector, RequestBody>>>,
+    pools: Arc<ThreadLocal<Client<Connector, RequestBody>>>,
 }
 
 impl HttpGateway {
@@ -121,17 +121,16 @@ impl HttpGateway {
         }
     }
 
-    fn pool(&self) -> &Client<HttpConnector, RequestBody> {
-        self.pools.get_or(|| {
-            let mut connector = HttpConnector::new();
-            connector.set_nodelay(true);
-            connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-            Client::builder(TokioExecutor::new())
-                .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(POOL_IDLE)
-                .http1_max_buf_size(CHUNK_BYTES)
-                .build(connector)
-        })
+    fn pool(&self) -> &Client<Connector, RequestBody> {
+        self.pools.get_or(|| self.new_pool())
+    }
+
+    fn new_pool<B: Body<Data: Send> + Send>(&self) -> Client<Connector, B> {
+        Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(POOL_IDLE)
+            .http1_max_buf_size(CHUNK_BYTES)
+            .build(Connector::new(self.response_timeout))
     }
 }
 

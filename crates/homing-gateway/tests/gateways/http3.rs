@@ -235,6 +235,74 @@ async fn a_service_that_hangs_up_or_is_dead_gives_a_502() {
 }
 
 #[tokio::test]
+async fn a_request_that_meets_a_kept_connections_close_is_repeated_only_if_that_is_safe() {
+    // The clock stands still, so the connection is kept however slow the machine is.
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(HttpGateway::new(service).serve(session));
+        async {}
+    };
+    let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
+    let answer = async |service: &mut TcpStream| {
+        let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
+        service.write_all(answer).await.unwrap();
+    };
+    for (method, status) in [("GET", 204), ("POST", 502)] {
+        let (mut stream, mut kept, _) = browser.get(&[]).await;
+        answer(&mut kept).await;
+        response(&mut stream).await.unwrap();
+
+        let mut stream = browser.begin(method, &[], &[]).await;
+        stream.finish().await.unwrap();
+        let head = read_until(&mut kept, "\r\n\r\n").await;
+        drop(kept);
+        if status == 204 {
+            let mut fresh = browser.rig.accept().await;
+            assert_eq!(read_until(&mut fresh, "\r\n\r\n").await, head);
+            answer(&mut fresh).await;
+        }
+        assert_eq!(response(&mut stream).await.unwrap().status(), status);
+    }
+}
+
+#[tokio::test]
+async fn an_upload_is_stopped_when_the_service_refuses_it_and_reads_no_more() {
+    let mut browser = Browser::start().await;
+    let (mut upload, mut answer) = browser.begin("POST", &[], &["one"]).await.split();
+    let mut service = browser.rig.accept().await;
+    let mut sending = std::pin::pin!(async {
+        loop {
+            if let Err(error) = upload.send_data(contents(4000).into()).await {
+                return error;
+            }
+        }
+    });
+    // Every buffer on the way fills meanwhile.
+    let early = tokio::time::timeout(Duration::from_secs(1), &mut sending).await;
+    assert!(early.is_err());
+    let refusal = b"HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n";
+    service.write_all(refusal).await.unwrap();
+    assert_eq!(soon(answer.recv_response()).await.unwrap().status(), 413);
+    let error = soon(sending).await;
+    assert!(
+        matches!(error, StreamError::RemoteTerminate { code, .. } if code == Code::H3_NO_ERROR)
+    );
+}
+
+#[tokio::test]
+async fn a_stopped_upload_frees_its_connection_and_never_looks_complete() {
+    let mut browser = Browser::start().await;
+    let mut stream = browser.begin("POST", &[], &["one"]).await;
+    let mut service = browser.rig.accept().await;
+    read_until(&mut service, "one\r\n").await;
+    let refusal = b"HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n";
+    service.write_all(refusal).await.unwrap();
+    assert_eq!(response(&mut stream).await.unwrap().status(), 413);
+    assert_eq!(read_until(&mut service, "never").await, "");
+}
+
+#[tokio::test]
 async fn a_silent_service_gives_a_504_but_a_slow_upload_does_not() {
     const TIMEOUT: Duration = Duration::from_millis(250);
     let clock = StillClock::start();
