@@ -1,287 +1,315 @@
-//! The one task behind a `CourierClient`.
+//! The one task behind a `CourierClient`. It gives a [`Phone`] its sessions, its time and its work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing::quic::Event as Transport;
-use homing::{Client, CloseReason, ConnectionId, Session};
+use homing::quic::{Connection, Event as Transport};
+use homing::{Client, CloseReason, Session};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientError;
-use crate::protocol::{CONTROL_STREAM, Event, MAX_MESSAGE_BYTES, PhoneSession};
+use super::credentials::Credentials;
+use super::updates::Hatch;
+use crate::protocol::{Contents, Event, Persistence, Phone, PhoneEvent, Photo, Sessions};
 use crate::{Fault, Name};
 
 /// Keeps a handshake that fails at once from being waited for in a tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Debug)]
-pub(super) enum Command {
-    Upload(Upload),
-    Ping(Vec<u8>),
-    Token(String),
-}
+pub(super) type Reply = oneshot::Sender<Result<(), ClientError>>;
+type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 
 #[derive(Debug)]
-pub(super) struct Upload {
-    pub delivery: Name,
-    pub photo: Bytes,
-    pub reply: oneshot::Sender<Result<(), ClientError>>,
-    /// The session that it is being sent on.
-    pub link: Option<ConnectionId>,
+pub(super) enum Command {
+    Upload(Name, Bytes, Persistence, Reply),
+    Ping(Bytes, Option<Reply>),
+    Token(String, Reply),
 }
 
 pub(super) struct Driver {
     client: Client,
-    token: String,
-    rejection: Option<Fault>,
-    next_session: Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>,
-    links: Vec<Link>,
-    /// The link for new work. The others are draining, and stay until their photos are confirmed.
-    current: Option<ConnectionId>,
-    uploads: Vec<Upload>,
-    ping: Option<Vec<u8>>,
-    unread_updates: VecDeque<Vec<u8>>,
+    phone: Phone,
+    credentials: Credentials,
+    updates: Hatch,
+    links: Links,
+    /// It is `None` only while there is no token to greet a backend with.
+    next_session: Option<Dial>,
+    /// Those who wait for photos, by ticket.
+    uploads: BTreeMap<u64, (Persistence, Reply)>,
+    next_ticket: u64,
+    /// Those who wait for pings, with the pings' numbers.
+    pings: VecDeque<(u64, Reply)>,
+    started: Instant,
+}
+
+/// The sessions that the phone holds. The oldest is first.
+#[derive(Default)]
+struct Links {
+    held: Vec<Link>,
+    opened: u32,
 }
 
 struct Link {
-    id: ConnectionId,
+    number: u32,
     session: Session,
-    protocol: PhoneSession,
-    /// Updates were left in the stream, because the application had not read earlier ones.
-    has_updates: bool,
+    /// The token in its hello.
     token: String,
 }
 
 impl Driver {
-    pub fn new(client: Client, token: String) -> Self {
-        let mut driver = Self {
+    pub fn new(client: Client, phone: Phone, credentials: Credentials, updates: Hatch) -> Self {
+        Self {
             client,
-            token,
-            rejection: None,
-            next_session: Box::pin(pending()),
-            links: Vec::new(),
-            current: None,
-            uploads: Vec::new(),
-            ping: None,
-            unread_updates: VecDeque::new(),
-        };
-        driver.dial(Duration::ZERO);
-        driver
+            phone,
+            credentials,
+            updates,
+            links: Links::default(),
+            next_session: None,
+            uploads: BTreeMap::new(),
+            next_ticket: 0,
+            pings: VecDeque::new(),
+            started: Instant::now(),
+        }
     }
 
-    pub async fn run(
-        mut self,
-        mut commands: mpsc::Receiver<Command>,
-        updates: mpsc::Sender<Vec<u8>>,
-    ) {
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         loop {
+            self.advance();
+            let deadline = self.phone.deadline_us();
+            let deadline = deadline.map(|us| sleep_until(self.started + Duration::from_micros(us)));
             tokio::select! {
                 biased;
-                (index, event) = poll_fn(|cx| poll_links(&self.links, cx)) => self.handle(index, event),
-                session = &mut self.next_session => self.dialled(session),
-                room = updates.reserve(), if !self.unread_updates.is_empty() => {
-                    if let (Some(update), Ok(room)) = (self.unread_updates.pop_front(), room) {
-                        room.send(update);
-                    }
-                }
+                (number, event) = poll_fn(|cx| self.links.poll(cx)) => self.handle(number, event),
+                session = when(self.next_session.as_mut()) => self.dialled(session),
+                was_read = self.updates.emptied() => self.phone.finish_update(&mut self.links, was_read),
+                is_fresh = self.credentials.fetched() => if is_fresh { self.renew() },
+                () = when(deadline) => {}
                 command = commands.recv() => match command {
                     Some(command) => self.obey(command),
                     None => return,
                 },
             }
-            self.dispatch();
         }
     }
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Upload(upload) => self.uploads.push(upload),
-            Command::Ping(ping) => self.ping = Some(ping),
-            Command::Token(token) => {
-                self.token = token;
-                if self.rejection.take().is_some() {
-                    self.dial(Duration::ZERO);
-                }
+            Command::Upload(delivery, photo, persistence, reply) => {
+                self.next_ticket += 1;
+                self.uploads.insert(self.next_ticket, (persistence, reply));
+                self.phone.send_photo(Photo {
+                    ticket: self.next_ticket,
+                    delivery,
+                    contents: Contents::Bytes(photo),
+                    persistence,
+                });
+            }
+            Command::Ping(ping, reply) => {
+                let number = self.phone.send_ping(Contents::Bytes(ping));
+                self.pings.extend(reply.map(|reply| (number, reply)));
+            }
+            Command::Token(token, reply) => {
+                let outcome = self.credentials.set(token).map(|()| self.renew());
+                _ = reply.send(outcome.map_err(ClientError::from));
             }
         }
     }
 
+    fn renew(&mut self) {
+        if let Some(token) = self.credentials.token() {
+            self.phone.renew_token(&mut self.links, token);
+        }
+    }
+
+    /// Waits for a session that the phone does not hold yet.
     fn dial(&mut self, pause: Duration) {
         let client = self.client.clone();
-        self.next_session = Box::pin(async move {
-            tokio::time::sleep(pause).await;
-            client.session().await
-        });
+        let current = self.links.current().map(|link| link.session.clone());
+        self.next_session = Some(Box::pin(async move {
+            match current {
+                Some(current) => Ok(client.session_after(&current).await),
+                None => {
+                    sleep(pause).await;
+                    client.session().await
+                }
+            }
+        }));
     }
 
     fn dialled(&mut self, outcome: Result<Session, CloseReason>) {
-        match (outcome, PhoneSession::new(&self.token, None)) {
-            (_, Err(fault)) => self.reject(fault),
-            (Ok(session), Ok(mut protocol)) => {
-                session.with_connection(|session| protocol.flush(session));
-                let (client, old, id) = (self.client.clone(), session.clone(), session.id());
-                self.next_session = Box::pin(async move { Ok(client.session_after(&old).await) });
-                self.links.push(Link {
-                    id,
-                    session,
-                    protocol,
-                    has_updates: false,
-                    token: self.token.clone(),
-                });
-                self.current = Some(id);
+        self.next_session = None;
+        match (outcome, self.credentials.token()) {
+            (Ok(session), Some(token)) => {
+                let number = self.links.add(session, token);
+                let opened = self.phone.open(&mut self.links, number, token, None);
+                opened.expect("the credentials hold only tokens that name a driver");
             }
-            (Err(reason), _) if is_tls_failure(&reason) => {
-                self.fail_waiting(&ClientError::Handshake(reason));
+            (Ok(_), None) => {}
+            (Err(reason), _) => {
+                if is_tls_failure(&reason) {
+                    self.fail_waiting(&ClientError::Handshake(reason));
+                }
                 self.dial(FAILURE_PAUSE);
             }
-            (Err(_), _) => self.dial(FAILURE_PAUSE),
         }
     }
 
-    fn handle(&mut self, index: usize, event: Transport) {
-        match event {
-            Transport::Closed => self.closed(index),
-            Transport::Readable(CONTROL_STREAM) => self.links[index].has_updates = true,
-            _ => self.feed(index, event),
-        }
+    fn handle(&mut self, number: u32, event: Transport) {
+        let now_us = self.now_us();
+        (self.phone).handle_event(&mut self.links, number, event, now_us);
     }
 
-    fn feed(&mut self, index: usize, event: Transport) {
-        let Link {
-            id,
-            session,
-            protocol,
-            ..
-        } = &mut self.links[index];
-        let mut events = Vec::new();
-        let handled = session.with_connection(|session| {
-            protocol.handle_event(session, event, |event| events.push(event))
-        });
-        if let Err(fault) = handled {
-            session.close(fault.code(), &fault.to_string());
-        }
-        for event in events {
-            let (delivery, outcome) = match event {
-                Event::Confirmed(delivery) => (delivery, Ok(())),
-                Event::Refused(delivery, refusal) => (delivery, Err(refusal.into())),
-                Event::Update(update) => {
-                    self.unread_updates.push_back(update);
-                    continue;
-                }
-                _ => continue,
-            };
-            let is_answered =
-                |upload: &mut Upload| upload.link == Some(*id) && upload.delivery == delivery;
-            for upload in self.uploads.extract_if(.., is_answered) {
-                _ = upload.reply.send(outcome.clone());
-            }
-        }
-    }
-
-    fn closed(&mut self, index: usize) {
-        self.feed(index, Transport::Readable(CONTROL_STREAM));
-        let link = self.links.remove(index);
-        for upload in &mut self.uploads {
-            upload.link.take_if(|id| *id == link.id);
-        }
-        if self.current.take_if(|id| *id == link.id).is_none() {
+    fn release(&mut self, number: u32) {
+        let was_current = self.links.current().is_some_and(|it| it.number == number);
+        let Some(link) = self.links.remove(number).filter(|_| was_current) else {
             return;
-        }
-        let fault = match link.session.close_reason() {
-            Some(CloseReason::Application { code, .. }) => Fault::from_code(code),
-            _ => None,
         };
-        match fault {
-            Some(fault @ (Fault::InvalidToken | Fault::ExpiredToken | Fault::Version))
-                if link.token == self.token =>
-            {
-                self.reject(fault)
-            }
-            _ => self.dial(Duration::ZERO),
-        }
-    }
-
-    fn reject(&mut self, fault: Fault) {
-        self.rejection = Some(fault);
-        self.next_session = Box::pin(pending());
-        self.current = None;
-    }
-
-    fn fail_waiting(&mut self, error: &ClientError) {
-        for upload in self.uploads.extract_if(.., |upload| upload.link.is_none()) {
-            _ = upload.reply.send(Err(error.clone()));
+        self.next_session = None;
+        // A token that came after the hello may never have reached the backend.
+        if let Some(CloseReason::Application { code, .. }) = link.session.close_reason()
+            && let Some(fault @ (Fault::InvalidToken | Fault::ExpiredToken | Fault::Version)) =
+                Fault::from_code(code)
+            && self.credentials.token() == Some(&link.token)
+        {
+            self.credentials.refuse(fault);
         }
     }
 
     /// Does whatever the last change has made possible.
-    fn dispatch(&mut self) {
-        while self.unread_updates.is_empty()
-            && let Some(index) = self.links.iter().position(|link| link.has_updates)
-        {
-            self.links[index].has_updates = false;
-            self.feed(index, Transport::Readable(CONTROL_STREAM));
+    fn advance(&mut self) {
+        for (ticket, _) in (self.uploads).extract_if(.., |_, (_, reply)| reply.is_closed()) {
+            self.phone.cancel_photo(&mut self.links, ticket);
         }
-        self.links.retain(|link| {
-            Some(link.id) == self.current
-                || link.has_updates
-                || link.protocol.unconfirmed().len() > 0
-        });
-        self.uploads
-            .retain(|upload| upload.link.is_some() || !upload.reply.is_closed());
-        if let Some(fault) = self.rejection {
+        loop {
+            if !self.updates.is_occupied()
+                && let Some((id, update)) = self.phone.next_update(&mut self.links)
+            {
+                self.updates.offer(id, update);
+            }
+            let now_us = self.now_us();
+            let events = self.phone.advance(&mut self.links, now_us);
+            if events.is_empty() {
+                break;
+            }
+            events.into_iter().for_each(|event| self.act_on(event));
+        }
+        if let Some(fault) = self.credentials.rejection() {
             self.fail_waiting(&fault.into());
         }
+        match (self.credentials.token(), &self.next_session) {
+            (None, _) => self.next_session = None,
+            (Some(_), None) => self.dial(Duration::ZERO),
+            (Some(_), Some(_)) => {}
+        }
+    }
 
-        let current = self
-            .links
-            .iter_mut()
-            .find(|link| Some(link.id) == self.current);
-        let Some(Link {
-            id,
-            session,
-            protocol,
-            ..
-        }) = current
-        else {
-            return;
-        };
-        if protocol.queued_ping_bytes() < MAX_MESSAGE_BYTES
-            && let Some(ping) = self.ping.take()
-        {
-            session.with_connection(|session| protocol.send_ping(session, &ping));
-        }
-        // What starts on a draining session may be cut off, so it waits for the next.
-        if session.is_draining() {
-            return;
-        }
-        for upload in self
-            .uploads
-            .iter_mut()
-            .filter(|upload| upload.link.is_none())
-        {
-            // An answer names only its delivery, so two uploads of one delivery take turns.
-            if protocol
-                .unconfirmed()
-                .all(|(delivery, _)| *delivery != upload.delivery)
-            {
-                let (delivery, photo) = (upload.delivery.clone(), upload.photo.clone());
-                session.with_connection(|session| protocol.send_photo(session, delivery, photo));
-                upload.link = Some(*id);
+    fn act_on(&mut self, event: PhoneEvent) {
+        match event {
+            PhoneEvent::Session(number, Event::Welcomed(_)) => {
+                if let Some(link) = self.links.get(number) {
+                    self.credentials.welcome(&link.token);
+                }
             }
+            PhoneEvent::Session(_, Event::TokenWanted) => {
+                self.credentials.fetch_after(Duration::ZERO)
+            }
+            PhoneEvent::PingDelivered(number) => self.answer_pings(number, &Ok(())),
+            PhoneEvent::PingDropped(number) => {
+                self.answer_pings(number, &Err(ClientError::PingDropped))
+            }
+            PhoneEvent::PhotoDone(photo, outcome) => {
+                if let Some((_, reply)) = self.uploads.remove(&photo.ticket) {
+                    _ = reply.send(outcome.map_err(ClientError::from));
+                }
+            }
+            PhoneEvent::Broken(number, fault) => {
+                if let Some(link) = self.links.get(number) {
+                    link.session.close(fault.code(), &fault.to_string());
+                }
+            }
+            PhoneEvent::Ended(number, _) => self.release(number),
+            _ => {}
         }
+    }
+
+    fn answer_pings(&mut self, through: u64, outcome: &Result<(), ClientError>) {
+        while let Some((_, reply)) = self.pings.pop_front_if(|(number, _)| *number <= through) {
+            _ = reply.send(outcome.clone());
+        }
+    }
+
+    /// Fails the callers whose work has no session. Pings and the queue on disk are sent later.
+    fn fail_waiting(&mut self, error: &ClientError) {
+        let is_stuck = |ticket: &u64, (persistence, _): &mut (Persistence, Reply)| {
+            *persistence == Persistence::Brief && !self.phone.is_sending(*ticket)
+        };
+        let stuck: Vec<_> = self.uploads.extract_if(.., is_stuck).collect();
+        for (ticket, (_, reply)) in stuck {
+            self.phone.cancel_photo(&mut self.links, ticket);
+            _ = reply.send(Err(error.clone()));
+        }
+        if self.links.held.is_empty() {
+            self.answer_pings(u64::MAX, &Err(error.clone()));
+        }
+    }
+
+    fn now_us(&self) -> u64 {
+        self.started.elapsed().as_micros() as u64
     }
 }
 
-fn poll_links(links: &[Link], cx: &mut Context<'_>) -> Poll<(usize, Transport)> {
-    let mut events = links
-        .iter()
-        .enumerate()
-        .map(|(index, link)| link.session.poll_event(cx).map(|event| (index, event)));
-    events.find(Poll::is_ready).unwrap_or(Poll::Pending)
+impl Links {
+    fn add(&mut self, session: Session, token: &str) -> u32 {
+        self.opened = self.opened.wrapping_add(1);
+        self.held.push(Link {
+            number: self.opened,
+            session,
+            token: token.to_owned(),
+        });
+        self.opened
+    }
+
+    fn get(&self, number: u32) -> Option<&Link> {
+        self.held.iter().find(|link| link.number == number)
+    }
+
+    /// The session that was opened last, unless it has ended.
+    fn current(&self) -> Option<&Link> {
+        self.get(self.opened)
+    }
+
+    fn remove(&mut self, number: u32) -> Option<Link> {
+        let index = self.held.iter().position(|link| link.number == number)?;
+        Some(self.held.remove(index))
+    }
+
+    fn poll(&self, cx: &mut Context<'_>) -> Poll<(u32, Transport)> {
+        let poll = |link: &Link| link.session.poll_event(cx).map(|it| (link.number, it));
+        let ready = self.held.iter().map(poll).find(Poll::is_ready);
+        ready.unwrap_or(Poll::Pending)
+    }
+}
+
+impl Sessions for Links {
+    fn with<R>(&mut self, session: u32, act: impl FnOnce(&mut Connection) -> R) -> R {
+        let link = self
+            .get(session)
+            .expect("the phone names only what it holds");
+        link.session.with_connection(act)
+    }
+}
+
+/// Waits for the future, or for ever if there is none.
+async fn when<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
 }
 
 fn is_tls_failure(reason: &CloseReason) -> bool {

@@ -3,7 +3,7 @@ use std::future::poll_fn;
 use homing::quic::Event as Transport;
 use homing::{CloseReason, Session};
 use homing_courier::protocol::{
-    Event, Flow, LoadPlan, PhoneSession, PlannedUpdate, Schedule, UpdateFlow,
+    Contents, Event, Flow, LoadPlan, PhoneSession, PlannedUpdate, Schedule, UpdateFlow,
 };
 use homing_courier::{Config, Fault, Load, Refusal};
 
@@ -94,8 +94,8 @@ async fn a_phone_under_load_gets_its_owner_its_updates_its_echo_and_its_receipt(
     };
     let (session, mut phone) = (depot.client().session().await.unwrap(), phone(&plan));
     session.with_connection(|session| {
-        phone.send_test_photo(session, 1.into(), 300_000);
-        phone.send_test_ping(session, 200_000);
+        phone.send_photo(session, 1.into(), &Contents::Test(300_000));
+        phone.send_ping(session, 0, &Contents::Test(200_000));
         phone.send_probe(session);
     });
     let planned: Vec<_> = Schedule::new(plan, 3.0).collect();
@@ -136,12 +136,12 @@ async fn the_backend_reports_wrong_bytes() {
         phone(&LoadPlan::default()),
     );
     session.with_connection(|session| {
-        phone.send_test_ping(session, 10);
+        phone.send_ping(session, 0, &Contents::Test(10));
         let planted = [0x10, 0, 0, 0, 4, 0, 0, 0, 0];
         session
             .write(homing_courier::protocol::CONTROL_STREAM, &planted)
             .unwrap();
-        phone.send_photo(session, 1.into(), vec![0; 100].into());
+        phone.send_photo(session, 1.into(), &Contents::Bytes(vec![0; 100].into()));
     });
     let events = collect(&session, &mut phone, |events| events.len() == 5).await;
     assert!(events.contains(&Event::WrongByte {

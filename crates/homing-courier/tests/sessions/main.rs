@@ -3,5 +3,8 @@
 mod client;
 mod clock;
 mod depot;
+mod dispatch;
+mod folder;
 mod load;
+mod tokens;
 mod wire;

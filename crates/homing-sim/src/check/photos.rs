@@ -19,6 +19,13 @@ struct Upload {
     had: Option<Duration>,
 }
 
+impl super::Judge {
+    /// A photo that a silent session is still carrying is sent from its start on another.
+    pub fn photo_copied(&mut self) {
+        self.results.photos.restarted += 1;
+    }
+}
+
 impl Uploads {
     pub fn begin(&mut self, at: Duration, phone: u32, delivery: &Name) {
         self.0.entry((phone, delivery.clone())).or_default().began = at;

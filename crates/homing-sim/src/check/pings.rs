@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Results;
+use super::{Judge, Results};
 
 /// One phone's pings that await their acknowledgement, oldest first.
 #[derive(Default)]
@@ -15,6 +15,14 @@ struct Ping {
     written: Duration,
     /// Whether its first packet to reach the router met a failed node. `None` until one has.
     met_fault: Option<bool>,
+}
+
+impl Judge {
+    /// The phone has given up its pings up to this one, which will never arrive.
+    pub fn ping_dropped(&mut self, phone: u32, number: u64) {
+        let pings = &mut self.phones[phone as usize].pings;
+        self.pings_awaited -= pings.drop_through(number, &mut self.results);
+    }
 }
 
 impl Pings {
@@ -54,11 +62,18 @@ impl Pings {
 
     /// The run is over, so those that are left never arrived.
     pub fn give_up(&mut self, results: &mut Results) {
-        for ping in self.0.drain(..) {
+        self.drop_through(u64::MAX, results);
+    }
+
+    /// Records that the pings up to `number` never arrived, and says how many they were.
+    pub fn drop_through(&mut self, number: u64, results: &mut Results) -> usize {
+        let count = self.0.partition_point(|ping| ping.number <= number);
+        for ping in self.0.drain(..count) {
             results.ping.record_infinite();
             if ping.met_fault == Some(true) {
                 results.ping_met_fault.record_infinite();
             }
         }
+        count
     }
 }

@@ -1,10 +1,13 @@
-//! The courier application on a phone: it writes what the schedule brings, tells the judge what it
-//! reads, and carries its photos from one session to the next.
+//! The application on a phone: it gives the courier what the schedule brings, and tells the judge
+//! what comes of it.
 
 use std::time::Duration;
 
 use homing_courier::Name;
-use homing_courier::protocol::{Event, LoadPlan, Owner, PhoneSession, PlannedUpdate, UpdateFlow};
+use homing_courier::protocol::{
+    Contents, End, Event, LoadPlan, Owner, Persistence, PhoneEvent, Photo, PlannedUpdate,
+    UpdateFlow,
+};
 use homing_quic::dialer::{DialerEvent, SessionNumber};
 use homing_quic::{CloseReason, Connection, ErrorCode, Event as Transport};
 
@@ -14,88 +17,58 @@ use crate::world::dice::Purpose;
 use crate::world::stage::Stage;
 use crate::world::trace::trace;
 
+const UNPLANNED: &str = "a message that no load test sends";
+
+/// What a session has read.
 pub(super) struct Session {
     number: SessionNumber,
-    courier: PhoneSession,
-    tally: Tally,
-}
-
-/// What a session has written and read.
-#[derive(Default)]
-struct Tally {
     /// Known once the backend has greeted the phone.
     owner: Option<u32>,
     /// Our clock less the owner's, in microseconds.
     clock_offset: i64,
-    probes_unechoed: u32,
     updates_read: u32,
     awaits_updates: bool,
-    is_draining: bool,
-    was_silent: bool,
-}
-
-impl Session {
-    fn has_work_under_way(&self) -> bool {
-        self.tally.probes_unechoed > 0 || self.courier.unconfirmed().len() > 0
-    }
 }
 
 impl Phone {
     /// The backend that owns the phone's session, if it has one.
     pub fn owner(&self) -> Option<u32> {
-        self.sessions
-            .iter()
-            .rev()
-            .find_map(|session| session.tally.owner)
+        self.sessions.iter().rev().find_map(|session| session.owner)
     }
 
     pub fn send_ping(&mut self, size: u32, stage: &mut Stage) {
-        match self.newest_session() {
-            Some((courier, connection)) => courier.send_test_ping(connection, size),
-            None => self.backlog.get_or_insert_default().pings.push(size),
-        }
+        let number = self.courier.send_ping(Contents::Test(size.into()));
+        stage.judge.ping_written(stage.at(), self.index, number);
         self.drive(stage);
     }
 
     pub fn take_photo(&mut self, size: u64, stage: &mut Stage) {
         stage.judge.photo_taken();
         self.last_photo_micros = stage.now.as_micros().max(self.last_photo_micros + 1);
-        self.send_photo(Name::from(self.last_photo_micros), size, stage);
+        self.courier.send_photo(Photo {
+            ticket: self.last_photo_micros,
+            delivery: Name::from(self.last_photo_micros),
+            contents: Contents::Test(size),
+            persistence: Persistence::UntilStored,
+        });
         self.drive(stage);
     }
 
     pub(super) fn is_waiting(&self) -> bool {
-        let waits =
-            |session: &Session| session.tally.awaits_updates || session.has_work_under_way();
-        self.sessions.iter().any(waits)
-            || self
-                .backlog
-                .as_ref()
-                .is_some_and(|backlog| !backlog.photos.is_empty())
+        self.courier.awaits_answer() || self.sessions.iter().any(|it| it.awaits_updates)
     }
 
     pub(super) fn write_probe(&mut self, onto_standby: bool, stage: &mut Stage) -> Option<()> {
-        let greeted = self
-            .sessions
-            .iter()
-            .rposition(|session| session.tally.owner.is_some())?;
         let path = self.current_path()?;
         let path = NewPath {
             path: path.name,
             base_rtt: path.rtt,
             jitter: stage.networks[path.network()].conditions.jitter,
             standby: onto_standby,
-            mid_upload: self
-                .sessions
-                .iter()
-                .any(|session| session.courier.unconfirmed().len() > 0),
+            mid_upload: self.courier.is_uploading(),
         };
-        let id = self.session_id(self.sessions[greeted].number);
-        let session = &mut self.sessions[greeted];
-        let probe = session
-            .courier
-            .send_probe(self.dialer.session_mut(session.number)?);
-        session.tally.probes_unechoed += 1;
+        let (session, probe) = self.courier.send_probe(&mut self.dialer)?;
+        let id = self.session_id(SessionNumber(session));
         trace!(
             self,
             stage, "PROBE {probe} on path {}, rtt {:?}", path.path, path.base_rtt
@@ -117,84 +90,34 @@ impl Phone {
                 DialerEvent::Session(number, Transport::Connected) => {
                     self.start_session(number, stage)
                 }
-                DialerEvent::Session(number, Transport::Closed) => {
-                    let reason = self
-                        .dialer
-                        .session(number)
-                        .and_then(Connection::close_reason);
-                    self.end_session(number, reason.map_or(Ending::TimedOut, ending), stage);
+                DialerEvent::Session(number, event) => {
+                    let now_us = stage.now.as_micros();
+                    (self.courier).handle_event(&mut self.dialer, number.0, event, now_us);
                 }
-                DialerEvent::Session(number, event) => self.pass_event(number, event, stage),
             }
         }
-        if let [older @ .., newest] = &self.sessions[..]
-            && let Some(drained) = older.iter().find(|session| !session.has_work_under_way())
-            && newest.tally.owner.is_some()
-        {
-            let ending = match drained.tally.was_silent && !drained.tally.is_draining {
-                true => Ending::Left,
-                false => Ending::Drained,
-            };
-            self.end_session(drained.number, ending, stage);
-            acted = true;
+        let events = (self.courier).advance(&mut self.dialer, stage.now.as_micros());
+        acted |= !events.is_empty();
+        for event in events {
+            trace!(self, stage, "{event:?}");
+            self.report(event, stage);
         }
         acted
-    }
-
-    fn newest_session(&mut self) -> Option<(&mut PhoneSession, &mut Connection)> {
-        let current = self.dialer.current()?;
-        let session = self
-            .sessions
-            .last_mut()
-            .filter(|session| session.number == current)?;
-        Some((&mut session.courier, self.dialer.session_mut(current)?))
-    }
-
-    /// Like the courier's client, it starts none on a draining session.
-    fn send_photo(&mut self, delivery: Name, size: u64, stage: &mut Stage) {
-        let phone = self.index;
-        let draining = self.sessions.last().is_some_and(|it| it.tally.is_draining);
-        match self.newest_session().filter(|_| !draining) {
-            Some((courier, connection)) => {
-                stage.judge.photo_began(stage.at(), phone, &delivery);
-                courier.send_test_photo(connection, delivery, size);
-            }
-            None => self
-                .backlog
-                .get_or_insert_default()
-                .photos
-                .push((delivery, size)),
-        }
     }
 
     fn start_session(&mut self, number: SessionNumber, stage: &mut Stage) {
         let token = stage.token_key.sign(&self.driver(), u64::MAX);
         let plan = self.plan_updates(number, stage);
-        let courier = PhoneSession::new(&token, Some(&plan)).expect("the token was just signed");
-        let awaits_updates = plan.updates.is_some() || !plan.extra_updates.is_empty();
-        let tally = Tally {
-            awaits_updates,
-            ..Tally::default()
-        };
+        (self.courier)
+            .open(&mut self.dialer, number.0, &token, Some(&plan))
+            .expect("the token was just signed");
         self.sessions.push(Session {
             number,
-            courier,
-            tally,
+            owner: None,
+            clock_offset: 0,
+            updates_read: 0,
+            awaits_updates: plan.updates.is_some() || !plan.extra_updates.is_empty(),
         });
-        self.pass_event(number, Transport::Connected, stage);
-
-        let Some(backlog) = self.backlog.take() else {
-            return;
-        };
-        if let Some((courier, connection)) = self.newest_session() {
-            backlog
-                .pings
-                .iter()
-                .for_each(|size| courier.send_test_ping(connection, *size));
-        }
-        for (delivery, size) in backlog.photos {
-            self.send_photo(delivery, size, stage);
-        }
     }
 
     /// The backend counts the plan's times from when it reads it, half a round trip from now.
@@ -226,39 +149,57 @@ impl Phone {
         }
     }
 
-    fn pass_event(&mut self, number: SessionNumber, event: Transport, stage: &mut Stage) {
-        let id = self.session_id(number);
-        let session = self
-            .sessions
-            .iter_mut()
-            .find(|session| session.number == number);
-        let (Some(session), Some(connection)) = (session, self.dialer.session_mut(number)) else {
-            return;
-        };
-        session.tally.is_draining |= event == Transport::Draining;
-        session.tally.was_silent |= event == Transport::Silent;
-        let mut sizes = Vec::new();
-        if stage.receipts.is_some() {
-            sizes.extend(
-                session
-                    .courier
-                    .unconfirmed()
-                    .map(|(delivery, size)| (delivery.clone(), size)),
-            );
-        }
-        let outcome = session.courier.handle_event(connection, event, |event| {
-            trace!(self, stage, "{event:?}");
-            if let (Event::Confirmed(confirmed), Some(receipts)) = (&event, &mut stage.receipts) {
-                let photos = sizes.extract_if(.., |(delivery, _)| delivery == confirmed);
-                receipts.extend(photos.map(|(delivery, size)| (id.phone, delivery, size)));
+    fn report(&mut self, event: PhoneEvent, stage: &mut Stage) {
+        let (at, phone) = (stage.at(), self.index);
+        let id = |serial| SessionId { phone, serial };
+        match event {
+            PhoneEvent::Session(serial, event) => {
+                if let Some(session) = self.sessions.iter_mut().find(|it| it.number.0 == serial) {
+                    session.report(id(serial), event, stage);
+                }
             }
-            session.tally.report(id, event, stage);
-        });
-        if let Err(fault) = outcome {
-            stage
-                .judge
-                .wrong_data(stage.at(), id, format!("unreadable message: {fault}"));
-            connection.close(stage.now, fault.code(), "");
+            PhoneEvent::UpdateArrived(serial) => {
+                stage.judge.wrong_data(at, id(serial), UNPLANNED.into())
+            }
+            PhoneEvent::PingDelivered(number) => stage.judge.ping_acknowledged(at, phone, number),
+            PhoneEvent::PingDropped(number) => stage.judge.ping_dropped(phone, number),
+            PhoneEvent::ProbeResent(serial, probe) => {
+                (stage.judge).probe_resent(id(serial), probe_name(id(serial), probe))
+            }
+            PhoneEvent::PhotoBegan { delivery, is_copy } => {
+                if is_copy {
+                    stage.judge.photo_copied();
+                }
+                stage.judge.photo_began(at, phone, &delivery);
+            }
+            PhoneEvent::PhotoCutOff(delivery) => stage.judge.photo_restarted(phone, &delivery),
+            PhoneEvent::PhotoDone(photo, Ok(())) => {
+                stage.judge.photo_confirmed(at, phone, &photo.delivery);
+                let taken = Duration::from_micros(photo.ticket);
+                stage.judge.photo_took(at.saturating_sub(taken));
+                if let Some(receipts) = &mut stage.receipts {
+                    receipts.push((phone, photo.delivery, photo.contents.size()));
+                }
+            }
+            // The report counts it as unfinished.
+            PhoneEvent::PhotoDone(_, Err(_)) => {}
+            PhoneEvent::Broken(serial, fault) => {
+                let detail = format!("unreadable message: {fault}");
+                stage.judge.wrong_data(at, id(serial), detail);
+                if let Some(connection) = self.dialer.session_mut(SessionNumber(serial)) {
+                    connection.close(stage.now, fault.code(), "");
+                }
+            }
+            PhoneEvent::Ended(serial, why) => {
+                let connection = self.dialer.session(SessionNumber(serial));
+                let reason = connection.and_then(Connection::close_reason);
+                let ending = match why {
+                    End::Closed => reason.map_or(Ending::TimedOut, ending),
+                    End::Drained => Ending::Drained,
+                    End::Left => Ending::Left,
+                };
+                self.end_session(SessionNumber(serial), ending, stage);
+            }
         }
     }
 
@@ -270,22 +211,12 @@ impl Phone {
         let client = self.client(stage);
         client.release(stage.now, number);
         client.dial(stage.now);
-        if let Some(position) = self
-            .sessions
-            .iter()
-            .position(|session| session.number == number)
-        {
-            let session = self.sessions.remove(position);
-            self.sessions.shrink_to_fit();
-            for (delivery, size) in session.courier.unconfirmed() {
-                stage.judge.photo_restarted(self.index, delivery);
-                self.send_photo(delivery.clone(), size, stage);
-            }
-        }
+        self.sessions.retain(|session| session.number != number);
+        self.sessions.shrink_to_fit();
     }
 }
 
-impl Tally {
+impl Session {
     fn report(&mut self, id: SessionId, event: Event, stage: &mut Stage) {
         let at = stage.at();
         match event {
@@ -305,20 +236,7 @@ impl Tally {
                 self.updates_read += 1;
             }
             Event::UpdatesEnded => self.awaits_updates = false,
-            Event::Echo { number, .. } => {
-                self.probes_unechoed = self.probes_unechoed.saturating_sub(1);
-                stage.judge.probe_echoed(at, id, probe_name(id, number));
-            }
-            Event::Confirmed(delivery) => {
-                stage.judge.photo_confirmed(at, id.phone, &delivery);
-                if let Ok(taken) = delivery.as_str().parse() {
-                    stage
-                        .judge
-                        .photo_took(at.saturating_sub(Duration::from_micros(taken)));
-                }
-            }
-            // The report counts it as unfinished.
-            Event::Refused(..) => {}
+            Event::Echo { number, .. } => stage.judge.probe_echoed(at, id, probe_name(id, number)),
             Event::WrongByte { flow, offset } => {
                 stage.judge.wrong_data(
                     at,
@@ -326,11 +244,7 @@ impl Tally {
                     format!("wrong byte in {flow:?} at offset {offset}"),
                 );
             }
-            Event::Welcomed(None) | Event::Update(_) => {
-                stage
-                    .judge
-                    .wrong_data(at, id, "a message that no load test sends".into());
-            }
+            _ => stage.judge.wrong_data(at, id, UNPLANNED.into()),
         }
     }
 }

@@ -5,7 +5,7 @@ mod handshakes;
 mod moves;
 mod paths;
 
-use homing_courier::Name;
+use homing_courier::{Name, protocol};
 use homing_quic::dialer::SessionNumber;
 use homing_quic::{Connection, Dialer, Direction, Ecn, Route, Time};
 use smallvec::SmallVec;
@@ -39,19 +39,12 @@ pub(super) struct Phone {
     /// Connections that have sent something and are not yet sessions.
     handshakes: Vec<SessionNumber>,
     connections_seen: u32,
-    backlog: Option<Box<Backlog>>,
+    courier: protocol::Phone,
     /// A delivery is named by the microsecond at which its photo was taken.
     last_photo_micros: u64,
     /// How the stage's totals count this phone.
     counted_in_session: bool,
     counted_waiting: bool,
-}
-
-/// What the application holds while it has no session.
-#[derive(Default)]
-struct Backlog {
-    pings: Vec<u32>,
-    photos: Vec<(Name, u64)>,
 }
 
 impl Phone {
@@ -70,7 +63,7 @@ impl Phone {
             sessions: SmallVec::new(),
             handshakes: Vec::new(),
             connections_seen: 0,
-            backlog: None,
+            courier: protocol::Phone::new(number.into()),
             last_photo_micros: 0,
             counted_in_session: false,
             counted_waiting: false,
@@ -122,7 +115,7 @@ impl Phone {
             return;
         }
         self.timer = Time::NEVER;
-        match self.dialer.next_timeout() {
+        match self.next_timeout() {
             Some(timeout) if timeout <= stage.now => {
                 self.client(stage).handle_timeout(stage.now);
                 self.drive(stage);
@@ -176,12 +169,12 @@ impl Phone {
         self.update_totals(stage);
         // Never in the past, so that a client whose timer is stuck cannot stop the clock.
         let soonest = Time::from_micros(stage.now.as_micros() + 1);
-        self.arm_timer(
-            self.dialer
-                .next_timeout()
-                .map(|timeout| timeout.max(soonest)),
-            stage,
-        );
+        self.arm_timer(self.next_timeout().map(|at| at.max(soonest)), stage);
+    }
+
+    fn next_timeout(&self) -> Option<Time> {
+        let courier = self.courier.deadline_us().map(Time::from_micros);
+        courier.into_iter().chain(self.dialer.next_timeout()).min()
     }
 
     /// The dialer, for calls that may start a handshake or take a ticket.

@@ -8,14 +8,41 @@ use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
 };
-use super::{Fault, LoadPlan, Owner, Refusal};
+use super::{Fault, LoadPlan, Origin, Owner, Refusal, UpdateId, UpdateOutcome};
 use crate::{Name, token};
+
+/// The bytes of a ping or a photo.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Contents {
+    Bytes(Bytes),
+    /// This many bytes of a load test's contents, which are made as they are sent.
+    Test(u64),
+}
+
+impl Contents {
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes.len() as u64,
+            Self::Test(size) => *size,
+        }
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        match self {
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Test(_) => 0,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The token was accepted. The owner is given in a load test.
     Welcomed(Option<Owner>),
-    Update(Vec<u8>),
+    /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order.
+    Update(Option<UpdateId>, Vec<u8>),
+    /// The token will soon expire.
+    TokenWanted,
     /// The photo is stored. The receipt has been checked.
     Confirmed(Name),
     Refused(Name, Refusal),
@@ -51,6 +78,10 @@ pub struct PhoneSession {
     pings: Pattern,
     updates: Pattern,
     stamp_us: u64,
+    /// The number that the backend will give the next ping, unless it is told another.
+    next_ping: u64,
+    /// The ID of the update that comes next.
+    update_id: Option<UpdateId>,
     probes: Probes,
     photos: Vec<Photo>,
 }
@@ -90,6 +121,8 @@ impl PhoneSession {
             pings: pattern(Flow::Ping),
             updates: pattern(Flow::Update),
             stamp_us: 0,
+            next_ping: 0,
+            update_id: None,
             probes: Probes {
                 outbox: Outbox::default(),
                 to_send: pattern(Flow::Probe),
@@ -104,16 +137,42 @@ impl PhoneSession {
         })
     }
 
-    /// A ping may be at most [`super::MAX_MESSAGE_BYTES`] long.
-    pub fn send_ping(&mut self, session: &mut Connection, ping: &[u8]) {
-        self.control.push_message(kind::PING, ping);
-        self.flush_messages(session);
+    /// Says that this phone marks its pings, answers updates and can renew its token.
+    pub fn introduce(&mut self, session: &mut Connection, origin: Origin) {
+        self.send_message(session, kind::ORIGIN, &origin.encode());
     }
 
-    pub fn send_test_ping(&mut self, session: &mut Connection, bytes: u32) {
-        self.control
-            .push_test_message(kind::TEST_PING, &mut self.pings, bytes);
+    pub fn send_token(&mut self, session: &mut Connection, token: &str) {
+        self.send_message(session, kind::TOKEN, token.as_bytes());
+    }
+
+    /// Returns the offset at which the answer ends, for comparing with [`Self::acknowledged`].
+    pub fn answer_update(&mut self, session: &mut Connection, outcome: UpdateOutcome) -> u64 {
+        self.send_message(session, kind::UPDATE_ANSWER, &[outcome as u8]);
+        self.control.end()
+    }
+
+    /// Returns the offset at which the ping ends, for comparing with [`Self::acknowledged`].
+    /// Outside a load test, a ping may be at most [`super::MAX_MESSAGE_BYTES`] long.
+    pub fn send_ping(&mut self, session: &mut Connection, number: u64, ping: &Contents) -> u64 {
+        let control = &mut self.control;
+        if std::mem::replace(&mut self.next_ping, number + 1) != number {
+            control.push_message(kind::PING_NUMBER, &number.to_be_bytes());
+        }
+        match ping {
+            Contents::Bytes(bytes) => control.push_message(kind::PING, bytes),
+            Contents::Test(size) => {
+                control.push_test_message(kind::TEST_PING, &mut self.pings, *size as u32)
+            }
+        }
         self.flush_messages(session);
+        self.control.end()
+    }
+
+    /// How much of the control stream has reached the backend. An event follows when more has.
+    pub fn acknowledged(&mut self, session: &mut Connection) -> u64 {
+        let outstanding = session.watch_delivery(CONTROL_STREAM);
+        outstanding.map_or(0, |outstanding| outstanding.start)
     }
 
     /// Returns the number that its [`Event::Echo`] will have.
@@ -129,16 +188,43 @@ impl PhoneSession {
         self.probes.sent - 1
     }
 
-    pub fn send_photo(&mut self, session: &mut Connection, delivery: Name, photo: Bytes) {
-        self.queue_photo(delivery, photo.len() as u64).push(photo);
+    /// Photos share no bandwidth: one is sent only when the earlier ones have nothing to send.
+    pub fn send_photo(&mut self, session: &mut Connection, delivery: Name, photo: &Contents) {
+        let size = photo.size();
+        let mut unsent = Outbox::default();
+        unsent.push(wire::photo_header(&delivery, size));
+        match photo {
+            Contents::Bytes(bytes) => unsent.push(bytes.clone()),
+            Contents::Test(_) => unsent.push_test(Pattern::of_photo(&self.driver, &delivery), size),
+        }
+        self.photos.reserve_exact(1);
+        self.photos.push(Photo {
+            delivery,
+            size,
+            stream: None,
+            unsent,
+            receipt: Vec::new(),
+        });
         self.flush(session);
     }
 
-    /// Its contents follow from the driver and `delivery`, and are made as they are sent.
-    pub fn send_test_photo(&mut self, session: &mut Connection, delivery: Name, size: u64) {
-        let contents = Pattern::of_photo(&self.driver, &delivery);
-        self.queue_photo(delivery, size).push_test(contents, size);
-        self.flush(session);
+    /// Abandons the delivery's photo, if this session carries it.
+    pub fn cancel_photo(&mut self, session: &mut Connection, delivery: &Name) {
+        let cancelled = self.photos.extract_if(.., |it| it.delivery == *delivery);
+        for stream in cancelled.filter_map(|photo| photo.stream) {
+            Refusal::Malformed.end_stream(session, stream);
+        }
+        self.photos.shrink_to_fit();
+    }
+
+    /// The bytes of photos that have never left. An event follows when some are acknowledged.
+    pub fn unsent_photo_bytes(&mut self, session: &mut Connection) -> u64 {
+        let unsent = |photo: &Photo| match photo.stream {
+            Some(stream) => (session.watch_delivery(stream))
+                .map_or(0, |outstanding| photo.unsent.end() - outstanding.end),
+            None => photo.unsent.end(),
+        };
+        self.photos.iter().map(unsent).sum()
     }
 
     /// The delivery and size of each photo that has neither a receipt nor a refusal.
@@ -148,9 +234,9 @@ impl PhoneSession {
             .map(|photo| (&photo.delivery, photo.size))
     }
 
-    /// The memory held by pings that wait for room in the stream.
-    pub fn queued_ping_bytes(&self) -> usize {
-        self.control.held_bytes()
+    /// Whether the control stream has taken all that was written to it.
+    pub fn has_room_for_pings(&self) -> bool {
+        self.control.is_empty()
     }
 
     /// Opens streams, and writes what is queued.
@@ -158,11 +244,13 @@ impl PhoneSession {
         if !self.flush_messages(session) {
             return;
         }
-        for photo in &mut self.photos {
-            if photo.stream.is_none() {
-                photo.stream = session.open(Dir::Bidi);
-                let Some(stream) = photo.stream else { break };
-                session.set_priority(stream, priority::PHOTO);
+        for (rank, photo) in self.photos.iter_mut().enumerate() {
+            let is_new = photo.stream.is_none();
+            photo.stream = photo.stream.or_else(|| session.open(Dir::Bidi));
+            let Some(stream) = photo.stream else { break };
+            let rank = i8::try_from(rank).unwrap_or(i8::MAX);
+            session.set_priority(stream, priority::PHOTO - rank);
+            if is_new {
                 session.mark_upload(stream);
                 photo.flush(session);
             }
@@ -193,20 +281,9 @@ impl PhoneSession {
         Ok(())
     }
 
-    fn queue_photo(&mut self, delivery: Name, size: u64) -> &mut Outbox {
-        let mut unsent = Outbox::default();
-        unsent.push(wire::photo_header(&delivery, size));
-        self.photos.reserve_exact(1);
-        &mut self
-            .photos
-            .push_mut(Photo {
-                delivery,
-                size,
-                stream: None,
-                unsent,
-                receipt: Vec::new(),
-            })
-            .unsent
+    fn send_message(&mut self, session: &mut Connection, kind: u8, body: &[u8]) {
+        self.control.push_message(kind, body);
+        self.flush_messages(session);
     }
 
     /// Says whether the control and probe streams are open.
@@ -241,7 +318,9 @@ impl PhoneSession {
                 match kind {
                     kind::WELCOME if bytes.is_empty() => emit(Event::Welcomed(None)),
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
-                    kind::UPDATE => emit(Event::Update(bytes.to_vec())),
+                    kind::UPDATE_ID => self.update_id = Some(UpdateId::decode(bytes)?),
+                    kind::UPDATE => emit(Event::Update(self.update_id.take(), bytes.to_vec())),
+                    kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {
                         if let Err(offset) = self.updates.check(bytes) {

@@ -1,0 +1,133 @@
+//! The updates that the application has not read, and the IDs of those that it has.
+//!
+//! The phone is the one place that sees every session, so it is what keeps an update from being
+//! read twice or out of order. Backends need to remember nothing.
+
+use std::collections::VecDeque;
+
+use super::Sessions;
+use super::link::Link;
+use crate::protocol::{UpdateId, UpdateOutcome};
+
+/// How many of the latest updates a phone can recognise when they come again.
+pub const REMEMBERED_UPDATES: usize = 1024;
+
+/// Past this, a session's control stream is left unread. A backend that waits for answers stops
+/// well before it.
+const MAX_SESSION_BYTES: usize = 512 * 1024;
+/// Past this, the oldest updates of sessions that have ended are dropped. Their senders have been
+/// told that their fate is unknown.
+const MAX_ORPHAN_BYTES: usize = 4 * 1024 * 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct Inbox {
+    unread: VecDeque<Update>,
+    /// The oldest is first.
+    read: VecDeque<UpdateId>,
+}
+
+#[derive(Debug)]
+struct Update {
+    /// `None` once its session has ended.
+    session: Option<u32>,
+    /// A backend that gives no ID wants no answer.
+    id: Option<UpdateId>,
+    bytes: Vec<u8>,
+}
+
+impl Inbox {
+    pub fn push(&mut self, session: u32, id: Option<UpdateId>, bytes: Vec<u8>) {
+        let session = Some(session);
+        self.unread.push_back(Update { session, id, bytes });
+    }
+
+    pub fn is_full(&self, session: u32) -> bool {
+        self.held_bytes(Some(session)) > MAX_SESSION_BYTES
+    }
+
+    pub fn has_from(&self, session: u32) -> bool {
+        self.held_bytes(Some(session)) > 0
+    }
+
+    /// Keeps the updates of a session that has ended, as far as there is room.
+    pub fn orphan(&mut self, session: u32) {
+        for update in &mut self.unread {
+            update.session.take_if(|from| *from == session);
+        }
+        let mut excess = self.held_bytes(None).saturating_sub(MAX_ORPHAN_BYTES);
+        // The first stays, because the application may be reading it.
+        let mut is_first = true;
+        self.unread.retain(|update| {
+            let stays = std::mem::take(&mut is_first) || update.session.is_some() || excess == 0;
+            if !stays {
+                excess = excess.saturating_sub(update.held_bytes());
+            }
+            stays
+        });
+    }
+
+    pub fn next(
+        &mut self,
+        sessions: &mut impl Sessions,
+        links: &mut [Link],
+    ) -> Option<(Option<UpdateId>, &[u8])> {
+        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
+            self.answer(sessions, links, outcome);
+        }
+        let next = self.unread.front()?;
+        Some((next.id, &next.bytes))
+    }
+
+    pub fn finish(&mut self, sessions: &mut impl Sessions, links: &mut [Link], was_read: bool) {
+        if !was_read {
+            return self.answer(sessions, links, UpdateOutcome::Unknown);
+        }
+        if let Some(id) = self.unread.front().and_then(|update| update.id) {
+            self.remember(id);
+        }
+        self.answer(sessions, links, UpdateOutcome::Read);
+    }
+
+    pub fn remember(&mut self, id: UpdateId) {
+        if self.read.len() == REMEMBERED_UPDATES {
+            self.read.pop_front();
+        }
+        self.read.push_back(id);
+    }
+
+    /// The outcome of an update that the application must not be shown.
+    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
+        let same_sender = self.read.iter().filter(|read| read.sender == id.sender);
+        let mut sequences = same_sender.map(|read| read.sequence);
+        let oldest = sequences.clone().next()?;
+        match sequences.find(|&sequence| sequence >= id.sequence)? {
+            sequence if sequence == id.sequence => Some(UpdateOutcome::Read),
+            // It is older than all that is remembered, so it may have been read.
+            sequence if sequence == oldest && self.read.len() == REMEMBERED_UPDATES => {
+                Some(UpdateOutcome::Unknown)
+            }
+            _ => Some(UpdateOutcome::Overtaken),
+        }
+    }
+
+    /// Removes the first update, and tells its backend.
+    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], outcome: UpdateOutcome) {
+        if let Some(update) = self.unread.pop_front()
+            && update.id.is_some()
+            && let Some(link) = (links.iter_mut()).find(|it| Some(it.session) == update.session)
+        {
+            link.answer_update(sessions, outcome);
+        }
+    }
+
+    fn held_bytes(&self, session: Option<u32>) -> usize {
+        let updates = self.unread.iter().filter(|it| it.session == session);
+        updates.map(Update::held_bytes).sum()
+    }
+}
+
+impl Update {
+    fn held_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}

@@ -1,0 +1,71 @@
+//! One of the phone's sessions, and what the phone knows of its health.
+
+use homing::quic::Connection;
+
+use super::Sessions;
+use crate::Name;
+use crate::protocol::{PhoneSession, UpdateOutcome};
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub session: u32,
+    pub protocol: PhoneSession,
+    pub is_welcomed: bool,
+    pub is_draining: bool,
+    pub is_silent: bool,
+    /// Updates were left in the stream, because the application had not read earlier ones.
+    pub has_unread: bool,
+    /// The number under which this session carries the latest probe, until that is echoed.
+    pub probe: Option<u32>,
+    /// Where the last answer to an update ends in the control stream.
+    answers_end: u64,
+}
+
+impl Link {
+    pub fn new(session: u32, protocol: PhoneSession) -> Self {
+        Self {
+            session,
+            protocol,
+            is_welcomed: false,
+            is_draining: false,
+            is_silent: false,
+            has_unread: false,
+            probe: None,
+            answers_end: 0,
+        }
+    }
+
+    pub fn act<R>(
+        &mut self,
+        sessions: &mut impl Sessions,
+        act: impl FnOnce(&mut PhoneSession, &mut Connection) -> R,
+    ) -> R {
+        sessions.with(self.session, |it| act(&mut self.protocol, it))
+    }
+
+    pub fn send_probe(&mut self, sessions: &mut impl Sessions) -> (u32, u32) {
+        let number = self.act(sessions, PhoneSession::send_probe);
+        self.probe = Some(number);
+        (self.session, number)
+    }
+
+    pub fn answer_update(&mut self, sessions: &mut impl Sessions, outcome: UpdateOutcome) {
+        self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, outcome));
+    }
+
+    pub fn carries(&self, delivery: &Name) -> bool {
+        (self.protocol.unconfirmed()).any(|(carried, _)| carried == delivery)
+    }
+
+    pub fn has_photos(&self) -> bool {
+        self.protocol.unconfirmed().len() > 0
+    }
+
+    /// Whether closing it would lose nothing that a newer session cannot do as well.
+    pub fn is_spent(&mut self, sessions: &mut impl Sessions) -> bool {
+        !self.has_photos()
+            && self.probe.is_none()
+            && (self.is_silent
+                || self.act(sessions, PhoneSession::acknowledged) >= self.answers_end)
+    }
+}

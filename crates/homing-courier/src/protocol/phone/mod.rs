@@ -1,0 +1,345 @@
+//! The phone's application above its sessions: it carries pings, probes and photos from one to the
+//! next, until a backend has them.
+
+mod inbox;
+mod link;
+mod photos;
+mod pings;
+
+use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber};
+use smallvec::SmallVec;
+
+use self::inbox::Inbox;
+pub use self::inbox::REMEMBERED_UPDATES;
+use self::link::Link;
+use self::photos::Photos;
+pub use self::photos::{Persistence, Photo};
+use self::pings::Pings;
+use super::{
+    CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, Refusal, UpdateId,
+};
+use crate::Name;
+
+/// Lends a [`Phone`] the connections of the sessions that it holds.
+pub trait Sessions {
+    fn with<R>(&mut self, session: u32, act: impl FnOnce(&mut Connection) -> R) -> R;
+}
+
+impl Sessions for Dialer {
+    fn with<R>(&mut self, session: u32, act: impl FnOnce(&mut Connection) -> R) -> R {
+        let connection = self.session_mut(SessionNumber(session));
+        act(connection.expect("a session is released only after the phone has let go of it"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum PhoneEvent {
+    /// An event that concerns one session alone, such as its welcome or its backend's wish for a
+    /// fresh token.
+    Session(u32, Event),
+    /// An update has come on this session. [`Phone::next_update`] gives it in its turn.
+    UpdateArrived(u32),
+    /// A backend has the ping with this number, and no earlier one is still waiting.
+    PingDelivered(u64),
+    /// Too many pings were waiting, and this one was the oldest.
+    PingDropped(u64),
+    /// The latest probe has had no echo, and was sent again under a new session and number.
+    ProbeResent(u32, u32),
+    PhotoBegan {
+        delivery: Name,
+        /// A silent session is still carrying it too.
+        is_copy: bool,
+    },
+    /// The only session that carried this photo has closed.
+    PhotoCutOff(Name),
+    /// The photo has its receipt, or will not be sent again.
+    PhotoDone(Photo, Result<(), Refusal>),
+    /// This session's backend broke the protocol. Close it with the fault's code.
+    Broken(u32, Fault),
+    /// The phone has let go of this session. Release it, which closes it if it is open.
+    Ended(u32, End),
+}
+
+/// Why the phone has let go of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Closed,
+    /// Its backend asked the phone to move, and it has nothing left to do.
+    Drained,
+    /// It fell silent, a newer one took its place, and it has nothing left to do.
+    Left,
+}
+
+/// The courier application on a phone, without I/O.
+///
+/// Call [`open`](Self::open) for each session that the dialer announces, and pass on its events.
+/// After any calls, and at [`deadline_us`](Self::deadline_us), call [`advance`](Self::advance) and
+/// act on what it returns.
+///
+/// New work goes on the newest session. An older one keeps the photos that it has begun, and they
+/// are sent on the newest as well only if it falls silent.
+#[derive(Debug)]
+pub struct Phone {
+    instance: u64,
+    sessions_opened: u32,
+    /// The oldest is first.
+    links: SmallVec<[Link; 1]>,
+    pings: Pings,
+    photos: Photos,
+    awaits_echo: bool,
+    /// A phone under a load test never needs one.
+    inbox: Option<Box<Inbox>>,
+    events: Vec<PhoneEvent>,
+}
+
+impl Phone {
+    /// `instance` must be random, and new each time the application starts.
+    pub fn new(instance: u64) -> Self {
+        Self {
+            instance,
+            sessions_opened: 0,
+            links: SmallVec::new(),
+            pings: Pings::default(),
+            photos: Photos::default(),
+            awaits_echo: false,
+            inbox: None,
+            events: Vec::new(),
+        }
+    }
+
+    /// Greets the backend of a session that has just connected. It fails on a malformed token.
+    pub fn open(
+        &mut self,
+        sessions: &mut impl Sessions,
+        session: u32,
+        token: &str,
+        plan: Option<&LoadPlan>,
+    ) -> Result<(), Fault> {
+        let mut protocol = PhoneSession::new(token, plan)?;
+        let origin = Origin {
+            instance: self.instance,
+            session: self.sessions_opened,
+        };
+        self.sessions_opened = self.sessions_opened.wrapping_add(1);
+        sessions.with(session, |connection| protocol.introduce(connection, origin));
+        self.links.push(Link::new(session, protocol));
+        self.photos.resume();
+        Ok(())
+    }
+
+    pub fn handle_event(
+        &mut self,
+        sessions: &mut impl Sessions,
+        session: u32,
+        event: Transport,
+        now_us: u64,
+    ) {
+        let Some(index) = self.links.iter().position(|link| link.session == session) else {
+            return;
+        };
+        let link = &mut self.links[index];
+        match event {
+            Transport::Draining => link.is_draining = true,
+            Transport::Silent => link.is_silent = true,
+            Transport::Heard => link.is_silent = false,
+            Transport::Readable(CONTROL_STREAM)
+                if (self.inbox.as_ref()).is_some_and(|inbox| inbox.is_full(session)) =>
+            {
+                link.has_unread = true
+            }
+            Transport::Closed => {
+                _ = self.feed(sessions, index, Transport::Readable(CONTROL_STREAM), now_us);
+                self.let_go(index, End::Closed);
+            }
+            _ => {
+                if let Err(fault) = self.feed(sessions, index, event, now_us) {
+                    self.events.push(PhoneEvent::Broken(session, fault));
+                }
+            }
+        }
+    }
+
+    /// Does whatever has become possible, and returns the events since the last call.
+    pub fn advance(&mut self, sessions: &mut impl Sessions, now_us: u64) -> Vec<PhoneEvent> {
+        self.read_held_updates(sessions, now_us);
+        if let Some(newest) = self.links.last_mut() {
+            self.pings.advance(sessions, newest, &mut self.events);
+            self.repeat_probe(sessions);
+        }
+        (self.photos).advance(sessions, &mut self.links, now_us, &mut self.events);
+        self.let_go_of_spent(sessions);
+        std::mem::take(&mut self.events)
+    }
+
+    /// When to call [`Self::advance`], if nothing else happens first.
+    pub fn deadline_us(&self) -> Option<u64> {
+        self.photos.paused_until_us()
+    }
+
+    /// Queues a ping, and returns its number. Numbers count from 0.
+    pub fn send_ping(&mut self, ping: Contents) -> u64 {
+        self.pings.push(ping, &mut self.events)
+    }
+
+    /// Queues a photo behind those that are waiting.
+    pub fn send_photo(&mut self, photo: Photo) {
+        self.photos.push(photo);
+    }
+
+    /// Stops sending the photo with this ticket. It may have been stored already.
+    pub fn cancel_photo(&mut self, sessions: &mut impl Sessions, ticket: u64) {
+        self.photos.cancel(sessions, &mut self.links, ticket);
+    }
+
+    /// Sends a probe on the newest session that has been welcomed, if there is one. Returns that
+    /// session, and the number that the probe's [`Event::Echo`] will have.
+    pub fn send_probe(&mut self, sessions: &mut impl Sessions) -> Option<(u32, u32)> {
+        let index = self.links.iter().rposition(|link| link.is_welcomed)?;
+        self.forget_probe();
+        self.awaits_echo = true;
+        Some(self.links[index].send_probe(sessions))
+    }
+
+    /// Shows a fresh token of the same driver on every open session.
+    pub fn renew_token(&mut self, sessions: &mut impl Sessions, token: &str) {
+        for link in &mut self.links {
+            link.act(sessions, |protocol, it| protocol.send_token(it, token));
+        }
+    }
+
+    /// The update for the application to read next. It stays the next until [`Self::finish_update`].
+    /// Repeats and latecomers are answered here, and never returned.
+    pub fn next_update(
+        &mut self,
+        sessions: &mut impl Sessions,
+    ) -> Option<(Option<UpdateId>, &[u8])> {
+        self.inbox.as_mut()?.next(sessions, &mut self.links)
+    }
+
+    /// The application has read the next update, or has thrown it away.
+    pub fn finish_update(&mut self, sessions: &mut impl Sessions, was_read: bool) {
+        if let Some(inbox) = &mut self.inbox {
+            inbox.finish(sessions, &mut self.links, was_read);
+        }
+    }
+
+    /// Counts an update as read, because an earlier run of the application read it.
+    pub fn remember_update(&mut self, id: UpdateId) {
+        self.inbox.get_or_insert_default().remember(id);
+    }
+
+    /// Whether a probe waits for its echo, or a photo for its receipt.
+    pub fn awaits_answer(&self) -> bool {
+        self.awaits_echo || !self.photos.is_empty()
+    }
+
+    /// Whether some session is carrying a photo.
+    pub fn is_uploading(&self) -> bool {
+        self.links.iter().any(Link::has_photos)
+    }
+
+    /// Whether some session is carrying the photo with this ticket.
+    pub fn is_sending(&self, ticket: u64) -> bool {
+        self.photos.is_carried(&self.links, ticket)
+    }
+
+    fn feed(
+        &mut self,
+        sessions: &mut impl Sessions,
+        index: usize,
+        event: Transport,
+        now_us: u64,
+    ) -> Result<(), Fault> {
+        let mut events = SmallVec::<[Event; 2]>::new();
+        let outcome = self.links[index].act(sessions, |protocol, connection| {
+            protocol.handle_event(connection, event, |event| events.push(event))
+        });
+        for event in events {
+            self.take(sessions, index, event, now_us);
+        }
+        outcome
+    }
+
+    fn take(&mut self, sessions: &mut impl Sessions, index: usize, event: Event, now_us: u64) {
+        let link = &mut self.links[index];
+        let session = link.session;
+        let (delivery, outcome) = match event {
+            Event::Confirmed(delivery) => (delivery, Ok(())),
+            Event::Refused(delivery, refusal) => (delivery, Err(refusal)),
+            Event::Update(id, update) => {
+                self.inbox.get_or_insert_default().push(session, id, update);
+                return self.events.push(PhoneEvent::UpdateArrived(session));
+            }
+            event => {
+                link.is_welcomed |= matches!(event, Event::Welcomed(_));
+                if matches!(event, Event::Echo { number, .. } if link.probe == Some(number)) {
+                    self.forget_probe();
+                }
+                return self.events.push(PhoneEvent::Session(session, event));
+            }
+        };
+        let (links, luck) = (&mut self.links, self.instance ^ now_us);
+        if let Some(photo) = (self.photos).answer(sessions, links, &delivery, outcome, now_us, luck)
+        {
+            self.events.push(PhoneEvent::PhotoDone(photo, outcome));
+        }
+    }
+
+    fn let_go(&mut self, index: usize, end: End) {
+        let link = self.links.remove(index);
+        self.links.shrink_to_fit();
+        if let Some(inbox) = &mut self.inbox {
+            inbox.orphan(link.session);
+        }
+        self.events.push(PhoneEvent::Ended(link.session, end));
+        for (delivery, _) in link.protocol.unconfirmed() {
+            if !self.links.iter().any(|other| other.carries(delivery)) {
+                self.events.push(PhoneEvent::PhotoCutOff(delivery.clone()));
+            }
+        }
+    }
+
+    /// Reads the control streams that were left alone while the application was behind.
+    fn read_held_updates(&mut self, sessions: &mut impl Sessions, now_us: u64) {
+        for index in 0..self.links.len() {
+            let link = &mut self.links[index];
+            if std::mem::take(&mut link.has_unread) {
+                let (session, event) = (link.session, Transport::Readable(CONTROL_STREAM));
+                self.handle_event(sessions, session, event, now_us);
+            }
+        }
+    }
+
+    fn repeat_probe(&mut self, sessions: &mut impl Sessions) {
+        if self.awaits_echo
+            && let [older @ .., newest] = &mut self.links[..]
+            && newest.probe.is_none()
+            && (older.iter()).all(|link| link.probe.is_none() || link.is_silent)
+        {
+            let (session, number) = newest.send_probe(sessions);
+            self.events.push(PhoneEvent::ProbeResent(session, number));
+        }
+    }
+
+    fn forget_probe(&mut self) {
+        self.awaits_echo = false;
+        self.links.iter_mut().for_each(|link| link.probe = None);
+    }
+
+    /// An older session is kept until the newest has been welcomed, since that may yet fail.
+    fn let_go_of_spent(&mut self, sessions: &mut impl Sessions) {
+        while let [older @ .., newest] = &mut self.links[..]
+            && newest.is_welcomed
+            && let Some(index) = older.iter_mut().position(|link| {
+                let holds = |inbox: &Inbox| link.is_draining && inbox.has_from(link.session);
+                !self.inbox.as_deref().is_some_and(holds) && link.is_spent(sessions)
+            })
+        {
+            let end = match older[index].is_draining {
+                true => End::Drained,
+                false => End::Left,
+            };
+            self.let_go(index, end);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The photos that have no receipt. They go one after another, oldest first, so that each receipt
+//! comes as early as the link allows and a session's end cuts off only one.
+
+use std::collections::VecDeque;
+
+use super::link::Link;
+use super::{PhoneEvent, Sessions};
+use crate::Name;
+use crate::protocol::pattern::mix;
+use crate::protocol::{Contents, Refusal};
+
+/// The next photo begins when no more than this is left to send, so that the link never idles.
+const LEAD_BYTES: u64 = 16 * 1024;
+/// How many photos may wait for their receipts at once.
+const MAX_UNCONFIRMED: usize = 16;
+
+/// The pause after a store's first failure. It doubles with each further one.
+const FIRST_PAUSE_US: u64 = 500_000;
+const LONGEST_PAUSE_US: u64 = 60_000_000;
+/// A [`Persistence::Brief`] photo is given up at this many failures, after about seven seconds.
+const BRIEF_TRIES: u32 = 5;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Photo {
+    /// The caller's own name for this upload, since a delivery may be queued twice.
+    pub ticket: u64,
+    pub delivery: Name,
+    pub contents: Contents,
+    pub persistence: Persistence,
+}
+
+/// How long a photo is tried while the backend's store fails or is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Persistence {
+    /// A few times, because a caller is waiting for the outcome.
+    Brief,
+    UntilStored,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Photos {
+    /// Each has a count of the times that a store has failed it. An answer names only a delivery,
+    /// so of two photos for one delivery, only the first is ever on a session.
+    waiting: VecDeque<(Photo, u32)>,
+    paused_until_us: Option<u64>,
+}
+
+impl Photos {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn push(&mut self, photo: Photo) {
+        self.waiting.push_back((photo, 0));
+    }
+
+    pub fn paused_until_us(&self) -> Option<u64> {
+        self.paused_until_us
+    }
+
+    /// Ends a pause, because a new session may have a backend whose store works.
+    pub fn resume(&mut self) {
+        self.paused_until_us = None;
+    }
+
+    pub fn is_carried(&self, links: &[Link], ticket: u64) -> bool {
+        let mut waiting = self.waiting.iter().take(MAX_UNCONFIRMED).enumerate();
+        waiting.any(|(index, (photo, _))| {
+            photo.ticket == ticket
+                && self.position(&photo.delivery) == Some(index)
+                && links.iter().any(|link| link.carries(&photo.delivery))
+        })
+    }
+
+    /// Begins on the newest session each photo whose turn has come.
+    pub fn advance(
+        &mut self,
+        sessions: &mut impl Sessions,
+        links: &mut [Link],
+        now_us: u64,
+        events: &mut Vec<PhoneEvent>,
+    ) {
+        self.paused_until_us.take_if(|until_us| *until_us <= now_us);
+        let [older @ .., newest] = links else { return };
+        // What began there would probably have to begin again.
+        if newest.is_draining || newest.is_silent || self.paused_until_us.is_some() {
+            return;
+        }
+        for (photo, _) in self.waiting.iter().take(MAX_UNCONFIRMED) {
+            let delivery = &photo.delivery;
+            let is_moving = |link: &Link| !link.is_silent && link.carries(delivery);
+            if is_moving(newest) || older.iter().any(is_moving) {
+                continue;
+            }
+            let moving = older.iter_mut().chain([&mut *newest]);
+            let unsent: u64 = (moving.filter(|link| !link.is_silent))
+                .map(|link| link.act(sessions, |protocol, it| protocol.unsent_photo_bytes(it)))
+                .sum();
+            if unsent > LEAD_BYTES {
+                return;
+            }
+            newest.act(sessions, |protocol, connection| {
+                protocol.send_photo(connection, delivery.clone(), &photo.contents)
+            });
+            events.push(PhoneEvent::PhotoBegan {
+                delivery: delivery.clone(),
+                is_copy: older.iter().any(|link| link.carries(delivery)),
+            });
+        }
+    }
+
+    /// Takes a session's receipt or refusal. Returns the photo, unless it will be tried again.
+    /// `luck` spreads the retries of phones whose store failed at the same moment.
+    pub fn answer(
+        &mut self,
+        sessions: &mut impl Sessions,
+        links: &mut [Link],
+        delivery: &Name,
+        outcome: Result<(), Refusal>,
+        now_us: u64,
+        luck: u64,
+    ) -> Option<Photo> {
+        let index = self.position(delivery)?;
+        let (photo, failures) = &mut self.waiting[index];
+        if let Err(Refusal::StoreFailed | Refusal::DiskFull) = outcome {
+            let pause_us = LONGEST_PAUSE_US.min(FIRST_PAUSE_US << (*failures).min(16));
+            *failures = failures.saturating_add(1);
+            if photo.persistence == Persistence::UntilStored || *failures < BRIEF_TRIES {
+                let until_us = now_us + pause_us * 3 / 4 + mix(luck) % (pause_us / 2);
+                self.paused_until_us = self.paused_until_us.max(Some(until_us));
+                return None;
+            }
+        }
+        self.remove(sessions, links, index)
+    }
+
+    pub fn cancel(&mut self, sessions: &mut impl Sessions, links: &mut [Link], ticket: u64) {
+        if let Some(index) = self.waiting.iter().position(|(it, _)| it.ticket == ticket) {
+            self.remove(sessions, links, index);
+        }
+    }
+
+    fn position(&self, delivery: &Name) -> Option<usize> {
+        (self.waiting.iter()).position(|(photo, _)| photo.delivery == *delivery)
+    }
+
+    fn remove(
+        &mut self,
+        sessions: &mut impl Sessions,
+        links: &mut [Link],
+        index: usize,
+    ) -> Option<Photo> {
+        let is_first = self.position(&self.waiting[index].0.delivery) == Some(index);
+        let (photo, _) = self.waiting.remove(index)?;
+        for link in links.iter_mut().filter(|_| is_first) {
+            link.act(sessions, |protocol, connection| {
+                protocol.cancel_photo(connection, &photo.delivery)
+            });
+        }
+        if self.waiting.is_empty() {
+            *self = Self::default();
+        }
+        Some(photo)
+    }
+}

@@ -1,0 +1,268 @@
+//! The phone's work across drains, deaths and second sessions, on a virtual clock.
+
+mod world;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use homing::quic::Time;
+use homing_courier::protocol::{Contents, End, Event, Persistence, PhoneEvent, REMEMBERED_UPDATES};
+use homing_courier::{Fault, Refusal, UpdateError, UpdateId, UpdateOutcome};
+
+use self::world::{BACKENDS, ONE_WAY, World, token};
+
+fn id(sequence: u64) -> UpdateId {
+    UpdateId {
+        sender: 7,
+        sequence,
+    }
+}
+
+fn ping(number: u64) -> Contents {
+    Contents::Bytes(number.to_be_bytes().to_vec().into())
+}
+
+fn connected(seed: u64) -> World {
+    let mut world = World::new(seed);
+    world.run(1000);
+    world
+}
+
+fn is_start(event: &PhoneEvent) -> bool {
+    matches!(event, PhoneEvent::PhotoBegan { .. })
+}
+
+/// Makes one random fault, or ends one.
+fn disturb(world: &mut World) {
+    let owner = world.owner().unwrap_or(0);
+    let spell = Duration::from_millis(world.dice.below(5000));
+    match world.dice.below(6) {
+        0 => world.kill(owner),
+        1 => world.drain(owner, spell),
+        2 => world.backends[owner].paused_until = world.now + spell,
+        3 => world.backends[owner].store_fails ^= true,
+        4 => world.loss_percent = [0, 5, 20, 100][world.dice.below(4) as usize],
+        _ => world.is_reading ^= true,
+    }
+}
+
+/// A dispatcher that sends each update through any backend, again and again, until it has an outcome.
+fn repeat_updates(world: &mut World, sent: u64) {
+    let answered: BTreeSet<_> = world.seen.outcomes.iter().map(|it| it.0.sequence).collect();
+    for sequence in (0..sent).filter(|sequence| !answered.contains(sequence)) {
+        let backend = world.dice.below(BACKENDS as u64) as usize;
+        _ = world.send_update(backend, id(sequence));
+    }
+}
+
+#[test]
+fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
+    let seeds = std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let (mut copies, mut overtaken, mut repeated_pings) = (0, 0, 0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        let (mut pings, mut photos, mut updates) = (0, 0, 0);
+        for _ in 0..300 {
+            match world.dice.below(20) {
+                0 => disturb(&mut world),
+                1 => {
+                    let size = world.dice.below(200_000) as usize;
+                    world.send_photo(photos, size, Persistence::UntilStored);
+                    photos += 1;
+                }
+                2..6 => pings = world.phone.send_ping(ping(pings)) + 1,
+                6..10 => {
+                    _ = world.send_update(world.owner().unwrap_or(0), id(updates));
+                    updates += 1;
+                }
+                10 => repeat_updates(&mut world, updates),
+                11 => _ = world.phone.send_probe(&mut world.dialer),
+                _ => {}
+            }
+            world.run(100);
+        }
+        (world.loss_percent, world.is_reading) = (0, true);
+        (world.backends.iter_mut()).for_each(|backend| backend.store_fails = false);
+        // A phone that sends nothing cannot notice a backend that has vanished.
+        for _ in 0..90 {
+            pings = world.phone.send_ping(ping(pings)) + 1;
+            repeat_updates(&mut world, updates);
+            world.run(1000);
+        }
+
+        assert!(!world.phone.awaits_answer() && world.seen.faults.is_empty());
+        let mut receipts: Vec<_> = world.outcomes().iter().map(|it| (it.0, it.1)).collect();
+        receipts.sort_by_key(|(ticket, _)| *ticket);
+        assert!(receipts.into_iter().eq((0..photos).map(|it| (it, Ok(())))));
+
+        let seen = &world.seen;
+        let is_its_own = |(mark, ping): &(homing_courier::Mark, std::sync::Arc<[u8]>)| {
+            mark.instance == seed && **ping == mark.sequence.to_be_bytes()
+        };
+        assert!(seen.pings.iter().all(is_its_own));
+        let marks: BTreeSet<_> = seen.pings.iter().map(|(mark, _)| mark.sequence).collect();
+        assert!(marks.into_iter().eq(0..pings));
+
+        assert!(seen.read_updates.is_sorted_by(|a, b| a < b));
+        for sequence in 0..updates {
+            let expected = match seen.read_updates.contains(&sequence.to_be_bytes().to_vec()) {
+                true => UpdateOutcome::Read,
+                false => UpdateOutcome::Overtaken,
+            };
+            let mut told = seen.outcomes.iter().filter(|it| it.0 == id(sequence));
+            assert!(told.clone().count() > 0, "update {sequence}");
+            assert!(told.all(|it| it.1 == expected), "update {sequence}");
+        }
+        let sessions = world.count(|it| matches!(it, PhoneEvent::Ended(..))) + 1;
+        let welcomes = world.count(|it| matches!(it, PhoneEvent::Session(_, Event::Welcomed(_))));
+        assert!(welcomes <= sessions, "an old session was never closed");
+
+        copies += world.count(|it| matches!(it, PhoneEvent::PhotoBegan { is_copy: true, .. }));
+        overtaken += updates as usize - seen.read_updates.len();
+        repeated_pings += seen.pings.len() - pings as usize;
+    }
+    assert!(copies > 0 && overtaken > 0 && repeated_pings > 0);
+}
+
+#[test]
+fn a_backlog_gets_its_receipts_one_by_one_as_fast_as_one_large_photo_would_go() {
+    let finish = |count, size| {
+        let mut world = connected(1);
+        (0..count).for_each(|delivery| world.send_photo(delivery, size, Persistence::Brief));
+        let began = world.now;
+        world.run(15_000);
+        let outcomes = world.outcomes();
+        assert!(outcomes.iter().map(|it| it.0).eq(0..count));
+        outcomes.iter().map(|it| it.2 - began).collect::<Vec<_>>()
+    };
+    let (backlog, whole) = (finish(20, 250_000), finish(1, 5_000_000)[0]);
+    println!("receipts after {backlog:?}; one photo of their size after {whole:?}");
+    assert!(backlog[19] < whole.mul_f64(1.02));
+    for (count, took) in (1..).zip(backlog) {
+        assert!(took < whole * count / 20 + 12 * ONE_WAY, "photo {count}");
+    }
+}
+
+#[test]
+fn a_drain_on_a_slow_link_restarts_only_the_photo_that_it_cuts_off() {
+    for (grace_s, starts) in [(1, 21), (10, 20)] {
+        let mut world = connected(2);
+        world.uplink_bits_per_s = 500_000;
+        (0..20).for_each(|delivery| world.send_photo(delivery, 250_000, Persistence::Brief));
+        world.run(10_000);
+        world.drain(0, Duration::from_secs(grace_s));
+        world.run(100_000);
+        assert!(world.outcomes().iter().map(|it| it.0).eq(0..20));
+        assert_eq!(world.count(is_start), starts);
+    }
+}
+
+#[test]
+fn work_goes_round_a_silent_backend_and_its_session_is_then_closed() {
+    let mut world = connected(3);
+    world.backends[0].paused_until = world.now + Duration::from_secs(6);
+    world.phone.send_ping(ping(0));
+    world.phone.send_probe(&mut world.dialer);
+    world.send_photo(0, 100_000, Persistence::Brief);
+    world.run(3000);
+    assert_eq!(world.count(|it| *it == PhoneEvent::PingDelivered(0)), 1);
+    assert!(!world.phone.awaits_answer());
+    assert_eq!(world.count(|it| *it == PhoneEvent::Ended(0, End::Left)), 1);
+
+    // The first backend wakes and reads the ping too, under the same mark.
+    world.run(4000);
+    assert_eq!(world.seen.pings.len(), 2);
+    assert_eq!(world.seen.pings[0], world.seen.pings[1]);
+}
+
+#[test]
+fn a_photo_on_a_silent_session_goes_on_when_its_backend_wakes() {
+    let mut world = connected(4);
+    world.send_photo(0, 5_000_000, Persistence::Brief);
+    world.run(8000);
+    world.backends[0].paused_until = world.now + Duration::from_secs(3);
+    // A copy would need more than eight seconds.
+    world.run(7000);
+    assert_eq!(world.count(is_start), 2);
+    assert_eq!(world.outcomes().len(), 1);
+    assert!(!world.phone.is_uploading());
+}
+
+#[test]
+fn a_failing_store_is_tried_ever_more_rarely_and_another_backend_at_once() {
+    let mut world = connected(5);
+    world.backends[0].store_fails = true;
+    world.send_photo(0, 1000, Persistence::Brief);
+    world.run(12_000);
+    assert_eq!(world.outcomes()[0].1, Err(Refusal::StoreFailed));
+    assert_eq!(world.count(is_start), 5);
+
+    world.send_photo(1, 1000, Persistence::UntilStored);
+    world.run(150_000);
+    assert!((13..=15).contains(&world.count(is_start)));
+    world.drain(0, Duration::from_secs(10));
+    world.run(1000);
+    assert_eq!(world.outcomes()[1].1, Ok(()));
+}
+
+#[test]
+fn a_session_ends_with_its_token_unless_the_same_driver_shows_a_fresh_one() {
+    let mut world = World::new(6);
+    world.token = token("ann", 20);
+    world.run(11_000);
+    let is_request = |it: &PhoneEvent| *it == PhoneEvent::Session(0, Event::TokenWanted);
+    assert_eq!(world.count(is_request), 1);
+    for fresh in [token("ann", 40), token("bob", 99), token("ann", 99) + "x"] {
+        world.phone.renew_token(&mut world.dialer, &fresh);
+    }
+    world.run(28_999);
+    assert_eq!(world.seen.faults, []);
+    assert_eq!(world.now, Time::from_micros(39_999_000));
+    world.run(1);
+    assert_eq!(world.seen.faults, [Fault::ExpiredToken]);
+}
+
+#[test]
+fn updates_for_a_phone_that_is_gone_are_never_called_read_and_soon_refused() {
+    let mut world = connected(7);
+    world.loss_percent = 100;
+    assert_eq!(world.send_update(0, id(0)), Ok(()));
+    world.run(10_000);
+    assert_eq!(world.send_update(0, id(1)), Err(UpdateError::Backlog));
+    assert_eq!(world.seen.outcomes, []);
+}
+
+#[test]
+fn an_update_too_old_to_be_remembered_is_not_read_again_and_senders_are_independent() {
+    let mut world = connected(8);
+    let last = REMEMBERED_UPDATES as u64;
+    for sequence in 0..=last {
+        world.send_update(0, id(sequence)).unwrap();
+        world.run(2);
+    }
+    let other = UpdateId {
+        sender: 8,
+        sequence: 0,
+    };
+    for again in [id(0), id(1), other] {
+        world.send_update(0, again).unwrap();
+    }
+    world.run(1000);
+    let outcomes = world.seen.outcomes.iter().skip(REMEMBERED_UPDATES + 1);
+    let outcomes: Vec<_> = outcomes.map(|it| it.1).collect();
+    use UpdateOutcome::{Read, Unknown};
+    assert_eq!(outcomes, [Unknown, Read, Read]);
+    assert_eq!(world.seen.read_updates.len(), REMEMBERED_UPDATES + 2);
+}
+
+#[test]
+fn pings_without_coverage_are_bounded_and_the_gap_shows_in_their_marks() {
+    let mut world = World::new(9);
+    (0..1500).for_each(|number| _ = world.phone.send_ping(ping(number)));
+    world.run(2000);
+    let marks = world.seen.pings.iter().map(|(mark, _)| mark.sequence);
+    assert!(marks.eq(476..1500));
+    let is_drop = |it: &PhoneEvent| matches!(it, PhoneEvent::PingDropped(_));
+    assert_eq!(world.count(is_drop), 476);
+}

@@ -1,0 +1,391 @@
+//! One phone and a few backends on a virtual clock, joined by a link of limited speed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing::quic::dialer::{DialerEvent, SessionNumber};
+use homing::quic::{
+    Connection, Dialer, Ecn, Event as Transport, Listener, LocalIssuer, MAX_DATAGRAM, Route,
+    ServerConfig, SessionId, StreamId, Time,
+};
+use homing::rustls::pki_types::PrivateKeyDer;
+use homing_courier::protocol::{
+    BackendSession, Contents, Desk, Persistence, Phone, PhoneEvent, Photo, Report, test_photo,
+};
+use homing_courier::{
+    ALPN, Config, Fault, Mark, Name, Refusal, TokenKey, UpdateError, UpdateId, UpdateOutcome,
+};
+
+pub const BACKENDS: usize = 3;
+pub const ONE_WAY: Duration = Duration::from_millis(30);
+const STEP: Duration = Duration::from_millis(1);
+/// The uplink drops what would wait longer than this.
+const QUEUE: Duration = Duration::from_millis(300);
+const FLEET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 443);
+
+pub struct World {
+    pub now: Time,
+    pub dice: Dice,
+    pub phone: Phone,
+    pub dialer: Dialer,
+    pub token: String,
+    pub backends: Vec<Backend>,
+    pub uplink_bits_per_s: u64,
+    pub loss_percent: u64,
+    pub is_reading: bool,
+    pub seen: Seen,
+    server: ServerConfig,
+    uplink_free_at: Time,
+    /// Each datagram with its time of arrival and the phone's port.
+    up: VecDeque<(Time, u32, Vec<u8>)>,
+    down: VecDeque<(Time, u32, Vec<u8>)>,
+}
+
+/// What the applications at both ends have been told.
+#[derive(Default)]
+pub struct Seen {
+    pub events: Vec<(Time, PhoneEvent)>,
+    pub read_updates: Vec<Vec<u8>>,
+    pub outcomes: Vec<(UpdateId, UpdateOutcome)>,
+    pub pings: Vec<(Mark, Arc<[u8]>)>,
+    pub stored: BTreeMap<Name, Vec<u8>>,
+    pub faults: Vec<Fault>,
+}
+
+pub struct Backend {
+    listener: Listener<LocalIssuer>,
+    sessions: BTreeMap<u32, Served>,
+    pub paused_until: Time,
+    pub store_fails: bool,
+    stops_at: Option<Time>,
+    inbox: Vec<(u32, Vec<u8>)>,
+}
+
+struct Served {
+    protocol: BackendSession,
+    photos: Photos,
+    unanswered: VecDeque<UpdateId>,
+}
+
+#[derive(Default)]
+struct Photos {
+    partial: BTreeMap<StreamId, (Name, Vec<u8>)>,
+    whole: Vec<StreamId>,
+}
+
+pub struct Dice(pub u64);
+
+impl Dice {
+    pub fn below(&mut self, bound: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+        (self.0 >> 33) % bound
+    }
+}
+
+fn config() -> Config {
+    Config::new(TokenKey::new(&[1; 32]))
+}
+
+pub fn token(driver: &str, expiry_s: u64) -> String {
+    config().token_keys[0].sign(&driver.parse().unwrap(), expiry_s)
+}
+
+pub fn photo(delivery: u64, size: usize) -> Vec<u8> {
+    test_photo(&Name::from(0), &delivery.into(), size)
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        // Its signatures have one length, so a seed always gives the same run.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+        let names = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+        let chain = vec![names.self_signed(&key).unwrap().der().clone()];
+        let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+        let server = homing::tls::server_config(chain.clone(), key, ALPN).unwrap();
+        let server = ServerConfig::new(server.tls);
+        let client = homing::tls::client_config(FLEET, "localhost", chain, ALPN).unwrap();
+        let mut dialer = Dialer::new(Arc::new(client), [seed as u8; 32]);
+        dialer.migrate(Time::ZERO, 0);
+        dialer.dial(Time::ZERO);
+        let mut dice = Dice(seed);
+        Self {
+            now: Time::ZERO,
+            phone: Phone::new(seed),
+            dialer,
+            token: token("ann", u64::MAX),
+            backends: (0..BACKENDS)
+                .map(|_| Backend::new(Time::ZERO, &server, &mut dice))
+                .collect(),
+            uplink_bits_per_s: 5_000_000,
+            loss_percent: 0,
+            is_reading: true,
+            seen: Seen::default(),
+            server,
+            dice,
+            uplink_free_at: Time::ZERO,
+            up: VecDeque::new(),
+            down: VecDeque::new(),
+        }
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    pub fn send_photo(&mut self, delivery: u64, size: usize, persistence: Persistence) {
+        self.phone.send_photo(Photo {
+            ticket: delivery,
+            delivery: delivery.into(),
+            contents: Contents::Bytes(photo(delivery, size).into()),
+            persistence,
+        });
+    }
+
+    /// The photos that have an outcome, by ticket, with its time.
+    pub fn outcomes(&self) -> Vec<(u64, Result<(), Refusal>, Time)> {
+        let outcome = |(at, event): &(Time, PhoneEvent)| match event {
+            PhoneEvent::PhotoDone(photo, outcome) => Some((photo.ticket, *outcome, *at)),
+            _ => None,
+        };
+        self.seen.events.iter().filter_map(outcome).collect()
+    }
+
+    pub fn count(&self, counts: impl Fn(&PhoneEvent) -> bool) -> usize {
+        let events = self.seen.events.iter();
+        events.filter(|(_, event)| counts(event)).count()
+    }
+
+    /// The backend that has the phone's newest session.
+    pub fn owner(&self) -> Option<usize> {
+        let newest = |backend: &Backend| {
+            let origins = backend.sessions.values().map(|it| it.protocol.origin());
+            origins.flatten().map(|origin| origin.session).max()
+        };
+        let owners = self.backends.iter().map(newest).zip(0..);
+        owners.max().and_then(|(newest, it)| newest.map(|_| it))
+    }
+
+    /// Sends an update whose contents are its sequence number.
+    pub fn send_update(&mut self, backend: usize, id: UpdateId) -> Result<(), UpdateError> {
+        let backend = &mut self.backends[backend];
+        let (&key, served) = (backend.sessions.iter_mut())
+            .max_by_key(|(_, it)| it.protocol.origin().map(|origin| origin.session))
+            .ok_or(UpdateError::NoSession)?;
+        let connection = backend.listener.session_mut(SessionId(key)).unwrap();
+        let (update, now_us) = (id.sequence.to_be_bytes(), self.now.as_micros());
+        if (served.protocol).send_update(connection, id, &update, now_us)? {
+            served.unanswered.push_back(id);
+        }
+        Ok(())
+    }
+
+    /// Replaces the backend without a word to its phones.
+    pub fn kill(&mut self, backend: usize) {
+        self.backends[backend] = Backend::new(self.now, &self.server, &mut self.dice);
+    }
+
+    pub fn drain(&mut self, backend: usize, grace: Duration) {
+        let backend = &mut self.backends[backend];
+        backend.stops_at.get_or_insert(self.now + grace);
+        for &key in backend.sessions.keys() {
+            let connection = backend.listener.session_mut(SessionId(key));
+            connection.unwrap().ask_to_move();
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        while let Some((_, port, datagram)) = self.up.pop_front_if(|it| it.0 <= now) {
+            // Only a session's owner can read its packets, so all may have them.
+            let takers = if datagram[0] & 0x80 == 0 { BACKENDS } else { 1 };
+            let accepts = |it: &&mut Backend| it.paused_until <= now && it.stops_at.is_none();
+            let backends = self.backends.iter_mut();
+            for backend in backends.filter(|it| takers > 1 || accepts(it)).take(takers) {
+                backend.inbox.push((port, datagram.clone()));
+            }
+        }
+        for index in 0..BACKENDS {
+            if self.backends[index].paused_until <= now {
+                self.run_backend(index);
+            }
+        }
+        self.run_phone();
+    }
+
+    fn run_backend(&mut self, index: usize) {
+        let (now, backend) = (self.now, &mut self.backends[index]);
+        backend.serve(now, &mut self.seen);
+        let has_stopped = backend.stops_at.is_some_and(|at| at <= now);
+        for &key in backend.sessions.keys().filter(|_| has_stopped) {
+            let connection = backend.listener.session_mut(SessionId(key));
+            connection.unwrap().close(now, 0, "");
+        }
+        let mut buffer = [0; MAX_DATAGRAM];
+        while let Some(sent) = backend.listener.poll_transmit(now, &mut buffer) {
+            if let (SocketAddr::V4(to), true) =
+                (sent.route.remote, self.dice.below(100) >= self.loss_percent)
+            {
+                let datagram = buffer[..sent.len].to_vec();
+                (self.down).push_back((now + ONE_WAY, to.ip().to_bits(), datagram));
+            }
+        }
+        if has_stopped {
+            self.kill(index);
+        }
+    }
+
+    fn run_phone(&mut self) {
+        let (now, dialer) = (self.now, &mut self.dialer);
+        while let Some((_, local, mut datagram)) = self.down.pop_front_if(|it| it.0 <= now) {
+            let route = Route {
+                remote: FLEET,
+                local,
+            };
+            _ = dialer.receive(now, route, Ecn::NotEct, &mut datagram);
+        }
+        if dialer.next_timeout().is_some_and(|at| at <= now) {
+            dialer.handle_timeout(now);
+        }
+        while let Some(event) = dialer.poll_event() {
+            match event {
+                DialerEvent::Session(number, Transport::Connected) => {
+                    (self.phone.open(dialer, number.0, &self.token, None)).unwrap()
+                }
+                DialerEvent::Session(number, event) => {
+                    (self.phone).handle_event(dialer, number.0, event, now.as_micros())
+                }
+                _ => {}
+            }
+        }
+        while self.is_reading
+            && let Some((_, update)) = self.phone.next_update(dialer)
+        {
+            self.seen.read_updates.push(update.to_vec());
+            self.phone.finish_update(dialer, true);
+        }
+        for event in self.phone.advance(dialer, now.as_micros()) {
+            match event {
+                PhoneEvent::Ended(number, _) => {
+                    dialer.release(now, SessionNumber(number));
+                    dialer.dial(now);
+                }
+                PhoneEvent::PingDelivered(number) => {
+                    let arrived = |(mark, _): &(Mark, _)| mark.sequence == number;
+                    assert!(self.seen.pings.iter().any(arrived), "ping {number}");
+                }
+                PhoneEvent::PhotoDone(ref photo, Ok(())) => {
+                    let stored = self.seen.stored[&photo.delivery].clone();
+                    assert!(photo.contents == Contents::Bytes(stored.into()));
+                }
+                PhoneEvent::Broken(_, fault) => panic!("{fault}"),
+                _ => {}
+            }
+            self.seen.events.push((now, event));
+        }
+        let mut buffer = [0; MAX_DATAGRAM];
+        while let Some((_, sent)) = dialer.poll_transmit(now, &mut buffer) {
+            let takes = Duration::from_micros(sent.len as u64 * 8_000_000 / self.uplink_bits_per_s);
+            let leaves_at = self.uplink_free_at.max(now) + takes;
+            if leaves_at <= now + QUEUE && self.dice.below(100) >= self.loss_percent {
+                self.uplink_free_at = leaves_at;
+                let datagram = buffer[..sent.len].to_vec();
+                (self.up).push_back((leaves_at + ONE_WAY, sent.route.local, datagram));
+            }
+        }
+    }
+}
+
+impl Backend {
+    fn new(now: Time, server: &ServerConfig, dice: &mut Dice) -> Self {
+        let secret = std::array::from_fn(|_| dice.below(256) as u8);
+        Self {
+            listener: Listener::new(now, server.clone(), LocalIssuer::new(secret), secret),
+            sessions: BTreeMap::new(),
+            paused_until: Time::ZERO,
+            store_fails: false,
+            stops_at: None,
+            inbox: Vec::new(),
+        }
+    }
+
+    fn serve(&mut self, now: Time, seen: &mut Seen) {
+        for (port, mut datagram) in std::mem::take(&mut self.inbox) {
+            let remote = (std::net::Ipv4Addr::from_bits(port), 5000).into();
+            let route = Route { remote, local: 0 };
+            (self.listener).receive(now, route, Ecn::NotEct, &mut datagram);
+        }
+        self.listener.handle_timeout(now);
+        let now_us = now.as_micros();
+        while let Some((id, event)) = self.listener.poll_event() {
+            self.sessions.entry(id.0).or_insert_with(|| Served {
+                protocol: BackendSession::new(now_us),
+                photos: Photos::default(),
+                unanswered: VecDeque::new(),
+            });
+            self.act(id.0, now, seen, |protocol, connection, photos| {
+                protocol.handle_event(connection, photos, &config(), event, now_us)
+            });
+            if event == Transport::Closed {
+                self.sessions.remove(&id.0);
+                self.listener.release(now, id);
+            }
+        }
+        let is_due = |it: &Served| it.protocol.deadline_us().is_some_and(|at| at <= now_us);
+        let due = self.sessions.iter().filter(|(_, served)| is_due(served));
+        for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.act(key, now, seen, |protocol, connection, _| {
+                protocol.handle_timeout(connection, now_us)
+            });
+        }
+    }
+
+    fn act(
+        &mut self,
+        key: u32,
+        now: Time,
+        seen: &mut Seen,
+        act: impl FnOnce(&mut BackendSession, &mut Connection, &mut Photos) -> Result<(), Fault>,
+    ) {
+        let served = self.sessions.get_mut(&key).unwrap();
+        let connection = self.listener.session_mut(SessionId(key)).unwrap();
+        if let Err(fault) = act(&mut served.protocol, connection, &mut served.photos)
+            && connection.close_reason().is_none()
+        {
+            connection.close(now, fault.code(), "");
+            seen.faults.push(fault);
+        }
+        for stream in std::mem::take(&mut served.photos.whole) {
+            let (delivery, photo) = served.photos.partial.remove(&stream).unwrap();
+            let outcome = (!self.store_fails).then(|| _ = seen.stored.insert(delivery, photo));
+            (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
+        }
+        for report in served.protocol.take_reports() {
+            match report {
+                Report::Ping(ping, mark) => seen.pings.push((mark.unwrap(), ping)),
+                Report::Answer(outcome) => {
+                    let id = served.unanswered.pop_front().unwrap();
+                    seen.outcomes.push((id, outcome));
+                }
+                Report::Photo(..) => {}
+            }
+        }
+    }
+}
+
+impl Desk for Photos {
+    fn begin_photo(&mut self, stream: StreamId, _: &Name, delivery: &Name) -> Result<(), Refusal> {
+        self.partial.insert(stream, (delivery.clone(), Vec::new()));
+        Ok(())
+    }
+
+    fn photo_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
+        self.partial.get_mut(&stream).unwrap().1.extend(bytes);
+    }
+
+    fn end_photo(&mut self, stream: StreamId) {
+        self.whole.push(stream);
+    }
+}

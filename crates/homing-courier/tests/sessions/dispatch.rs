@@ -1,0 +1,118 @@
+//! What the operator's code is told of drivers and of its updates.
+
+use homing_courier::{
+    Activity, ActivityKind, ClientError, Courier, CourierClient, Departure, Fault, UpdateError,
+    UpdateId, UpdateOutcome,
+};
+use tokio::sync::mpsc;
+
+use crate::depot::{Depot, config, driver, soon, token};
+
+pub fn observe(courier: &Courier) -> mpsc::UnboundedReceiver<Activity> {
+    let (sender, activities) = mpsc::unbounded_channel();
+    courier.set_observer(move |activity| _ = sender.send(activity.clone()));
+    activities
+}
+
+pub async fn next(activities: &mut mpsc::UnboundedReceiver<Activity>) -> ActivityKind {
+    soon(activities.recv()).await.unwrap().kind
+}
+
+pub fn id(sequence: u64) -> UpdateId {
+    UpdateId {
+        sender: 0,
+        sequence,
+    }
+}
+
+#[tokio::test]
+async fn an_observer_hears_a_visit_from_its_arrival_to_its_departure() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.ping_confirmed(b"here")).await.unwrap();
+    soon(courier.upload(1.into(), vec![0; 10])).await.unwrap();
+    let visit = depot.courier.visit(&driver()).unwrap();
+    assert_eq!(depot.courier.present(), [(driver(), visit)]);
+    drop(courier);
+
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    let ActivityKind::Ping { ping, mark } = next(&mut activities).await else {
+        panic!("no ping");
+    };
+    let instance = visit.origin.unwrap().instance;
+    let mark = mark.map(|mark| (mark.instance, mark.sequence));
+    assert_eq!((&*ping, mark), (&b"here"[..], Some((instance, 0))));
+    let (delivery, bytes) = (1.into(), 10);
+    assert_eq!(
+        next(&mut activities).await,
+        ActivityKind::Photo { delivery, bytes }
+    );
+    let (cause, last) = (Departure::Left, true);
+    assert_eq!(
+        next(&mut activities).await,
+        ActivityKind::Departed { cause, last }
+    );
+    assert_eq!(depot.courier.present(), []);
+}
+
+#[tokio::test]
+async fn an_update_is_read_only_when_the_application_takes_it() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.upload(1.into(), vec![0])).await.unwrap();
+    let send = |sequence| {
+        let sent = (depot.courier).send_numbered_update(&driver(), id(sequence), &[sequence as u8]);
+        tokio::spawn(soon(sent.unwrap()))
+    };
+    let first = send(5);
+    soon(courier.upload(2.into(), vec![0])).await.unwrap();
+    assert!(!first.is_finished());
+    assert_eq!(soon(updates.recv()).await, Some(vec![5]));
+    assert_eq!(first.await.unwrap(), UpdateOutcome::Read);
+    assert_eq!(send(5).await.unwrap(), UpdateOutcome::Read);
+    assert_eq!(send(4).await.unwrap(), UpdateOutcome::Overtaken);
+    assert!(updates.try_recv().is_err());
+
+    drop(updates);
+    assert_eq!(send(6).await.unwrap(), UpdateOutcome::Unknown);
+}
+
+#[tokio::test]
+async fn an_update_whose_session_ends_is_unknown_and_the_next_finds_no_session() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (courier, _unread) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.upload(1.into(), vec![0])).await.unwrap();
+    let pending = depot.courier.send_update(&driver(), b"route").unwrap();
+    drop(courier);
+    assert_eq!(soon(pending).await, UpdateOutcome::Unknown);
+    assert_eq!(
+        depot.courier.send_update(&driver(), b"route"),
+        Err(UpdateError::NoSession)
+    );
+}
+
+#[tokio::test]
+async fn a_revoked_driver_is_closed_and_kept_out_until_a_later_token() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let expiry_s = 1 << 40;
+    let (courier, _) = CourierClient::new(depot.client(), &token(expiry_s));
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    assert_eq!(depot.courier.revoke(&driver(), expiry_s), 1);
+    let (cause, last) = (Departure::Revoked, true);
+    assert_eq!(
+        next(&mut activities).await,
+        ActivityKind::Departed { cause, last }
+    );
+    for _ in 0..2 {
+        assert_eq!(
+            soon(courier.upload(1.into(), vec![0])).await,
+            Err(ClientError::Rejected(Fault::InvalidToken))
+        );
+        courier.set_token(&token(expiry_s - 1)).await.unwrap();
+    }
+    assert!(activities.is_empty() && depot.stored(1).is_none());
+    courier.set_token(&token(expiry_s + 1)).await.unwrap();
+    assert_eq!(soon(courier.upload(1.into(), vec![0])).await, Ok(()));
+}
