@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use homing_fleet::AddressError;
 
 use crate::config::{Config, ConfigArgs};
-use crate::host;
 use crate::node::{self, Role, Tls};
+use crate::{host, photos};
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
@@ -53,7 +53,13 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         None if !holds_tls_files(&config) => lines.push(
             "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
         ),
-        _ => lines.extend(backend(&config)?),
+        _ => {
+            lines.extend(backend(&config)?);
+            if config.served_courier().is_some_and(|it| !it.discard) {
+                let store = photos::connect(&config).await?;
+                lines.push(format!("photos        {}", photos::describe(&store)));
+            }
+        }
     }
     Ok(lines.join("\n"))
 }

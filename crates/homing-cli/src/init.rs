@@ -74,6 +74,9 @@ impl InitArgs {
         for (name, contents, readers) in files {
             files::write(&self.dir.join(name), contents, readers)?;
         }
+        let photos = self.dir.join("photos");
+        homing_store::PhotoStore::open(&photos)
+            .with_context(|| format!("cannot make {}", photos.display()))?;
         Ok(())
     }
 

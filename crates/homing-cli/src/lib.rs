@@ -13,6 +13,7 @@ mod logging;
 mod node;
 mod operator;
 mod pem;
+mod photos;
 mod program;
 mod signals;
 mod token;
@@ -63,6 +64,8 @@ enum Command {
     Id(operator::id::IdCommand),
     /// Sign a driver's token for the courier application
     Token(token::TokenArgs),
+    /// Create the photo store, or list, read or import photos
+    Photos(photos::PhotosArgs),
 }
 
 fn run_command() -> ExitCode {
@@ -82,6 +85,7 @@ fn run_command() -> ExitCode {
         Command::Drain(args) => block_on(operator::drain::run(args)).and_then(print),
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),
         Command::Token(args) => token::run(&args).and_then(print),
+        Command::Photos(args) => block_on(photos::run(args)),
     };
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;
@@ -101,9 +105,13 @@ fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     outcome
 }
 
-/// A reader that has gone, as `head` does, is no error. A full disk is one.
 fn print(output: String) -> Result<()> {
-    match writeln!(std::io::stdout(), "{output}") {
+    written(writeln!(std::io::stdout(), "{output}"))
+}
+
+/// A reader that has gone, as `head` does, is no error. A full disk is one.
+fn written(outcome: std::io::Result<()>) -> Result<()> {
+    match outcome {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.context("cannot write to standard output"),
     }

@@ -205,6 +205,9 @@ impl Manifest {
             args.init(dir)?;
         }
         let config = settings.load()?;
+        if config.served_courier().is_some() {
+            crate::photos::create(&config).await?;
+        }
         let seed = config.seeds().await?[0];
         let ports = config.fleet.backend_ports;
         let threads = args.threads();

@@ -22,7 +22,7 @@ pub use protocol::{
 #[cfg(feature = "server")]
 pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Visit};
 #[cfg(feature = "server")]
-pub use store::{Draft, PhotoStore, StoreError};
+pub use store::{PhotoStore, StoreError};
 pub use token::{TokenError, TokenKey};
 
 /// Tells one run of a program from every other.

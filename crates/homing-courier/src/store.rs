@@ -1,165 +1,76 @@
-//! Photos on disk, at `ROOT/v1/photos/DRIVER/DELIVERY`. Every call here blocks.
+//! The photo store, in the courier's terms. The crate `homing-store` does the work.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use tempfile::NamedTempFile;
+use homing::Server;
+use homing::fleet::Note;
+pub use homing_store::StoreError;
+use homing_store::{Fleet, Location, Peers};
 
-use crate::{Name, Refusal};
+use crate::Name;
 
-/// With dots and slashes escaped, a name cannot leave its directory.
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
-
-/// Several processes may share one store. A delivery is stored once in each store that it reaches.
+/// It dereferences to [`homing_store::PhotoStore`], which reads and lists photos.
 #[derive(Clone, Debug)]
-pub struct PhotoStore(Arc<Directories>);
-
-#[derive(Debug)]
-struct Directories {
-    photos: PathBuf,
-    incoming: PathBuf,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("a different photo is already stored for this delivery")]
-    Conflict,
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-impl StoreError {
-    pub fn refusal(&self) -> Refusal {
-        match self {
-            Self::Conflict => Refusal::Conflict,
-            Self::Io(error) => match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Refusal::DiskFull,
-                _ => Refusal::StoreFailed,
-            },
-        }
-    }
-}
+pub struct PhotoStore(homing_store::PhotoStore);
 
 impl PhotoStore {
-    /// Creates the store if need be, and removes the half-written files of dead processes.
+    /// The fleet's store, which must exist. It gives no receipt until it is [watched](Self::watch).
+    pub fn new(location: Location) -> io::Result<Self> {
+        homing_store::PhotoStore::new(location).map(Self)
+    }
+
+    /// Creates or opens a folder, for one machine. Nothing checks that backends share it.
     pub fn open(root: &Path) -> io::Result<Self> {
-        let version = std::path::absolute(root)?.join("v1");
-        let (photos, incoming) = (version.join("photos"), version.join("incoming"));
-        let existing = version.ancestors().position(Path::exists).unwrap_or(0);
-        fs::create_dir_all(&photos)?;
-        fs::create_dir_all(&incoming)?;
-        version.ancestors().take(existing + 1).try_for_each(sync)?;
-
-        for entry in fs::read_dir(&incoming)? {
-            let path = entry?.path();
-            if let Ok(file) = File::open(&path)
-                && file.try_lock().is_ok()
-            {
-                // Another process that is starting may have been quicker.
-                _ = fs::remove_file(path);
-            }
-        }
-        Ok(Self(Arc::new(Directories { photos, incoming })))
+        homing_store::PhotoStore::open(root).map(Self)
     }
 
-    /// Where a photo is, or would be. A file there is always whole.
+    /// Proves that this is the store of `server`'s fleet, and impairs `server` whenever the store
+    /// cannot be used. Call it once. It takes the server's note, and ends with the server.
+    pub fn watch(&self, server: &Arc<Server>) {
+        self.0.watch(Backend(Arc::downgrade(server)));
+    }
+
+    /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
     pub fn path(&self, driver: &Name, delivery: &Name) -> PathBuf {
-        let escape = |name: &Name| utf8_percent_encode(name.as_str(), ESCAPED).to_string();
-        self.0.photos.join(escape(driver)).join(escape(delivery))
-    }
-
-    pub fn begin(&self, driver: &Name, delivery: &Name) -> io::Result<Draft> {
-        let path = self.path(driver, delivery);
-        let target = match File::open(&path) {
-            Ok(stored) => Target::Stored(Comparison(stored)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Target::New(self.new_draft()?),
-            Err(error) => return Err(error),
-        };
-        Ok(Draft { path, target })
-    }
-
-    /// Until it is locked, a process that opens the store may take the file for a dead one's.
-    fn new_draft(&self) -> io::Result<NamedTempFile> {
-        loop {
-            let file = tempfile::Builder::new()
-                .make_in(&self.0.incoming, |path| File::create_new(path))?;
-            file.as_file().lock()?;
-            if file.path().try_exists()? {
-                return Ok(file);
-            }
-        }
+        self.0.path(driver.as_str(), delivery.as_str())
     }
 }
 
-/// A photo on its way in. Dropping it leaves nothing behind.
-#[derive(Debug)]
-pub struct Draft {
-    path: PathBuf,
-    target: Target,
+impl Deref for PhotoStore {
+    type Target = homing_store::PhotoStore;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
 }
 
-#[derive(Debug)]
-enum Target {
-    New(NamedTempFile),
-    /// A repeat is compared and not written, so it is confirmed even when the disk is full.
-    Stored(Comparison),
-}
+struct Backend(Weak<Server>);
 
-impl Draft {
-    pub fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
-        match &mut self.target {
-            Target::New(file) => Ok(file.as_file_mut().write_all(bytes)?),
-            Target::Stored(stored) => stored.expect(bytes),
+impl Fleet for Backend {
+    fn set_note(&self, note: Option<&[u8]>) {
+        if let Some(server) = self.0.upgrade() {
+            server.set_note(note.and_then(Note::new));
         }
     }
 
-    /// Once this returns, the photo survives a power loss.
-    pub fn commit(self) -> Result<(), StoreError> {
-        match self.target {
-            Target::New(file) => publish(file, &self.path)?,
-            Target::Stored(stored) => stored.expect_end()?,
+    fn peers(&self) -> Option<Peers> {
+        let neighbours = self.0.upgrade()?.neighbours()?;
+        Some(Peers {
+            noted: neighbours.noted as usize,
+            notes: neighbours.notes.iter().map(|note| note.to_vec()).collect(),
+        })
+    }
+
+    fn set_impaired(&self, impaired: bool) {
+        if let Some(server) = self.0.upgrade() {
+            server.set_impaired(impaired);
         }
-        // For a repeat too: whoever stored it may have died, or still be, short of this step.
-        Ok(self.path.ancestors().skip(1).take(2).try_for_each(sync)?)
-    }
-}
-
-fn publish(file: NamedTempFile, path: &Path) -> Result<(), StoreError> {
-    file.as_file().sync_all()?;
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    match file.persist_noclobber(path) {
-        Ok(_) => Ok(()),
-        Err(lost_race) if lost_race.error.kind() == ErrorKind::AlreadyExists => {
-            let mut stored = Comparison(File::open(path)?);
-            stored.expect(&fs::read(lost_race.file.path())?)?;
-            stored.expect_end()
-        }
-        Err(failure) => Err(failure.error.into()),
-    }
-}
-
-fn sync(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
-#[derive(Debug)]
-struct Comparison(File);
-
-impl Comparison {
-    fn expect(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
-        let mut stored = Vec::with_capacity(bytes.len());
-        (&self.0)
-            .take(bytes.len() as u64)
-            .read_to_end(&mut stored)?;
-        (stored == bytes).then_some(()).ok_or(StoreError::Conflict)
     }
 
-    fn expect_end(mut self) -> Result<(), StoreError> {
-        (self.0.read(&mut [0])? == 0)
-            .then_some(())
-            .ok_or(StoreError::Conflict)
+    fn is_gone(&self) -> bool {
+        self.0.strong_count() == 0
     }
 }

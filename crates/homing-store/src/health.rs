@@ -62,13 +62,13 @@ impl From<io::Error> for Trouble {
     }
 }
 
-impl From<Trouble> for StoreError {
+impl From<Trouble> for io::Error {
     fn from(trouble: Trouble) -> Self {
         let kind = match trouble.cause {
             Cause::Full => ErrorKind::StorageFull,
             _ => ErrorKind::Other,
         };
-        io::Error::new(kind, trouble).into()
+        Self::new(kind, trouble)
     }
 }
 
@@ -124,8 +124,19 @@ impl Health {
         }
     }
 
-    /// Waits until the store has been in trouble for as long as a photo waits.
-    pub async fn exasperated(&self) -> Trouble {
+    /// Gives up on `work` once the store has been in trouble for as long as a photo waits.
+    pub async fn patiently<T, E: From<io::Error>>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            trouble = self.lasting_trouble() => Err(io::Error::from(trouble).into()),
+        }
+    }
+
+    async fn lasting_trouble(&self) -> Trouble {
         loop {
             _ = self.verdict.subscribe().wait_for(Result::is_err).await;
             if tokio::time::timeout(PATIENCE, self.usable()).await.is_err()

@@ -53,6 +53,13 @@ pub(crate) enum Identity {
     Bucket(Races),
 }
 
+impl Identity {
+    fn expect(self, found: Option<Self>) -> io::Result<()> {
+        let replaced = || io::Error::other("another store has taken this one's place");
+        (found == Some(self)).then_some(()).ok_or_else(replaced)
+    }
+}
+
 /// The first part of a photo, moved out of memory.
 #[derive(Debug)]
 pub(crate) enum Draft {
@@ -98,6 +105,11 @@ impl Shelf {
         })
     }
 
+    /// Fails unless the store is still the one that was found before.
+    pub async fn confirm(&self, identity: Identity) -> io::Result<()> {
+        identity.expect(Some(self.identify().await?))
+    }
+
     /// Durably writes something other than a photo.
     pub async fn write(&self, key: &str, bytes: Bytes) -> io::Result<()> {
         match (self.folder.clone(), key.to_owned()) {
@@ -131,10 +143,8 @@ impl Shelf {
                 if let Draft::InFolder(draft) = Draft::append(draft, folder.clone(), key, pieces)? {
                     draft.commit()?;
                 }
-                match folder.map(|folder| folder.inode()).transpose()? {
-                    Some(inode) if identity == (Identity::Folder { inode }) => Ok(()),
-                    _ => Err(io::Error::other("another folder took the store's place").into()),
-                }
+                let inode = folder.map(|folder| folder.inode()).transpose()?;
+                Ok(identity.expect(inode.map(|inode| Identity::Folder { inode }))?)
             })
             .await;
         };

@@ -134,7 +134,7 @@ impl PhotoStore {
 
     /// Stores a photo that is in memory, outside the budget for uploads.
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
-        let identity = self.0.health.verdict.borrow().clone()?;
+        let identity = (self.0.health.verdict.borrow().clone()).map_err(io::Error::from)?;
         let names = (driver.to_owned(), delivery.to_owned());
         self.run(async move |it| it.0.shelf.commit(identity, &names, None, vec![photo]).await)
             .await
@@ -168,20 +168,35 @@ impl PhotoStore {
     }
 
     /// Durably records `name` in a set that the whole fleet shares. Both are file names.
-    pub async fn mark(&self, set: &str, name: &str) -> Result<(), StoreError> {
-        self.0.health.verdict.borrow().clone()?;
+    pub async fn mark(&self, set: &str, name: &str) -> io::Result<()> {
         let key = format!("{MARKS}/{set}/{name}");
         layout::path(&key)?;
-        let write = async move |it: Self| it.0.shelf.write(&key, Bytes::new()).await;
-        Ok(self.run(write).await?)
+        self.in_proven_store(async move |it| it.0.shelf.write(&key, Bytes::new()).await)
+            .await
     }
 
     /// The names in a set. It fails while the store is in trouble, and never answers from another.
-    pub async fn marks(&self, set: &str) -> Result<Vec<String>, StoreError> {
-        self.0.health.verdict.borrow().clone()?;
+    pub async fn marks(&self, set: &str) -> io::Result<Vec<String>> {
         let parent = format!("{MARKS}/{set}");
-        let list = async move |it: Self| it.0.shelf.objects.names(&parent).await;
-        Ok(self.run(list).await?)
+        self.in_proven_store(async move |it| it.0.shelf.objects.names(&parent).await)
+            .await
+    }
+
+    async fn in_proven_store<T, F>(&self, work: impl FnOnce(Self) -> F) -> io::Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = io::Result<T>> + Send + 'static,
+    {
+        let work = work(self.clone());
+        self.run(async move |it| {
+            let Inner { shelf, health, .. } = &*it.0;
+            let checked = async {
+                let (identity, value) = (health.usable().await, work.await?);
+                shelf.confirm(identity).await.map(|()| value)
+            };
+            health.patiently(checked).await
+        })
+        .await
     }
 
     pub(crate) async fn run<T, E, F>(&self, work: impl FnOnce(Self) -> F) -> Result<T, E>

@@ -78,6 +78,11 @@ impl Upload {
         }
     }
 
+    /// The driver and the delivery.
+    pub fn names(&self) -> &(String, String) {
+        &self.job.names
+    }
+
     /// How many bytes [`push`](Self::push) takes now. After a zero, wait for [`Progress::Room`].
     pub fn room(&mut self) -> usize {
         if self.spare() == 0 && self.starved.is_none() && self.blocks.len() < BATCH_BLOCKS {
@@ -200,11 +205,7 @@ impl Job {
             })
             .await
         };
-        tokio::select! {
-            biased;
-            outcome = in_turn => outcome,
-            trouble = health.exasperated() => Err(trouble.into()),
-        }
+        health.patiently(in_turn).await
     }
 }
 

@@ -137,6 +137,7 @@ impl Default for Backend {
 pub struct Courier {
     pub token_key: PathBuf,
     pub photos: PathBuf,
+    pub s3: crate::photos::S3,
     pub discard: bool,
     pub load: Option<CourierLoad>,
 }
@@ -154,6 +155,7 @@ impl Default for Courier {
         Self {
             token_key: "token.key".into(),
             photos: "photos".into(),
+            s3: Default::default(),
             discard: false,
             load: None,
         }

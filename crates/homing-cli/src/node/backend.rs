@@ -133,6 +133,7 @@ impl Service for Backend {
             .join(fleet)?;
         let server = Arc::new(server);
         courier.attach(&server);
+        courier.photos.watch(config, &server);
         Ok(Self {
             server,
             courier,
@@ -156,6 +157,7 @@ impl Service for Backend {
         let stats = self.server.stats();
         add_sessions(metrics, &stats);
         add_packets(metrics, &stats);
+        self.courier.photos.metrics(metrics);
         if let Some(dispatch) = self.courier.dispatch() {
             super::dispatch::add_metrics(metrics, dispatch);
         }
@@ -173,6 +175,7 @@ impl Service for Backend {
             Some(&self.offer.load()),
         )?);
         self.offer.store(Arc::clone(&offer));
+        self.courier.photos.watch(config, &self.server);
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
         self.server.set_drain_grace(config.backend.drain);

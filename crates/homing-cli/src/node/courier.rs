@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use homing::{Server, Session};
+use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
-use homing_courier::{Courier, PhotoStore};
 use homing_dispatch::Dispatch;
 
 use super::applications::REFUSED;
@@ -22,6 +22,7 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 pub struct CourierSlot {
     service: OnceLock<Arc<CourierService>>,
     server: Arc<OnceLock<Weak<Server>>>,
+    pub photos: crate::photos::Keeper,
 }
 
 pub struct CourierService {
@@ -33,23 +34,16 @@ impl CourierSlot {
     /// Starts the courier, or gives the running one these settings.
     pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
         let settings = courier_settings(config, table)?;
+        let store = self.photos.store(config)?;
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
             return Ok(Arc::clone(service));
         }
-        let photos = config.origin.path(&table.photos);
-        let store = PhotoStore::open(&photos).with_context(|| {
-            let key = config.origin.at("courier.photos");
-            format!("{key}: cannot use {}", photos.display())
-        })?;
-        let courier = Courier::new(settings, Some(store));
+        let courier = Courier::new(settings, Some(store.clone()));
         let dispatch = config.dispatch.as_ref().map(|table| -> Result<_> {
             let server = Arc::clone(&self.server);
             let fleet = move || Some(server.get()?.upgrade()?.neighbours()?.backends + 1);
-            let (settings, ledger) = (
-                dispatch::settings(config, table)?,
-                Revoked(photos.join("revoked")),
-            );
+            let (settings, ledger) = (dispatch::settings(config, table)?, Revoked(store));
             Ok(Dispatch::start(settings, courier.clone(), ledger, fleet)?)
         });
         let dispatch = dispatch.transpose()?;

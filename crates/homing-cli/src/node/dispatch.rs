@@ -65,25 +65,15 @@ fn log_in(config: &Config, table: &config::Dispatch) -> Result<ConnectOptions> {
 }
 
 #[derive(Clone)]
-pub struct Revoked(pub PathBuf);
+pub struct Revoked(pub homing_courier::PhotoStore);
 
 impl Ledger for Revoked {
     async fn add(&self, name: &str) -> io::Result<()> {
-        let (folder, path) = (self.0.clone(), self.0.join(name));
-        tokio::task::spawn_blocking(move || {
-            std::fs::create_dir_all(&folder)?;
-            std::fs::File::create(path)?.sync_all()?;
-            std::fs::File::open(folder)?.sync_all()
-        })
-        .await?
+        self.0.mark("revoked", name).await
     }
 
     async fn names(&self) -> io::Result<Vec<String>> {
-        std::fs::create_dir_all(&self.0)?;
-        let entries = std::fs::read_dir(&self.0)?;
-        entries
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        self.0.marks("revoked").await
     }
 }
 

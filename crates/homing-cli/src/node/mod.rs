@@ -26,7 +26,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use admin::Verdict;
 pub use admin::is_ready;
 pub use courier::courier_settings;
-use metrics::Metrics;
+pub use metrics::Metrics;
 pub use tls::Tls;
 
 use crate::config::{Config, ConfigArgs, Override};

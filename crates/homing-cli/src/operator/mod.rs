@@ -9,4 +9,4 @@ pub mod status;
 /// The fleet understood a request, and it is not safe to carry out yet. The exit code is 1.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct NotYet(String);
+pub struct NotYet(pub String);

@@ -77,9 +77,10 @@ pub trait Desk {
         Err(Refusal::StoreFailed)
     }
 
-    /// After a `false`, pass the session an `Event::Readable` once there is room again.
-    fn wants_photo_bytes(&mut self, _stream: StreamId) -> bool {
-        true
+    /// The most that `photo_bytes` takes now. After a zero, pass the session an `Event::Readable`
+    /// once there is room again.
+    fn photo_room(&mut self, _stream: StreamId) -> usize {
+        usize::MAX
     }
 
     fn photo_bytes(&mut self, _stream: StreamId, _bytes: &[u8]) {}

@@ -164,12 +164,14 @@ impl Upload {
 
     fn read_body(&mut self, session: &mut Connection, desk: &mut impl Desk) -> Result<(), Refusal> {
         while let Stage::Body(body) = &mut self.stage {
-            if body.kept && !desk.wants_photo_bytes(self.stream) {
-                break;
-            }
             match session.peek(self.stream) {
-                Ok(bytes @ [_, ..]) => {
-                    let length = bytes.len();
+                Ok(mut bytes @ [_, ..]) => {
+                    if body.kept {
+                        bytes = &bytes[..bytes.len().min(desk.photo_room(self.stream))];
+                    }
+                    let length @ 1.. = bytes.len() else {
+                        break;
+                    };
                     body.missing_bytes = body
                         .missing_bytes
                         .checked_sub(length as u64)

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, broadcast};
+use tokio::sync::broadcast;
 
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
 pub use self::line::PendingUpdate;
@@ -23,9 +23,6 @@ use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
 
-/// A write outlives its stream and its session, so their limits do not bound the writes.
-const MAX_WRITES: usize = 256;
-
 /// The courier application of one backend. Clones share it.
 #[derive(Clone)]
 pub struct Courier(Arc<Shared>);
@@ -35,7 +32,6 @@ type Observer = Box<dyn Fn(&Activity) + Send + Sync>;
 struct Shared {
     config: ArcSwap<Config>,
     store: Option<PhotoStore>,
-    writes: Arc<Semaphore>,
     observer: ArcSwapOption<Observer>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
@@ -50,7 +46,6 @@ impl Courier {
         Self(Arc::new(Shared {
             config: ArcSwap::from_pointee(config),
             store,
-            writes: Arc::new(Semaphore::new(MAX_WRITES)),
             observer: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),

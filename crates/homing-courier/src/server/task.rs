@@ -32,7 +32,7 @@ pub(super) struct SessionTask {
 impl SessionTask {
     pub fn new(shared: Arc<Shared>, session: Session) -> Self {
         Self {
-            clerk: Clerk::new(shared.clone()),
+            clerk: Clerk::new(shared.store.clone()),
             line: Arc::new(Line::new(session)),
             listed: None,
             armed_us: None,

@@ -1,7 +1,6 @@
 //! This machine's nodes, and the faults that the scenario deals them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -72,12 +71,15 @@ impl<'a> Fleet<'a> {
             notices: Vec::new(),
             crashes: Vec::new(),
         };
+        if plan.store_photos {
+            homing_courier::PhotoStore::open(&plan.dir.join("photos"))?;
+        }
         let additions = schedule::additions(&plan.scenario);
         let mut hits = schedule::hits(&plan.scenario);
         hits.retain(|hit| plan.runs(hit.node) && plan.faults == Faults::Ours);
         for node in plan.layout.nodes().filter(|node| plan.runs(*node)) {
             let dir = plan.dir.join(node.to_string().replace(' ', "-"));
-            let mut command = command(plan, install, node, &dir, &hits);
+            let mut command = command(plan, install, node, &hits);
             group.admit(&mut command);
             let mut process = Process::new(command, &dir)?;
             match additions.iter().find(|(_, added)| *added == node) {
@@ -268,7 +270,7 @@ impl<'a> Fleet<'a> {
     }
 }
 
-fn command(plan: &Plan, install: &Install, node: Node, dir: &Path, hits: &[Hit]) -> Command {
+fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command {
     let layout = &plan.layout;
     let mut settings = Vec::new();
     let mut command;
@@ -291,7 +293,7 @@ fn command(plan: &Plan, install: &Install, node: Node, dir: &Path, hits: &[Hit])
                 format!("courier.load.backend={number}"),
                 format!("courier.load.hot_factor={hot_factor:?}"),
                 format!("courier.discard={}", !plan.store_photos),
-                format!("courier.photos={}", dir.join("photos").display()),
+                format!("courier.photos={}", plan.dir.join("photos").display()),
             ]);
             if plan.direct_return {
                 let publics = (0..layout.balancers).map(|n| layout.public(n).to_string());

@@ -21,13 +21,12 @@ pub fn of_shard(shard: &Shard) -> Vec<Digest> {
     photos.map(|photo| sha256(&photo)).collect()
 }
 
-/// The files in the photo stores of the nodes under `dir`.
+/// The files in the photo store under `dir`.
 pub fn stored(dir: &Path) -> anyhow::Result<Vec<Digest>> {
     let mut digests = Vec::new();
-    for entry in WalkDir::new(dir) {
+    for entry in WalkDir::new(dir.join("photos/v1/photos")) {
         let entry = entry?;
-        let in_node = entry.path().strip_prefix(dir)?.iter().nth(1);
-        if entry.file_type().is_file() && in_node == Some("photos".as_ref()) {
+        if entry.file_type().is_file() {
             digests.push(sha256(&fs::read(entry.path())?));
         }
     }

@@ -1,0 +1,68 @@
+//! A backend's one store, which outlasts reloads.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use homing::Server;
+use homing_courier::PhotoStore;
+
+use super::settings;
+use crate::config::Config;
+use crate::node::Metrics;
+
+#[derive(Default)]
+pub struct Keeper {
+    store: OnceLock<PhotoStore>,
+    watched: OnceLock<()>,
+}
+
+impl Keeper {
+    /// The store that the backend first had. It does not wait for the store to answer.
+    pub fn store(&self, config: &Config) -> Result<PhotoStore> {
+        let location = settings::location(config)?;
+        let fault = settings::fault(config, &location);
+        let named = PhotoStore::new(location).context(fault)?;
+        let store = self.store.get_or_init(|| named.clone());
+        if store.location() != named.location() {
+            let key = "courier.photos";
+            tracing::warn!(key, "this change takes effect only at a restart");
+        }
+        Ok(store.clone())
+    }
+
+    /// A load test that discards its photos needs no store, so it is not impaired for lack of one.
+    pub fn watch(&self, config: &Config, server: &Arc<Server>) {
+        let is_needed = |store: &&PhotoStore| match (&config.courier, store.location()) {
+            (Some(courier), homing_store::Location::Folder(root)) if courier.discard => {
+                root.exists()
+            }
+            _ => true,
+        };
+        if let Some(store) = self.store.get().filter(is_needed) {
+            self.watched.get_or_init(|| store.watch(server));
+        }
+    }
+
+    pub fn metrics(&self, metrics: &mut Metrics) {
+        let Some(store) = self.watched.get().and(self.store.get()) else {
+            return;
+        };
+        let (stats, is_ready) = (store.stats(), store.trouble().is_none());
+        metrics.gauge(
+            "photo_store_ready",
+            "1 if this backend can give receipts",
+            is_ready,
+        );
+        metrics.gauge(
+            "photo_buffer_bytes",
+            "Memory that unfinished photos hold",
+            stats.buffered_bytes,
+        );
+        let outcomes = [
+            ("stored", stats.stored),
+            ("conflict", stats.conflicts),
+            ("failed", stats.failures),
+        ];
+        metrics.counters("photos", "Photos taken or refused", "outcome", outcomes);
+    }
+}

@@ -1,0 +1,112 @@
+//! `homing photos`, and the store's place in a backend.
+
+mod import;
+mod keeper;
+mod settings;
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
+use homing_courier::Name;
+use homing_store::{PhotoStore, Races};
+use humantime_serde::re::humantime;
+
+use crate::config::{self, ConfigArgs};
+use crate::operator::NotYet;
+pub use keeper::Keeper;
+pub use settings::{S3, connect, create};
+
+#[derive(clap::Args)]
+pub struct PhotosArgs {
+    #[command(flatten)]
+    config: ConfigArgs,
+    #[command(subcommand)]
+    command: PhotosCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum PhotosCommand {
+    /// Make the store that courier.photos names, or accept a copy of one as the store
+    Create,
+    /// Print a line of JSON for each photo, in no set order
+    List {
+        /// Only this driver's
+        #[arg(long)]
+        driver: Option<Name>,
+        /// Only those stored since a time in UTC, such as 2027-01-06T10:00:00Z, or in the last 2h
+        #[arg(long, value_name = "TIME", value_parser = parse_since)]
+        since: Option<SystemTime>,
+    },
+    /// Write one photo to standard output
+    Read { driver: Name, delivery: Name },
+    /// Copy into the store the photos of folders that backends had to themselves
+    Import {
+        #[arg(required = true, value_name = "FOLDER")]
+        folders: Vec<PathBuf>,
+    },
+}
+
+pub async fn run(args: PhotosArgs) -> Result<()> {
+    let config = args.config.load()?;
+    match args.command {
+        PhotosCommand::Create => {
+            let store = create(&config).await?;
+            crate::print(format!("{} is ready", describe(&store)))
+        }
+        PhotosCommand::List { driver, since } => {
+            list(&connect(&config).await?, driver, since).await
+        }
+        PhotosCommand::Read { driver, delivery } => {
+            let store = connect(&config).await?;
+            let photo = store.read(driver.as_str(), delivery.as_str()).await?;
+            let none = || NotYet(format!("driver {driver} has no photo for {delivery}"));
+            let (photo, mut output) = (photo.ok_or_else(none)?, io::stdout());
+            crate::written(output.write_all(&photo).and_then(|()| output.flush()))
+        }
+        PhotosCommand::Import { folders } => import::run(&connect(&config).await?, &folders).await,
+    }
+}
+
+pub fn describe(store: &PhotoStore) -> String {
+    let races = match store.races() {
+        Some(Races::CreateIfAbsent) => " (with create-if-absent)",
+        Some(Races::Claims) => " (with claims, for lack of create-if-absent)",
+        None => "",
+    };
+    format!("{}{races}", store.location())
+}
+
+async fn list(store: &PhotoStore, driver: Option<Name>, since: Option<SystemTime>) -> Result<()> {
+    let mut photos = pin!(store.list(driver.as_ref().map(Name::as_str)));
+    let mut output = BufWriter::new(io::stdout());
+    while let Some(photo) = photos.try_next().await.context("cannot list the store")? {
+        if since.is_some_and(|since| photo.stored < since) {
+            continue;
+        }
+        let stored = humantime::format_rfc3339_millis(photo.stored.max(SystemTime::UNIX_EPOCH));
+        let line = serde_json::json!({
+            "driver": photo.driver,
+            "delivery": photo.delivery,
+            "bytes": photo.bytes,
+            "stored": stored.to_string(),
+        });
+        if let error @ Err(_) = writeln!(output, "{line}") {
+            return crate::written(error);
+        }
+    }
+    crate::written(output.flush())
+}
+
+fn parse_since(text: &str) -> Result<SystemTime, String> {
+    humantime::parse_rfc3339_weak(text).or_else(|_| {
+        let ago = config::parse_duration(text)
+            .map_err(|error| format!("not a time in UTC, nor a duration: {error}"))?;
+        Ok(SystemTime::now()
+            .checked_sub(ago)
+            .unwrap_or(SystemTime::UNIX_EPOCH))
+    })
+}

@@ -1,0 +1,76 @@
+//! From `courier.photos` and `[courier.s3]` to a store.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use homing_store::{Bucket, Credentials, Location, PhotoStore};
+use serde::Deserialize;
+
+use crate::config::Config;
+use crate::files;
+
+/// How to reach the bucket that `courier.photos` names.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct S3 {
+    endpoint: Option<String>,
+    region: Option<String>,
+    keys: Option<PathBuf>,
+}
+
+pub fn location(config: &Config) -> Result<Location> {
+    let courier = config.courier.clone().unwrap_or_default();
+    let url = courier.photos.to_string_lossy();
+    if !url.contains("://") {
+        return Ok(Location::Folder(config.origin.path(&courier.photos)));
+    }
+    let required = |value: Option<String>, key| {
+        value.with_context(|| format!("{} is not set, and {url} needs it", config.origin.at(key)))
+    };
+    Ok(Location::Bucket(Bucket {
+        url: url.to_string(),
+        endpoint: required(courier.s3.endpoint, "courier.s3.endpoint")?,
+        region: required(courier.s3.region, "courier.s3.region")?,
+        credentials: credentials(config, courier.s3.keys)
+            .with_context(|| config.origin.at("courier.s3.keys"))?,
+    }))
+}
+
+fn credentials(config: &Config, keys: Option<PathBuf>) -> Result<Credentials> {
+    let Some(path) = keys.map(|keys| config.origin.path(keys)) else {
+        let variable = |name| {
+            std::env::var(name).with_context(|| format!("name a file of keys, or set {name}"))
+        };
+        return Ok(Credentials {
+            key_id: variable("AWS_ACCESS_KEY_ID")?,
+            secret: variable("AWS_SECRET_ACCESS_KEY")?,
+        });
+    };
+    let file = files::read_secret(&path)?;
+    let words = str::from_utf8(files::unmarked(&file)).unwrap_or_default();
+    let [key_id, secret] = Vec::from_iter(words.split_whitespace())[..] else {
+        bail!("{} must hold a key's ID and its secret", path.display());
+    };
+    Ok(Credentials {
+        key_id: key_id.into(),
+        secret: secret.into(),
+    })
+}
+
+/// The store that the settings name, which must exist.
+pub async fn connect(config: &Config) -> Result<PhotoStore> {
+    let location = location(config)?;
+    let fault = fault(config, &location);
+    PhotoStore::connect(location).await.context(fault)
+}
+
+pub async fn create(config: &Config) -> Result<PhotoStore> {
+    let location = location(config)?;
+    let fault = fault(config, &location);
+    PhotoStore::create(location).await.context(fault)
+}
+
+pub fn fault(config: &Config, location: &Location) -> String {
+    let key = config.origin.at("courier.photos");
+    format!("{key}: cannot use {location}")
+}
