@@ -138,6 +138,8 @@ fn a_photo_that_is_a_rebound_phones_first_packet_stays_in_slow_start() {
 #[test]
 fn packet_size_rises_to_what_the_path_carries_and_falls_in_a_black_hole() {
     let mut world = Setup::new(20).connect();
+    // Each size that fails takes two round trips, which an upload must outlast.
+    world.link().kbit = Some(20_000);
     world.echo(100_000);
     assert_eq!(world.phone.session.stats().mtu, 1400);
     world.link().mtu = 1252;
