@@ -4,7 +4,7 @@ use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
 use crate::paths::{Cargo, Destination, Paths, Probe, Repeat, Schedule};
-use crate::recovery::{Delivery, SentFrame, SentFrames};
+use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::wire::varint::Writer;
@@ -14,7 +14,8 @@ use crate::{Load, MAX_DATAGRAM, Route, Space, Time, Transmit};
 /// the server is waiting for.
 const UNANSWERED_WINDOW: u64 = 2400;
 /// After a silence a client's address may have changed, and its response would queue behind the
-/// first flight. So that takes only this share of the window, which a slow uplink clears in time.
+/// first flight. So, unless the link's rate is known, that takes only this share of the window,
+/// which a slow uplink clears in time.
 const WINDOW_PERCENT_AFTER_SILENCE: u64 = 66;
 /// Keeps an acknowledgement from crowding out data, or a probe's copy out of its budget.
 const MAX_ACK: usize = 160;
@@ -66,6 +67,14 @@ impl Connection {
                 return Some(transmit);
             }
         }
+    }
+
+    pub(crate) fn networks(&self) -> Networks {
+        self.recovery.networks()
+    }
+
+    pub(crate) fn learn_networks(&mut self, networks: &Networks) {
+        self.recovery.learn(networks);
     }
 
     fn prepare_keys(&mut self, now: Time) {
@@ -181,7 +190,18 @@ impl Connection {
     }
 
     fn plan(&mut self, now: Time, route: Route, probe: &Probe) -> Plan {
-        let backlog = self.streams.backlog();
+        self.recovery
+            .set_pressed(self.fleet_load(now) > Load::Normal);
+        self.recovery.on_bytes_received(self.bytes_received);
+        let mut backlog = self.streams.backlog();
+        while !(backlog.small || backlog.bulk)
+            && let Some(frames) = self.recovery.take_spare(&mut self.data.sent)
+        {
+            for frame in frames {
+                self.settle(Space::Data, frame, Fate::Lost);
+            }
+            backlog = self.streams.backlog();
+        }
         let small = backlog.small || self.has_control_frames();
         if self.data.sent.probes_owed > 0 {
             // RFC 9002 §7.5: a probe is never held back.
@@ -207,7 +227,9 @@ impl Connection {
     }
 
     fn may_send_bulk(&mut self, now: Time) -> bool {
-        if !self.paths.is_answered() && self.recovery.in_flight() >= UNANSWERED_WINDOW {
+        if self.paths.is_answered() {
+            self.recovery.use_network(now, self.paths.network());
+        } else if self.recovery.in_flight() >= UNANSWERED_WINDOW {
             return false;
         }
         let is_silent = self.data.received.silence(now) > self.recovery.ack_wait();

@@ -14,6 +14,7 @@ use self::backoff::Backoff;
 use self::race::Goal;
 use self::vigil::Vigil;
 use crate::paths::Choice;
+use crate::recovery::Networks;
 use crate::{
     ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
     Route, Time, Transmit,
@@ -54,6 +55,8 @@ pub struct Dialer {
     silent_since: Option<Time>,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
+    /// The rates that earlier sessions have found.
+    networks: Networks,
 }
 
 struct Slot {
@@ -88,6 +91,7 @@ impl Dialer {
             silent_since: None,
             next_number: 0,
             failure: None,
+            networks: Networks::default(),
         }
     }
 
@@ -368,6 +372,9 @@ impl Dialer {
     fn drop_drained(&mut self) {
         let is_spent = |slot: &Slot| slot.role == Role::Released && slot.connection.is_drained();
         if self.slots.iter().any(is_spent) {
+            for slot in self.slots.iter().filter(|slot| is_spent(slot)) {
+                self.networks.merge(&slot.connection.networks());
+            }
             self.slots.retain(|slot| !is_spent(slot));
             self.slots.shrink_to_fit();
         }

@@ -181,11 +181,15 @@ impl Dialer {
     fn promote(&mut self, now: Time) {
         (self.goal, self.silent_since) = (Goal::Satisfied, None);
         self.backoff.connected(now);
+        for slot in &self.slots {
+            self.networks.merge(&slot.connection.networks());
+        }
         for slot in &mut self.slots {
             match slot.role {
                 Role::Current => slot.role = Role::Former,
                 Role::Handshake => {
                     slot.role = Role::Current;
+                    slot.connection.learn_networks(&self.networks);
                     slot.connection.follow(now, self.choice, None);
                 }
                 Role::Outrun | Role::Former | Role::Released => {}

@@ -3,18 +3,22 @@
 mod congestion;
 mod flight;
 mod mtu;
+mod networks;
 mod pacer;
 mod received;
 mod rtt;
 mod sent;
+mod spares;
 
 use smallvec::SmallVec;
 
-use self::congestion::{Congestion, INITIAL_WINDOW, WINDOW_AFTER_MOVE};
+use self::congestion::{Congestion, INITIAL_WINDOW, Sample, WINDOW_AFTER_MOVE};
 use self::mtu::Mtu;
+pub(crate) use self::networks::Networks;
 use self::pacer::{Pacer, Rate};
 pub(crate) use self::received::{Novelty, ReceivedLog};
 use self::rtt::Rtt;
+use self::spares::Spares;
 
 pub(crate) use self::sent::{Delivery, Fate, SentFrame, SentFrames, SentLog, SentPacket};
 use crate::frame::Ack;
@@ -42,12 +46,23 @@ pub(crate) struct PacketSpace {
     pub received: ReceivedLog,
 }
 
+/// What a session needs only once it has sent bulk data.
+#[derive(Debug, Default)]
+struct Bulk {
+    /// The network of the active path, if bulk data has been sent there.
+    network: Option<u64>,
+    networks: Networks,
+    spares: Spares,
+    received: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Recovery {
     rtt: Rtt,
     congestion: Congestion,
     pacer: Pacer,
     mtu: Mtu,
+    bulk: Option<Box<Bulk>>,
     /// Of 1-RTT packets. A handshake is bounded by its own size.
     in_flight: u64,
     /// When the pacer lets waiting data go.
@@ -70,6 +85,7 @@ impl Recovery {
             congestion: Congestion::new(INITIAL_WINDOW),
             pacer: Pacer::default(),
             mtu: Mtu::new(MIN_DATAGRAM as u16),
+            bulk: None,
             in_flight: 0,
             paced_until: Time::NEVER,
             trickle_clock: Time::ZERO,
@@ -144,10 +160,15 @@ impl Recovery {
         }
     }
 
+    /// While the fleet is short of room, a queue is not competed for, and nothing is risked.
+    pub fn set_pressed(&mut self, is_pressed: bool) {
+        self.congestion.is_pressed = is_pressed;
+    }
+
     pub fn may_send_small(&mut self, now: Time) -> bool {
         let open = self.has_room();
         if !open {
-            self.congestion.on_limited();
+            self.congestion.on_limited(now, self.in_flight);
         }
         // A window that has just shrunk stays full for a round trip, which a message cannot wait.
         let trickles = !open && self.trickle_clock <= now.after(TRICKLE_BURST * TRICKLE_INTERVAL);
@@ -157,18 +178,60 @@ impl Recovery {
         open || trickles
     }
 
-    pub fn may_send_bulk(&mut self, now: Time, percent_of_window: u64) -> bool {
-        if self.in_flight + MIN_DATAGRAM as u64 > self.congestion.window() * percent_of_window / 100
+    /// Bulk data is about to take the active path, which is on `network` and has answered.
+    pub fn use_network(&mut self, now: Time, network: u64) {
+        let bulk = self.bulk.get_or_insert_default();
+        if bulk.network.replace(network).is_none()
+            && let Some(lesson) = bulk.networks.get(network)
         {
-            self.congestion.on_limited();
+            self.congestion.resume(now, lesson);
+        }
+    }
+
+    /// What is known of each network, the active path's included.
+    pub fn networks(&self) -> Networks {
+        let Some(bulk) = &self.bulk else {
+            return Networks::default();
+        };
+        let mut networks = bulk.networks.clone();
+        if let (Some(network), Some(lesson)) = (bulk.network, self.congestion.lesson()) {
+            networks.keep(network, lesson);
+        }
+        networks
+    }
+
+    /// Takes over what earlier sessions have learned.
+    pub fn learn(&mut self, networks: &Networks) {
+        if !networks.is_empty() {
+            self.bulk.get_or_insert_default().networks.merge(networks);
+        }
+    }
+
+    /// Only `percent_of_window` is used while the path's rate is unknown.
+    pub fn may_send_bulk(&mut self, now: Time, percent_of_window: u64) -> bool {
+        let percent = if self.congestion.is_cold() {
+            percent_of_window
+        } else {
+            100
+        };
+        if self.in_flight + MIN_DATAGRAM as u64 > self.congestion.window() * percent / 100 {
+            self.congestion.on_limited(now, self.in_flight);
             return false;
         }
         let next = self.pacer.next_send(self.rate());
         if next > now {
-            self.congestion.on_limited();
+            self.congestion.on_limited(now, self.in_flight);
             self.paced_until = next;
         }
         next <= now
+    }
+
+    /// Notes whether the peer is sending full packets too, from the session's total.
+    pub fn on_bytes_received(&mut self, total: u64) {
+        if let Some(bulk) = self.bulk.as_mut().filter(|bulk| bulk.received < total) {
+            let fresh = total - std::mem::replace(&mut bulk.received, total);
+            self.congestion.is_answered_in_full = fresh >= MIN_DATAGRAM as u64;
+        }
     }
 
     /// Call before `on_sent` for a 1-RTT packet, and treat the frames that it gives as lost. Only
@@ -190,12 +253,15 @@ impl Recovery {
             if self.in_flight == 0
                 && packet.time.micros_since(log.last_eliciting) > 4 * self.rtt.smoothed
             {
-                self.congestion.on_idle();
+                self.congestion.on_idle(packet.time);
             }
             self.in_flight += u64::from(packet.size);
             self.pacer
                 .on_sent(packet.time, packet.size.into(), self.rate());
             self.mtu.on_sent(packet.size);
+            if let Some(bulk) = &mut self.bulk {
+                bulk.spares.on_sent(&packet, self.congestion.is_lossy());
+            }
         }
         log.last_eliciting = packet.time;
         log.probes_owed = log.probes_owed.saturating_sub(1);
@@ -215,16 +281,17 @@ impl Recovery {
             .newest
             .filter(|&(number, _)| number == ack.largest && is_new_largest);
         let mut largest_sent = newest.map(|(_, time)| time);
-        let mut last_acked = None;
+        let (mut last_acked, mut is_full) = (None, false);
         log.acknowledge(ack, |packet| {
             last_acked = last_acked.max(Some(packet.time));
             if packet.number == ack.largest {
                 largest_sent = Some(packet.time);
+                is_full = usize::from(packet.size) >= MIN_DATAGRAM;
             }
             if space == Space::Data {
                 self.in_flight -= u64::from(packet.size);
-                self.congestion.on_acked(packet.time, packet.size.into());
-                self.mtu.on_acked(now, packet.size);
+                self.congestion.on_acked(packet.time, packet.size);
+                self.mtu.on_acked(now, packet.time, packet.size);
             }
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
         })?;
@@ -237,13 +304,21 @@ impl Recovery {
             log.loss_horizon = log.loss_horizon.max(ack.largest + 1);
             if any_acked {
                 let rtt = self.sample_rtt(now, space, sent, ack.delay);
-                // A packet that overtook others, as a raced copy does, did not wait in the queue.
-                if log
+                let overtook = log
                     .packets
                     .first()
-                    .is_none_or(|oldest| oldest.number > ack.largest)
-                {
-                    self.congestion.on_rtt(now, sent, rtt);
+                    .is_some_and(|it| it.number < ack.largest);
+                match space {
+                    Space::Data => self.congestion.on_rtt(
+                        now,
+                        Sample {
+                            sent,
+                            rtt,
+                            is_full,
+                            overtook,
+                        },
+                    ),
+                    _ => self.congestion.on_timed(rtt),
                 }
             }
         } else if let Some(sent) = last_acked
@@ -270,21 +345,31 @@ impl Recovery {
         log: &mut SentLog,
         settled: &mut Settled,
     ) {
-        let mut largest = 0;
+        let mut suspect = false;
         log.detect_losses(now, self.rtt.loss_thresholds(), |packet| {
             let mut cut = false;
             self.packets_lost += 1;
             if space == Space::Data {
                 self.in_flight -= u64::from(packet.size);
+                if let Some(bulk) = &mut self.bulk {
+                    bulk.spares.on_lost(&packet);
+                }
                 if !self.mtu.on_lost(packet.size) {
                     cut = self.congestion.on_lost(now, packet.time);
-                    largest = largest.max(packet.size);
+                    suspect |= self.mtu.is_suspect(packet.time, packet.size);
                 }
             }
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Lost)));
             cut
         });
-        self.mtu.on_loss_event(now, largest);
+        if suspect {
+            self.mtu.on_suspect_loss(now);
+        }
+    }
+
+    /// Call when no stream has anything to send, and treat the frames that it gives as lost.
+    pub fn take_spare(&mut self, log: &mut SentLog) -> Option<SentFrames> {
+        self.bulk.as_mut()?.spares.take(log)
     }
 
     pub fn on_probe_timeout(&mut self) {
@@ -303,12 +388,22 @@ impl Recovery {
 
     /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
     pub fn on_new_path(&mut self, rtt: Option<u64>, is_server: bool) {
+        let networks = self.networks();
+        if let Some(bulk) = &mut self.bulk {
+            **bulk = Bulk {
+                networks,
+                ..Bulk::default()
+            };
+        }
         self.rtt = Rtt::new(rtt);
         self.congestion = Congestion::new(if is_server {
             WINDOW_AFTER_MOVE
         } else {
             INITIAL_WINDOW
         });
+        if let Some(rtt) = rtt {
+            self.congestion.on_timed(rtt);
+        }
         self.mtu.restart();
         self.pacer = Pacer::default();
         (self.in_flight, self.backoff, self.timeouts) = (0, 0, 0);
@@ -318,6 +413,7 @@ impl Recovery {
     pub fn on_path_timed(&mut self, rtt: u64) {
         if !self.rtt.is_measured() {
             self.rtt = Rtt::new(Some(rtt));
+            self.congestion.on_timed(rtt);
         }
     }
 
@@ -332,17 +428,15 @@ impl Recovery {
             _ => 0,
         };
         let promised = u64::from(self.peer_max_ack_delay);
-        let rtt = self.rtt.update(now, sent, delay.min(promised));
+        self.rtt.update(now, sent, delay.min(promised));
         // The timeout must allow for a late acknowledgement, but its wait was in no queue. A server
         // holds one back until it next challenges a new address.
-        let late_by = delay.saturating_sub(promised);
-        rtt.saturating_sub(late_by).max(self.rtt.least())
+        let least = self.rtt.least();
+        let taken = now.micros_since(sent).saturating_sub(delay);
+        taken.max(least.saturating_sub(promised)).max(least / 4)
     }
 
     fn rate(&self) -> Rate {
-        Rate {
-            bytes: self.congestion.pace(),
-            rtt: self.rtt.smoothed,
-        }
+        self.congestion.pace(self.rtt.smoothed)
     }
 }

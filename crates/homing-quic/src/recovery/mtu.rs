@@ -25,6 +25,8 @@ pub(super) struct Mtu {
     pause: u8,
     probe_in_flight: bool,
     large_losses: u8,
+    /// When the newest large packet that arrived was sent. Losses before it show no black hole.
+    large_passed: Time,
     search_from: Time,
 }
 
@@ -38,6 +40,7 @@ impl Mtu {
             pause: 0,
             probe_in_flight: false,
             large_losses: 0,
+            large_passed: Time::ZERO,
             search_from: Time::ZERO,
         }
     }
@@ -59,12 +62,12 @@ impl Mtu {
         self.pause = self.pause.saturating_sub(1);
     }
 
-    pub fn on_acked(&mut self, now: Time, size: u16) {
+    pub fn on_acked(&mut self, now: Time, sent: Time, size: u16) {
         if size > self.current && now >= self.search_from {
             (self.current, self.probe_in_flight, self.failures) = (size, false, 0);
         }
         if size > SAFE {
-            self.large_losses = 0;
+            (self.large_losses, self.large_passed) = (0, self.large_passed.max(sent));
         }
     }
 
@@ -83,11 +86,14 @@ impl Mtu {
         size > self.current
     }
 
-    /// Call once for a batch of losses, with the largest size among them.
-    pub fn on_loss_event(&mut self, now: Time, largest: u16) {
-        if largest > SAFE {
-            self.large_losses += 1;
-        }
+    /// Whether the loss of a packet within the proven size may be a black hole's doing.
+    pub fn is_suspect(&self, sent: Time, size: u16) -> bool {
+        size > SAFE && sent >= self.large_passed
+    }
+
+    /// Call once for a batch of losses that has a suspect among them.
+    pub fn on_suspect_loss(&mut self, now: Time) {
+        self.large_losses += 1;
         if self.large_losses == BLACK_HOLE_LOSSES {
             self.restart();
             self.search_from = now.after(SEARCH_AGAIN);

@@ -1,16 +1,29 @@
 //! Spreads a window over its round trip (RFC 9002 §7.7).
 
-use super::congestion::INITIAL_WINDOW;
 use crate::Time;
 
-/// Timers are this coarse, so this much sending may happen at once.
-const TIMER_SLACK: u64 = 2_000;
+/// This much sending may happen at once, in microseconds. Timers are half as coarse, and packets
+/// that travel together cost every node less.
+const QUANTUM: u64 = 4_000;
 
-/// Bytes per round trip, and the round trip in microseconds.
 #[derive(Clone, Copy)]
 pub(super) struct Rate {
-    pub bytes: u64,
-    pub rtt: u64,
+    /// Bytes in each `period`, which is in microseconds.
+    bytes: u64,
+    period: u64,
+    burst: u64,
+}
+
+impl Rate {
+    pub fn new(bytes: u64, period: u64, least_burst: u64) -> Self {
+        let period = period.max(1);
+        let burst = least_burst.max(bytes * QUANTUM / period);
+        Self {
+            bytes,
+            period,
+            burst,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -22,16 +35,17 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn on_sent(&mut self, now: Time, size: u64, rate: Rate) {
-        let drained = now.micros_since(self.updated).saturating_mul(rate.bytes) / rate.rtt.max(1);
+        let drained = now.micros_since(self.updated).saturating_mul(rate.bytes) / rate.period;
         self.ahead = self.ahead.saturating_sub(drained) + size;
         self.updated = now;
     }
 
+    /// Once a burst is spent, the next waits until half of one may go.
     pub fn next_send(&self, rate: Rate) -> Time {
-        let burst = INITIAL_WINDOW.max(rate.bytes * TIMER_SLACK / rate.rtt.max(1));
-        match self.ahead.checked_sub(burst) {
-            Some(excess) => self.updated.after(excess * rate.rtt / rate.bytes + 1),
-            None => Time::ZERO,
+        if self.ahead < rate.burst {
+            return Time::ZERO;
         }
+        let excess = self.ahead - rate.burst / 2;
+        self.updated.after(excess * rate.period / rate.bytes + 1)
     }
 }

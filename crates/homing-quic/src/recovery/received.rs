@@ -17,6 +17,11 @@ const MAX_RANGES: usize = 32;
 /// its original: half a slow round trip, and a link's queue.
 const RECENT: u64 = 600_000;
 
+/// The longest that bulk data waits for its acknowledgement.
+pub(super) fn ack_interval(rtt: u64) -> u64 {
+    ACK_DELAY.min(rtt / 3)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Novelty {
     Fresh,
@@ -115,7 +120,7 @@ impl ReceivedLog {
             // One packet waits in the hope of riding on a reply.
             Some(_) if self.unacked == 1 => ACK_DELAY,
             // Below a timer's step, waiting would only stall the sender.
-            Some(rtt) if rtt >= 4000 => ACK_DELAY.min(rtt / 3),
+            Some(rtt) if rtt >= 4000 => ack_interval(rtt),
             _ => 0,
         };
         self.ack_due = self.ack_due.min(now.after(delay));

@@ -48,8 +48,7 @@ impl Rtt {
         self.least != u64::MAX
     }
 
-    /// Returns the sample without the peer's delay.
-    pub fn update(&mut self, now: Time, sent: Time, ack_delay: u64) -> u64 {
+    pub fn update(&mut self, now: Time, sent: Time, ack_delay: u64) {
         let sample = now.micros_since(sent);
         if !self.is_measured() {
             *self = Self {
@@ -57,7 +56,7 @@ impl Rtt {
                 round_began: now,
                 ..Self::new(Some(sample))
             };
-            return sample;
+            return;
         }
         if sent >= self.round_began {
             (self.recent, self.round_began) = ([self.recent[1], sample], now);
@@ -72,7 +71,6 @@ impl Rtt {
         };
         self.variation = (3 * self.variation + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
-        adjusted
     }
 
     /// RFC 9002 §6.2.1, without the peer's delay.

@@ -92,11 +92,11 @@ impl Credit {
         (self.released + u64::from(self.window)).saturating_sub(self.limit)
     }
 
-    /// A raise is due once it would at least double what the peer has left.
+    /// A raise is due once it would add a third to what the peer has left.
     fn is_worth_raising(&self) -> bool {
         let (gain, left) = (self.gain(), self.limit - self.used);
         // A single stream is worth a frame; a few bytes are not.
-        gain > u64::from(self.window) >> 10 && gain >= left
+        gain > u64::from(self.window) >> 10 && gain >= left / 3
     }
 
     pub fn announcement(&self) -> Option<u64> {

@@ -7,7 +7,7 @@ use super::credit::Credit;
 use crate::TransportConfig;
 
 /// How many streams can have a full window at once.
-const FULL_WINDOWS: u32 = 4;
+const FULL_WINDOWS: u32 = 2;
 
 /// Faster than slow start, yet a stream borrows only in proportion to what it has carried.
 const GROWTH: u32 = 4;

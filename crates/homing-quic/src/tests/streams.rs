@@ -125,7 +125,7 @@ fn a_stream_that_ends_leaves_its_wide_window_to_the_next() {
     for round in 0..12 {
         fill(&mut world, id);
         world.run(1000);
-        assert_eq!(fill(&mut world, id), 1 << 20, "{round}");
+        assert_eq!(fill(&mut world, id), 3 << 20, "{round}");
         if round % 2 == 0 {
             world.server.session().stop(id, 0);
         } else {

@@ -1,0 +1,56 @@
+//! A queue that others keep filled. Draining it would only give them our share.
+//!
+//! The delay may also be the path's own, so until a packet is lost our part of the queue stays
+//! smaller than theirs. From then on the window grows about as fast as Cubic's, and loss cuts it.
+
+use super::{PACKET, Queue, SECOND};
+use crate::Time;
+
+/// After this long a drain shows whether the others are still there.
+const LASTS: u64 = 20 * SECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Contest {
+    began: Time,
+    /// The round trip without our own part of the queue.
+    floor: u32,
+    pub has_lost: bool,
+}
+
+impl Contest {
+    pub fn new(now: Time, floor: u32) -> Self {
+        Self {
+            began: now,
+            floor,
+            has_lost: false,
+        }
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now.micros_since(self.began) > LASTS
+    }
+
+    pub fn follow(&mut self, queue: Queue) {
+        self.floor = self.floor.min(queue.rtt as u32);
+        // We stop growing at the ceiling, so what lies well above it is the others' doing.
+        let ours = self.ceiling(queue) + queue.crowded();
+        self.floor += queue.rtt.saturating_sub(ours) as u32;
+    }
+
+    /// The bytes to add in one round trip, `since_cut` after the last cut.
+    pub fn growth(&self, window: u64, queue: Queue, since_cut: u64) -> u64 {
+        if !self.has_lost {
+            return (window * self.ceiling(queue).saturating_sub(queue.rtt) / queue.rtt)
+                .min(window);
+        }
+        let per_second = PACKET * (12 * SECOND + 4 * since_cut.min(10 * SECOND)) / SECOND;
+        (per_second * queue.rtt / SECOND).min(window / 2)
+    }
+
+    /// The round trip at which our part of the queue is large enough.
+    fn ceiling(&self, queue: Queue) -> u64 {
+        let floor = u64::from(self.floor);
+        let theirs = floor.saturating_sub(queue.unqueued + queue.crowded());
+        floor + theirs * 3 / 4 + queue.target
+    }
+}
