@@ -15,7 +15,6 @@ use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::{Error, SupportedCipherSuite, Tls13CipherSuite, quic};
 
-use crate::held_keys::Twins;
 use crate::key_cache::{Cache, Expanded, KEY_LEN, RawKey};
 use crate::wire::header::{LONG_FORM, TAG_LEN};
 
@@ -59,15 +58,11 @@ struct Compact;
 impl quic::Algorithm for Compact {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn quic::PacketKey> {
         let (key, iv) = (raw(&key), Nonce::new(&iv, 0).0);
-        let key = Box::new(PacketKey { key, iv });
-        Twins::note_packet_key(&key);
-        key
+        Box::new(PacketKey { key, iv })
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn quic::HeaderProtectionKey> {
-        let key = Box::new(HeaderKey(raw(&key)));
-        Twins::note_header_key(&key);
-        key
+        Box::new(HeaderKey(raw(&key)))
     }
 
     fn aead_key_len(&self) -> usize {
@@ -95,8 +90,7 @@ fn raw(key: &AeadKey) -> RawKey {
     )
 }
 
-#[derive(Clone)]
-pub(crate) struct PacketKey {
+struct PacketKey {
     key: RawKey,
     iv: [u8; aead::NONCE_LEN],
 }
@@ -154,8 +148,7 @@ impl quic::PacketKey for PacketKey {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct HeaderKey(RawKey);
+struct HeaderKey(RawKey);
 
 impl Drop for HeaderKey {
     fn drop(&mut self) {

@@ -13,7 +13,6 @@ pub(crate) trait Expanded {
     fn expand(bytes: &[u8; KEY_LEN]) -> Self;
 }
 
-#[derive(Clone)]
 pub(crate) struct RawKey {
     bytes: Zeroizing<[u8; KEY_LEN]>,
     /// Names it in a cache. Unlike the key, it may show in the timing of memory accesses.

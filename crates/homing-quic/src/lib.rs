@@ -13,7 +13,6 @@ mod error;
 mod event;
 mod event_queue;
 mod handshake;
-mod held_keys;
 mod id;
 mod ids;
 mod key_cache;

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use rustls::Side;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
-use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, Secrets, Version};
+use rustls::quic::{
+    DirectionalKeys, HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Version,
+};
 
-use crate::held_keys::{HeldKeys, HeldPacketKey, Twins};
 use crate::wire::header::{KEY_PHASE, LONG_FORM, TAG_LEN, expand_number};
 use crate::{Direction, ErrorCode, Time, TransportError};
 
@@ -112,8 +113,8 @@ pub(crate) fn open(keys: &Keys, packet: &mut [u8], offset: usize, expected: u64)
 
 /// The 1-RTT keys.
 pub(crate) struct DataKeys {
-    local: HeldKeys,
-    remote: HeldKeys,
+    local: DirectionalKeys,
+    remote: DirectionalKeys,
     phase: bool,
     /// The first number sent under the current keys, and the lowest received.
     first_sent: u64,
@@ -123,36 +124,21 @@ pub(crate) struct DataKeys {
     failures: u64,
     previous: Option<Box<Previous>>,
     /// Derived when first needed and then kept, since most sessions never update.
-    next: Option<Box<PacketKeys>>,
+    next: Option<Box<PacketKeySet>>,
     secrets: Box<Secrets>,
 }
 
-struct PacketKeys {
-    local: HeldPacketKey,
-    remote: HeldPacketKey,
-}
-
-impl PacketKeys {
-    fn derive(secrets: &mut Secrets) -> Box<Self> {
-        let (keys, twins) = Twins::of(|| secrets.next_packet_keys());
-        Box::new(Self {
-            local: twins.hold_packet_key(keys.local),
-            remote: twins.hold_packet_key(keys.remote),
-        })
-    }
-}
-
 struct Previous {
-    keys: Box<PacketKeys>,
+    keys: Box<PacketKeySet>,
     until: Time,
 }
 
 impl DataKeys {
-    pub fn new(current: Keys, twins: &Twins, secrets: Secrets) -> Self {
+    pub fn new(current: Keys, secrets: Secrets) -> Self {
         Self {
             update_at: current.local.packet.confidentiality_limit() / 2,
-            local: twins.hold(current.local),
-            remote: twins.hold(current.remote),
+            local: current.local,
+            remote: current.remote,
             phase: false,
             first_sent: 0,
             first_received: None,
@@ -268,14 +254,14 @@ impl DataKeys {
         }
     }
 
-    fn next_keys(&mut self) -> &PacketKeys {
+    fn next_keys(&mut self) -> &PacketKeySet {
         self.next
-            .get_or_insert_with(|| PacketKeys::derive(&mut self.secrets))
+            .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()))
     }
 
     fn update(&mut self, next_sent: u64) {
         let next = self.next.take();
-        let mut next = next.unwrap_or_else(|| PacketKeys::derive(&mut self.secrets));
+        let mut next = next.unwrap_or_else(|| Box::new(self.secrets.next_packet_keys()));
         // Swapped, not moved out, so that what stays in the box is wiped with it.
         std::mem::swap(&mut self.local.packet, &mut next.local);
         std::mem::swap(&mut self.remote.packet, &mut next.remote);

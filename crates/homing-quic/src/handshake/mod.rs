@@ -7,7 +7,6 @@ use rustls::Side;
 use rustls::quic::{self, KeyChange, Keys};
 
 pub(crate) use self::crypto_stream::CryptoStream;
-use crate::held_keys::Twins;
 use crate::protection::{DataKeys, initial_keys};
 use crate::recovery::PacketSpace;
 use crate::streams::{HEAD_START, Windows};
@@ -185,7 +184,7 @@ impl Handshake {
     fn write_tls(&mut self, data_keys: &mut Option<DataKeys>) {
         loop {
             let mut bytes = Vec::new();
-            let (change, twins) = Twins::of(|| self.tls.write_hs(&mut bytes));
+            let change = self.tls.write_hs(&mut bytes);
             self.crypto[self.writing as usize].outgoing.push(&bytes);
             match change {
                 Some(KeyChange::Handshake { keys }) => {
@@ -196,7 +195,7 @@ impl Handshake {
                     self.writing = Space::Handshake;
                 }
                 Some(KeyChange::OneRtt { keys, next }) => {
-                    *data_keys = Some(DataKeys::new(keys, &twins, next));
+                    *data_keys = Some(DataKeys::new(keys, next));
                     self.writing = Space::Data;
                 }
                 None if bytes.is_empty() => return,
