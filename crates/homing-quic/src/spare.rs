@@ -5,11 +5,8 @@
 
 use std::cell::RefCell;
 
-use crate::prefetch::prefetch_bytes;
-
 pub(crate) const BULK: usize = 16 << 10;
 const SMALL: usize = 1280;
-const SHORT_MESSAGE: usize = 256;
 pub(crate) const LARGEST_BULK: usize = 128 << 10;
 const LARGEST_WINDOW: usize = 4 << 20;
 /// How many of each size a thread keeps: at most 9 MB in all.
@@ -45,8 +42,6 @@ pub(crate) fn give(mut buffer: Vec<u8>) {
         other if (BULK..=LARGEST_WINDOW).contains(&other) => Size::Window,
         _ => return,
     } as usize;
-    // An acknowledged message's buffer is a round trip old, and is the next to be taken.
-    prefetch_bytes(buffer.as_ptr(), SHORT_MESSAGE);
     buffer.clear();
     SPARE.with_borrow_mut(|spare| {
         if spare[size].len() < MOST[size] {

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use homing_quic::{Ecn, Listener, Received, Route, ServerConfig, Time, stateless_reset};
+use homing_quic::{Ecn, Listener, Route, ServerConfig, Time, for_each_run, stateless_reset};
 use homing_route::BackendRange;
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
 use rand_chacha::rand_core::RngCore;
@@ -151,34 +151,47 @@ impl Worker {
         })
     }
 
-    /// Takes any datagram that came to the worker's address, and decrypts it in place.
-    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
-        let header = match Header::open(&self.node.keys.tunnel, datagram) {
-            Ok((header, _)) => header,
-            Err(OpenError::WrongMac) => return self.stats.wrong_mac += 1,
-            Err(OpenError::Malformed) => return self.stats.malformed += 1,
-        };
-        match header.kind {
-            Kind::ToBackend => {
-                self.receive_tunnelled(now, from, &header, &mut [&mut datagram[HEADER_LEN..]])
-            }
-            kind => self.receive_from_node(now, from, kind, datagram),
-        }
+    /// Takes the datagrams that came to the worker's address, each with its source, and decrypts
+    /// them in place. It returns how many runs they made: a run is for one session.
+    pub fn receive_batch<'a>(
+        &mut self,
+        now: Time,
+        batch: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
+    ) -> usize {
+        for_each_run(batch, HEADER_LEN, |from, run| self.open_run(now, from, run))
     }
 
-    /// Like `receive` for each, but cheaper if they are one session's. It may shorten the slices.
-    pub fn receive_run(&mut self, now: Time, from: SocketAddr, run: &mut [&mut [u8]]) {
-        let header = Header::open_run(&self.node.keys.tunnel, run);
-        let Some(header) = header.filter(|header| header.kind == Kind::ToBackend) else {
-            return run.iter_mut().for_each(|it| self.receive(now, from, it));
+    /// A batch of one.
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+        self.receive_batch(now, [(from, datagram)]);
+    }
+
+    /// Checks the tunnel's headers, together if they agree and otherwise one by one.
+    fn open_run(&mut self, now: Time, from: SocketAddr, run: &mut [&mut [u8]]) {
+        let keys = &self.node.keys.tunnel;
+        let header = match run {
+            [datagram] => match Header::open(keys, datagram) {
+                Ok((header, _)) if header.kind == Kind::ToBackend => header,
+                Ok((header, _)) => return self.receive_from_node(now, from, header.kind, datagram),
+                Err(OpenError::WrongMac) => return self.stats.wrong_mac += 1,
+                Err(OpenError::Malformed) => return self.stats.malformed += 1,
+            },
+            _ => match Header::open_run(keys, run) {
+                Some(header) if header.kind == Kind::ToBackend => header,
+                _ => {
+                    return run
+                        .chunks_mut(1)
+                        .for_each(|it| self.open_run(now, from, it));
+                }
+            },
         };
         for datagram in &mut *run {
             *datagram = &mut std::mem::take(datagram)[HEADER_LEN..];
         }
-        self.receive_tunnelled(now, from, &header, run);
+        self.deliver_run(now, from, &header, run);
     }
 
-    fn receive_tunnelled(
+    fn deliver_run(
         &mut self,
         now: Time,
         from: SocketAddr,
@@ -198,13 +211,8 @@ impl Worker {
         };
         self.count_arrivals(now, (local >> 16) as u16, packets.len());
         let ecn = Ecn::from_bits(header.ecn);
-        if self.listener.receive_run(now, route, ecn, packets) {
-            return;
-        }
-        for packet in packets {
-            if self.listener.receive(now, route, ecn, packet) == Received::NoSession {
-                self.reset(route, packet);
-            }
+        for stray in self.listener.receive_run(now, route, ecn, packets) {
+            self.reset(route, packets[stray]);
         }
     }
 

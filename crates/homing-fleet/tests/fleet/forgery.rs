@@ -301,8 +301,8 @@ fn each_datagram_of_a_run_must_be_authentic() {
     let worker = &mut rig.workers[0].core;
     for (second, passed) in [(&sound, 2), (&forged, 1), (&tunnelled("198.18.0.2:9"), 2)] {
         let before = worker.stats();
-        let run = &mut [&mut sound.clone()[..], &mut second.clone()[..]];
-        worker.receive_run(rig.now, balancer(0), run);
+        let mut run = [sound.clone(), second.clone()];
+        worker.receive_batch(rig.now, run.iter_mut().map(|it| (balancer(0), &mut it[..])));
         assert_eq!(worker.stats().foreign - before.foreign, passed);
         assert_eq!(worker.stats().wrong_mac - before.wrong_mac, 2 - passed);
     }

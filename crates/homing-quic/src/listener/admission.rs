@@ -21,7 +21,7 @@ const MAX_REPLIES: usize = 1024;
 /// RFC 9000 §7.2.
 const MIN_FIRST_ID: usize = 8;
 
-impl<I: IdIssuer> Listener<I> {
+impl<I: IdIssuer + ?Sized> Listener<I> {
     /// The session to pass an Initial packet to, or `None` if it got a Retry or waits in the lobby.
     pub(super) fn admit(
         &mut self,

@@ -1,6 +1,5 @@
 //! Which session each issued ID belongs to.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
@@ -8,57 +7,33 @@ use rustc_hash::FxHashMap;
 use crate::ids::IdSource;
 use crate::{ID_BLOCK, IdIssuer, ResetToken, SERVER_ID_LEN, Serial};
 
-type Id = [u8; SERVER_ID_LEN];
-type Decoded = Option<(Id, Serial)>;
-
-pub(super) struct Directory<I> {
-    pub issuer: I,
-    /// IDs that were decoded lately, by their last byte.
-    decoded: Box<[Cell<Decoded>; 256]>,
+pub(super) struct Directory<I: ?Sized> {
     /// By the first serial of each block. The keys are ours, so the hash needs no secret.
     blocks: FxHashMap<Serial, u32>,
     /// How many blocks of each generation clients hold IDs of.
     held: BTreeMap<u32, u64>,
+    pub issuer: I,
 }
 
 impl<I: IdIssuer> Directory<I> {
     pub fn new(issuer: I) -> Self {
         Self {
             issuer,
-            decoded: Box::new([const { Cell::new(None) }; _]),
             blocks: FxHashMap::default(),
             held: BTreeMap::new(),
         }
     }
+}
 
-    /// A changed issuer may read IDs differently.
-    pub fn issuer_mut(&mut self) -> &mut I {
-        self.decoded.fill(Cell::new(None));
-        &mut self.issuer
-    }
-
+impl<I: IdIssuer + ?Sized> Directory<I> {
+    /// The key of the session that holds the ID's block, and the ID's serial.
     pub fn find(&self, id: &[u8]) -> Option<(u32, Serial)> {
-        let (serial, _) = self.decode(id.try_into().ok()?)?;
-        Some((self.owner(serial)?, serial))
-    }
-
-    /// With whether the ID was decoded lately.
-    pub fn decode(&self, id: &Id) -> Option<(Serial, bool)> {
-        let place = &self.decoded[usize::from(id[SERVER_ID_LEN - 1])];
-        if let Some((_, serial)) = place.get().filter(|(known, _)| known == id) {
-            return Some((serial, true));
-        }
-        let serial = self.issuer.recognise(id)?;
-        place.set(Some((*id, serial)));
-        Some((serial, false))
-    }
-
-    pub fn owner(&self, serial: Serial) -> Option<u32> {
+        let serial = self.issuer.recognise(id.try_into().ok()?)?;
         let block = Serial {
             counter: serial.counter - serial.counter % ID_BLOCK,
             ..serial
         };
-        self.blocks.get(&block).copied()
+        Some((*self.blocks.get(&block)?, serial))
     }
 
     pub fn oldest_generation(&self) -> Option<u32> {
@@ -85,13 +60,13 @@ impl<I: IdIssuer> Directory<I> {
     }
 }
 
-pub(super) struct SessionDirectory<'a, I> {
+pub(super) struct SessionDirectory<'a, I: ?Sized> {
     directory: &'a mut Directory<I>,
     key: u32,
     first: Option<Serial>,
 }
 
-impl<I: IdIssuer> IdSource for SessionDirectory<'_, I> {
+impl<I: IdIssuer + ?Sized> IdSource for SessionDirectory<'_, I> {
     fn generation(&self) -> u32 {
         self.directory.issuer.generation()
     }

@@ -84,7 +84,7 @@ impl Lobby {
     }
 }
 
-impl<I: IdIssuer> Listener<I> {
+impl<I: IdIssuer + ?Sized> Listener<I> {
     /// From now on, `receive` keeps the first packets of handshakes for
     /// [`admit_waiting`](Self::admit_waiting), and drops those that find too many waiting.
     pub fn put_sessions_first(&mut self) {

@@ -83,7 +83,7 @@ impl Ledger {
     }
 }
 
-impl<I: IdIssuer> Listener<I> {
+impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn is_short_of_memory(&self) -> bool {
         self.ledger.is_short(self.config.memory)
     }

@@ -5,7 +5,6 @@ mod directory;
 mod governor;
 mod lobby;
 mod local_issuer;
-mod lookahead;
 mod memory;
 mod renewal;
 mod runs;
@@ -26,14 +25,12 @@ use self::directory::Directory;
 use self::governor::Governor;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
-pub use self::lookahead::Addressees;
 use self::memory::{Charge, Ledger};
 use self::renewal::Renewal;
-pub use self::runs::short_id;
+pub use self::runs::{for_each_run, short_id};
 use self::shares::{Origin, Shares};
 pub use self::stateless::stateless_reset;
 use self::stateless::{RetryKey, version_negotiation};
-pub use self::table::PrepareMemory;
 use self::table::Table;
 use self::timer_wheel::TimerWheel;
 use self::turns::Turns;
@@ -135,12 +132,11 @@ impl Slot {
 }
 
 /// All the sessions of one worker, with one timer wheel. Drive it like a `Connection`.
-pub struct Listener<I> {
+pub struct Listener<I: ?Sized> {
     config: ServerConfig,
     accepting: bool,
     ignores_newcomers: bool,
     slots: Table<Slot>,
-    directory: Directory<I>,
     /// Clients choose these keys, so the hash is a keyed one (CVE-2025-23020).
     handshakes: HashMap<HandshakeName, u32>,
     unproven: usize,
@@ -160,6 +156,8 @@ pub struct Listener<I> {
     rng: ChaCha12Rng,
     observers: Option<Observers>,
     stats: ListenerStats,
+    /// It comes last, so that any listener can be used as a `Listener<dyn IdIssuer>`.
+    directory: Directory<I>,
 }
 
 impl<I: IdIssuer> Listener<I> {
@@ -194,7 +192,10 @@ impl<I: IdIssuer> Listener<I> {
             stats: ListenerStats::default(),
         }
     }
+}
 
+impl<I: IdIssuer + ?Sized> Listener<I> {
+    /// Takes one datagram. [`receive_run`](Self::receive_run) is cheaper for several.
     pub fn receive(&mut self, now: Time, route: Route, ecn: Ecn, datagram: &mut [u8]) -> Received {
         self.stats.datagrams_received += 1;
         let Err(reason) = self.deliver(now, route, ecn, datagram) else {
@@ -234,14 +235,7 @@ impl<I: IdIssuer> Listener<I> {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        let mut due = Addressees::default();
-        due.cold.extend(std::iter::from_fn(|| {
-            self.timers.pop_due(now).map(SessionId)
-        }));
-        self.start_loading(&mut due);
-        for index in 0..due.cold.len() {
-            self.load_next(&mut due);
-            let SessionId(key) = due.cold[index];
+        while let Some(key) = self.timers.pop_due(now) {
             self.slots[key as usize].session.handle_timeout(now);
             self.touch(key);
         }
@@ -283,6 +277,11 @@ impl<I: IdIssuer> Listener<I> {
             .map(|slot| &slot.session)
     }
 
+    /// The sessions that something has happened to since they last sent, the latest first.
+    pub fn touched(&self) -> impl Iterator<Item = SessionId> {
+        self.to_send.iter().rev().copied().map(SessionId)
+    }
+
     /// Established sessions that have not been released.
     pub fn sessions(&self) -> impl Iterator<Item = (SessionId, &Connection)> {
         let held = self.slots.iter().filter(|(_, slot)| slot.held);
@@ -312,11 +311,6 @@ impl<I: IdIssuer> Listener<I> {
     /// elsewhere. A client that has had a Retry from here can go nowhere else, and is exempt.
     pub fn ignore_newcomers(&mut self) {
         self.ignores_newcomers = true;
-    }
-
-    /// Lets a driver ask the system for huge pages.
-    pub fn set_prepare_memory(&mut self, prepare: PrepareMemory) {
-        self.slots.prepare = prepare;
     }
 
     /// Gives each new session an observer, from its first packet.
@@ -354,7 +348,7 @@ impl<I: IdIssuer> Listener<I> {
     }
 
     pub fn issuer_mut(&mut self) -> &mut I {
-        self.directory.issuer_mut()
+        &mut self.directory.issuer
     }
 
     pub fn stats(&self) -> ListenerStats {
@@ -453,10 +447,6 @@ impl<I: IdIssuer> Listener<I> {
                 self.review(key);
             }
             self.to_send.pop_front();
-            // A batch's sessions do not all fit in the nearest cache.
-            if let Some(&after_next) = self.to_send.get(1) {
-                self.slots.prefetch(after_next as usize);
-            }
         }
     }
 

@@ -54,7 +54,7 @@ impl Turns {
     }
 }
 
-impl<I: IdIssuer> Listener<I> {
+impl<I: IdIssuer + ?Sized> Listener<I> {
     /// What this worker is holding back.
     #[inline]
     pub fn load(&self) -> Load {

@@ -66,8 +66,10 @@ fn outcome(seed: u64, run_len: usize) -> (String, bool) {
     let before = (server.listener.stats(), server.session().stats());
     for run in packets.chunks_mut(run_len) {
         let mut run: Vec<_> = run.iter_mut().map(Vec::as_mut_slice).collect();
-        let was_run = server.receive_together(now, remote, &mut run);
-        assert_eq!(was_run, run.len() > 1);
+        match run_len {
+            1 => _ = server.receive(now, remote, run[0]),
+            _ => server.receive_together(now, remote, &mut run),
+        }
     }
     let session = server.session();
     let read = [4, 8, 12].map(|id| session.peek(StreamId(id)).map(<[u8]>::to_vec));
@@ -116,7 +118,7 @@ fn a_run_cannot_pass_the_window() {
         world.phone.session.forge(world.now, &frame)
     });
     let (remote, mut run) = (world.address(0), packets.each_mut().map(Vec::as_mut_slice));
-    assert!(world.server.receive_together(world.now, remote, &mut run));
+    world.server.receive_together(world.now, remote, &mut run);
     let reason = format!("{:?}", world.server.session().close_reason());
     assert!(reason.contains("data beyond the limit"), "{reason}");
 }
@@ -127,7 +129,7 @@ fn datagrams_under_different_ids_are_no_run() {
     let mut packets = [0, 1].map(|_| world.phone.session.forge(world.now, &[0x01]));
     packets[1][1] ^= 1;
     let (remote, mut run) = (world.address(0), packets.each_mut().map(Vec::as_mut_slice));
-    assert!(!world.server.receive_together(world.now, remote, &mut run));
+    world.server.receive_together(world.now, remote, &mut run);
     let dropped = world.server.listener.stats().dropped;
     assert_eq!(dropped[DropReason::UnknownId as usize], 1);
 }
@@ -142,7 +144,7 @@ fn a_run_is_acknowledged_within_the_advertised_delay() {
         world.phone.session.forge(world.now, &frame)
     });
     let (remote, mut run) = (world.address(0), packets.each_mut().map(Vec::as_mut_slice));
-    assert!(world.server.receive_together(world.now, remote, &mut run));
+    world.server.receive_together(world.now, remote, &mut run);
     world.server.sent.clear();
     let waited = (0..=200).find(|millis| {
         let now = world.now.after(millis * 1000);

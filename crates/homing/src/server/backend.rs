@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homing_quic::{CloseReason, Connection, SessionId, Time};
 use homing_udp::Socket;
 
-use super::engine::{Engine, with_listener};
+use super::engine::Engine;
 use super::stats::{MoveTimes, ServerStats};
 use crate::hub::Core;
 
@@ -24,8 +24,7 @@ pub(super) struct Backend {
 }
 
 impl Backend {
-    pub fn new(mut engine: Engine, socket: Arc<Socket>) -> Self {
-        with_listener!(&mut engine, it => it.set_prepare_memory(homing_host::advise_huge_pages));
+    pub fn new(engine: Engine, socket: Arc<Socket>) -> Self {
         Self {
             engine,
             moves: MoveTimes::default(),
@@ -37,7 +36,7 @@ impl Backend {
     }
 
     pub fn add_to(&self, stats: &mut ServerStats) {
-        stats.add_listener(with_listener!(&self.engine, it => it.stats()));
+        stats.add_listener(self.engine.listener().stats());
         stats.add_moves(&self.moves);
         if let Engine::Member(worker) = &self.engine {
             stats.add_tunnel(worker.stats());
@@ -50,23 +49,27 @@ impl Backend {
             stats.sampled_sessions += 1;
             stats.sampled_spare_ids += u64::from(session.stats().spare_ids);
         };
-        with_listener!(&self.engine, it => it.sessions().take(SAMPLE).for_each(&mut count));
+        self.engine
+            .listener()
+            .sessions()
+            .take(SAMPLE)
+            .for_each(&mut count);
     }
 }
 
 impl Core for Backend {
     fn connection(&self, key: u32) -> &Connection {
-        let connection = with_listener!(&self.engine, it => it.session(SessionId(key)));
+        let connection = self.engine.listener().session(SessionId(key));
         connection.expect("the session is not released")
     }
 
     fn connection_mut(&mut self, key: u32) -> &mut Connection {
-        let connection = with_listener!(&mut self.engine, it => it.session_mut(SessionId(key)));
+        let connection = self.engine.listener_mut().session_mut(SessionId(key));
         connection.expect("the session is not released")
     }
 
     fn release(&mut self, now: Time, key: u32) {
-        with_listener!(&mut self.engine, it => it.release(now, SessionId(key)));
+        self.engine.listener_mut().release(now, SessionId(key));
     }
 
     fn ended(&mut self, key: u32, started: Time, now: Time) {

@@ -11,9 +11,10 @@ use homing_fleet::{AddressError, Secrets, State, Worker, WorkerConfig};
 use homing_quic::ServerConfig;
 use tokio::sync::watch;
 
+use super::alone::Alone;
 use super::backend::Backend;
 use super::driver::{Driver, Handler};
-use super::engine::{Engine, with_listener};
+use super::engine::Engine;
 use super::keeper::{self, Keeper};
 use super::sockets::Sockets;
 use super::{Server, Workers, qlog};
@@ -110,7 +111,8 @@ impl ServerBuilder {
     /// See [`Server::bind`].
     pub fn bind(self, address: SocketAddr) -> Result<Server, StartError> {
         let (clock, sockets) = (Clock::start(), Sockets::public(address)?);
-        let engine = Engine::alone(clock.now(), self.config.clone(), sockets.local_addr());
+        let alone = Alone::new(clock.now(), self.config.clone(), sockets.local_addr());
+        let engine = Engine::Alone(Box::new(alone));
         self.start(clock, vec![(engine, sockets)], Duration::ZERO)
     }
 
@@ -159,9 +161,11 @@ impl ServerBuilder {
         self.qlog_dir.iter().try_for_each(create_dir)?;
         let (mut hubs, mut all_sockets) = (Vec::new(), Vec::new());
         for (mut engine, sockets) in parts {
-            with_listener!(&mut engine, it => it.put_sessions_first());
+            engine.listener_mut().put_sessions_first();
             if let Some(directory) = &self.qlog_dir {
-                with_listener!(&mut engine, it => it.set_observers(qlog::observers(directory)));
+                engine
+                    .listener_mut()
+                    .set_observers(qlog::observers(directory));
             }
             hubs.push(Hub::new(clock, Backend::new(engine, sockets.main())));
             all_sockets.push(sockets);

@@ -10,17 +10,15 @@ use homing_fleet::State;
 use homing_quic::{Event, PathEvent, Time};
 
 use super::backend::Backend;
-use super::engine::{Engine, with_listener};
+use super::engine::Engine;
 use super::headroom::PAUSE;
 use super::intake::Intake;
 use super::nap::Nap;
-use super::runs::Runs;
 use super::sockets::Sockets;
 use super::{WorkerFailed, Workers};
 use crate::Session;
 use crate::clock::Alarm;
 use crate::hub::{self, Hub};
-use crate::waiters::Task;
 
 /// Turns that share a flush, and so their acknowledgements.
 const TURNS_PER_SEND: usize = 8;
@@ -144,17 +142,18 @@ impl Driver {
         let (hub, turn) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
-        let mut runs = Runs::default();
-        runs.sort(turn.into_iter_mut(), state.core.engine.header_len());
-        let mut sessions = state.core.engine.look_ahead(&runs);
-        let all = sessions.cold.iter().chain(&sessions.warm);
-        self.nap.note(now, all.map(|session| session.0));
-        runs.for_each(|passage, run| {
-            with_listener!(&state.core.engine, it => it.load_next(&mut sessions));
-            state.core.engine.receive(now, passage, run);
-        });
-        let served = runs.len();
-        drop(runs);
+        let batch = turn.into_iter_mut();
+        let served = state.core.engine.receive_batch(now, batch);
+        self.nap.note(
+            now,
+            state
+                .core
+                .engine
+                .listener()
+                .touched()
+                .take(served)
+                .map(|id| id.0),
+        );
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }
@@ -169,7 +168,7 @@ impl Driver {
         state.dirty = false;
         let engine = &mut state.core.engine;
         let caught_up = !(self.intake.is_mid_batch() || self.intake.is_readable());
-        let waiting = with_listener!(&mut *engine, it => it.admit_waiting(now, caught_up));
+        let waiting = engine.listener_mut().admit_waiting(now, caught_up);
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         self.deadline = if more { now } else { engine.next_timeout() };
         #[cfg(test)]
@@ -193,14 +192,7 @@ impl Driver {
     }
 
     fn dispatch(&mut self, state: &mut hub::State<Backend>, now: Time) {
-        let readers = with_listener!(&state.core.engine, it => {
-            state.readers(it.sessions_with_events().map(|session| session.0))
-        });
-        readers.iter().for_each(Task::prefetch_page);
-        let mut readers = readers.into_iter();
-        while let Some((id, event)) = with_listener!(&mut state.core.engine, it => it.poll_event())
-        {
-            readers.next().inspect(|task| task.prefetch());
+        while let Some((id, event)) = state.core.engine.listener_mut().poll_event() {
             match event {
                 Event::Connected => {
                     state.admit(now, id.0);

@@ -12,7 +12,7 @@ use tokio::io::unix::AsyncFd;
 use super::headroom::Headroom;
 
 /// Handlers run after this many datagrams or bytes, so that little piles up in the streams.
-pub(super) const TURN: usize = 64;
+const TURN: usize = 64;
 const TURN_BYTES: usize = 88 << 10;
 /// With GRO a slot holds up to 64 kB. While runs are long, fewer slots are read at once, or the
 /// first would have left the cache by the time that it is decrypted.

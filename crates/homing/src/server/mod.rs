@@ -1,5 +1,6 @@
 //! The backend's end.
 
+mod alone;
 mod backend;
 mod builder;
 mod driver;
@@ -9,8 +10,8 @@ mod intake;
 mod keeper;
 mod nap;
 mod qlog;
-mod runs;
 mod sockets;
+mod sources;
 mod stats;
 
 use std::net::SocketAddr;

@@ -47,20 +47,14 @@ impl Server {
         received
     }
 
-    /// Returns whether the listener took them as a run.
-    pub fn receive_together(
-        &mut self,
-        now: Time,
-        remote: SocketAddr,
-        run: &mut [&mut [u8]],
-    ) -> bool {
-        let route = Route { remote, local: 0 };
-        let is_run = self.listener.receive_run(now, route, Ecn::NotEct, run);
-        if !is_run {
+    pub fn receive_together(&mut self, now: Time, remote: SocketAddr, run: &mut [&mut [u8]]) {
+        if run.iter().all(|datagram| short_id(datagram).is_some()) {
+            let route = Route { remote, local: 0 };
+            self.listener.receive_run(now, route, Ecn::NotEct, run);
+        } else {
             run.iter_mut()
                 .for_each(|it| _ = self.receive(now, remote, it));
         }
-        is_run
     }
 
     /// Returns whether it sent anything.
