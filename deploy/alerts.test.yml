@@ -18,6 +18,7 @@ tests:
       - {series: 'homing_handover_seconds_bucket{instance="b",le="0.4"}', values: 0+999x1700}
       - {series: 'homing_handover_seconds_count{instance="b"}', values: 0+1000x1700}
       - {series: 'homing_dropped_packets_total{instance="a",reason="flood"}', values: 0+900000x1700}
+      - {series: 'homing_load{instance="b"}', values: 0x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 23x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 0x1700}
@@ -40,6 +41,7 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="b",reason="overloaded"}', values: 0+120x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="tunnel_queue_full"}', values: 0+9000x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="wrong_mac"}', values: 0+1x1700}
+      - {series: 'homing_load{instance="b"}', values: 1x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 1x1700}
@@ -53,6 +55,7 @@ tests:
           - {labels: '{alertname="HomingFewNodesReady"}', value: 1}
           - {labels: '{alertname="HomingRoleDown"}', value: 1}
           - {labels: '{alertname="HomingSessionsRefused"}', value: 1}
+          - {labels: '{alertname="HomingOverloaded"}', value: 1}
           - {labels: '{alertname="HomingHandoversSlow"}', value: 1}
           - {labels: '{alertname="HomingKernelDrops"}', value: 1}
           - {labels: '{alertname="HomingWrongSecret"}', value: 1}

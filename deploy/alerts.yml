@@ -34,6 +34,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "New sessions are turned away: {{ $labels.reason }}"}
 
+      - alert: HomingOverloaded
+        expr: >-
+          count(avg_over_time(homing_load[2m]) > 0.5 or homing_shed_uploads_percent > 0) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes are holding photos back"}
+
       - alert: HomingHandoversSlow
         expr: >
           1 - sum(rate(homing_handover_seconds_bucket{le="0.4"}[5m]))

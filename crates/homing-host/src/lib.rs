@@ -5,5 +5,5 @@ mod memory;
 mod seeds;
 
 pub use file::{read_state, replace_file, write_state};
-pub use memory::advise_huge_pages;
+pub use memory::{advise_huge_pages, return_free_memory};
 pub use seeds::{LookupError, SeedNames};

@@ -110,6 +110,7 @@ pub struct Backend {
     #[serde(deserialize_with = "values::duration")]
     pub drain: Duration,
     pub max_sessions: NonZeroU32,
+    pub memory_mib: NonZeroU32,
     pub always_retry: bool,
     #[serde(deserialize_with = "values::at_most_50_ms")]
     pub gather: Duration,
@@ -125,6 +126,7 @@ impl Default for Backend {
             key: "server.key".into(),
             drain: Duration::from_secs(30),
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
+            memory_mib: const { NonZeroU32::new(512).unwrap() },
             always_retry: false,
             gather: Duration::from_millis(1),
             direct_return: Vec::new(),

@@ -16,7 +16,7 @@ use super::applications::Applications;
 use super::courier::CourierSlot;
 use super::metrics::{Histogram, Metrics};
 use super::tls::Tls;
-use super::{NodeArgs, Role, Service};
+use super::{NodeArgs, Role, Service, overload};
 use crate::config::{Config, Override};
 
 /// How long closing every session may take.
@@ -37,6 +37,7 @@ pub async fn run(args: BackendArgs) -> Result<()> {
         .nats
         .map(|urls| Override::new("dispatch", "nats", urls));
     settings.set.extend(nats);
+    tokio::spawn(overload::return_free_memory());
     super::run::<Backend>(settings).await
 }
 
@@ -80,6 +81,7 @@ impl Offer {
             .max_sessions
             .get()
             .div_ceil(config.workers().get().into()) as usize;
+        server.memory = overload::worker_memory(config);
         if config.backend.always_retry {
             server.retry_above = 0;
         }
@@ -157,6 +159,7 @@ impl Service for Backend {
         let stats = self.server.stats();
         add_sessions(metrics, &stats);
         add_packets(metrics, &stats);
+        overload::add_metrics(metrics, &stats.listener.overload);
         self.courier.photos.metrics(metrics);
         if let Some(dispatch) = self.courier.dispatch() {
             super::dispatch::add_metrics(metrics, dispatch);

@@ -7,6 +7,7 @@ pub mod balancer;
 mod courier;
 pub mod dispatch;
 mod metrics;
+mod overload;
 mod reload;
 mod tls;
 

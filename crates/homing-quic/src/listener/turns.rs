@@ -9,6 +9,8 @@ use crate::{Account, IdIssuer, Load, StreamId, Time};
 
 /// What one turn lets an upload send while others may be waiting: most photos whole.
 const TURN_BYTES: u32 = 512 << 10;
+/// No upload's window is a larger part of the memory budget, so that it fits in an account's part.
+const WINDOWS_IN_BUDGET: usize = 64;
 /// One account's uploads stand this far apart in the queue, however fast they come.
 const SPACING: Duration = Duration::from_secs(1);
 /// An upload on a jammed lane lets those behind it pass, from among this many.
@@ -151,7 +153,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     fn grant(&mut self, now: Time, upload: Upload, most: u32) {
         let session = &mut self.slots[upload.key as usize].session;
-        session.streams.grant_turn(upload.stream, most);
+        let affordable = (self.config.memory / WINDOWS_IN_BUDGET).min(most as usize);
+        session.streams.grant_turn(upload.stream, affordable as u32);
         self.governor.spend(now, UPLOAD_PACKETS);
     }
 

@@ -71,6 +71,14 @@ impl ServerStats {
         sum.datagrams_received += other.datagrams_received;
         sum.datagrams_sent += other.datagrams_sent;
         add_each(&mut sum.dropped, &other.dropped);
+        let (sum, other) = (&mut sum.overload, other.overload);
+        sum.load = sum.load.max(other.load);
+        sum.queue_delay = sum.queue_delay.max(other.queue_delay);
+        sum.buffered_bytes += other.buffered_bytes;
+        sum.memory_budget += other.memory_budget;
+        sum.evictions += other.evictions;
+        sum.uploads_waiting += other.uploads_waiting;
+        sum.uploads_delayed += other.uploads_delayed;
     }
 
     pub(super) fn add_tunnel(&mut self, other: WorkerStats) {
