@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use homing::ClientConfig;
+use homing::Destination;
 use rustls::RootCertStore;
 use tokio::net::TcpListener;
 
@@ -43,23 +43,23 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         ..Log::default()
     });
     host::raise_file_limit()?;
-    let config = args.client().await?;
+    let destination = args.client().await?;
     let listener = TcpListener::bind(args.listen)
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let _ = crate::print(format!(
         "Forwarding {} to {}",
         listener.local_addr()?,
-        config.server
+        args.server
     ));
     tokio::select! {
-        ended = homing_gateway::connect(listener, config) => Ok(ended?),
+        ended = homing_gateway::connect(listener, destination) => Ok(ended?),
         () = signals.stop() => Ok(()),
     }
 }
 
 impl ConnectArgs {
-    async fn client(&self) -> Result<ClientConfig> {
+    async fn client(&self) -> Result<Destination> {
         let tls = rustls::ClientConfig::builder_with_provider(homing::tls::provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.ca.as_deref().map_or_else(system_roots, pem::roots)?);
@@ -72,23 +72,17 @@ impl ConnectArgs {
         tls.alpn_protocols = vec![homing_gateway::TCP_ALPN.to_vec()];
         tls.key_log = Arc::new(rustls::KeyLogFile::new());
 
-        let name = self.name.as_deref().unwrap_or(self.server.host());
-        let addresses = self
-            .server
-            .resolve()
-            .await
-            .with_context(|| format!("cannot resolve {}", self.server))?;
-        // A session keeps one server address for life, and more networks carry IPv4 than IPv6.
-        let server = addresses.into_iter().min_by_key(SocketAddr::is_ipv6);
-        Ok(ClientConfig {
-            tls: Arc::new(tls),
-            transport: Arc::new(homing_gateway::transport_config()),
-            server_name: name
-                .to_owned()
-                .try_into()
-                .with_context(|| format!("{name:?} cannot name a server"))?,
-            server: server.with_context(|| format!("{} has no address", self.server))?,
-        })
+        // A mistyped name is reported at once. From here on, the client resolves it on each network.
+        let resolved = self.server.resolve().await;
+        resolved.with_context(|| format!("cannot resolve {}", self.server))?;
+        let mut destination = Destination::with_tls(&self.server.to_string(), Arc::new(tls))?;
+        destination.transport = Arc::new(homing_gateway::transport_config());
+        if let Some(name) = &self.name {
+            let checked = name.clone().try_into();
+            destination.server_name =
+                checked.with_context(|| format!("{name:?} cannot name a server"))?;
+        }
+        Ok(destination)
     }
 }
 

@@ -87,6 +87,13 @@ pub enum CloseReason {
     VersionMismatch,
 }
 
+impl CloseReason {
+    /// Whether either end sent a TLS alert, as it does for a certificate that it does not trust.
+    pub fn is_tls_failure(&self) -> bool {
+        matches!(self, Self::Transport(error) | Self::PeerTransport(error) if error.code.0 >> 8 == 1)
+    }
+}
+
 /// Why a datagram had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum DropReason {

@@ -4,6 +4,7 @@
 //! it is uncontended, and a session needs no allocation or lock of its own.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -25,6 +26,9 @@ pub(crate) trait Core: Send + 'static {
     fn connection(&self, key: u32) -> &Connection;
     fn connection_mut(&mut self, key: u32) -> &mut Connection;
     fn release(&mut self, now: Time, key: u32);
+    fn peer_address(&self, key: u32) -> SocketAddr {
+        self.connection(key).route().remote
+    }
     /// Called once for each session, before its release.
     fn ended(&mut self, _key: u32, _started: Time, _now: Time) {}
 }

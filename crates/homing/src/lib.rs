@@ -1,6 +1,6 @@
 //! Sessions that survive a change of network, for tokio.
 //!
-//! A [`Client`] keeps a phone connected and is told of its paths. A [`Server`] runs a handler for
+//! A [`Client`] keeps a phone connected and is told of its networks. A [`Server`] runs a handler for
 //! each [`Session`], alone or as a backend of a fleet. Sessions carry streams, which are
 //! `AsyncRead` and `AsyncWrite`. Every handle is `Send`.
 //!
@@ -21,7 +21,10 @@ pub mod tls;
 mod waiters;
 
 #[cfg(feature = "client")]
-pub use client::{Client, ClientEvent, PathId};
+#[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
+pub use client::network::Interface;
+#[cfg(feature = "client")]
+pub use client::{Client, ClientEvent, DefaultRoute, Destination, Network, PathId};
 pub use error::StreamError;
 /// Secrets, the backend range and a worker's settings, for [`FleetConfig`].
 #[cfg(feature = "server")]

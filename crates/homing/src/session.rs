@@ -115,7 +115,7 @@ impl Session {
         self.wait(Topic::Move, |state, key, _| {
             let connection = state.core.connection(key);
             if connection.stats().moves != moves {
-                return Some(Ok(connection.route().remote));
+                return Some(Ok(state.core.peer_address(key)));
             }
             connection.close_reason().cloned().map(Err)
         })
@@ -129,7 +129,7 @@ impl Session {
 
     /// The address that the session runs on now. It has answered a challenge.
     pub fn peer_address(&self) -> SocketAddr {
-        self.inspect(|connection| connection.route().remote)
+        self.lock().core.peer_address(self.key)
     }
 
     /// On a server, the certificate that the client proved, if one was demanded.

@@ -1,6 +1,6 @@
 //! Ready-made TLS settings. For anything else, such as client certificates, build rustls's own.
 //!
-//! Both write their keys to the file that `SSLKEYLOGFILE` names, if it is set.
+//! All of them write their keys to the file that `SSLKEYLOGFILE` names, if it is set.
 
 use std::sync::Arc;
 
@@ -19,14 +19,7 @@ pub fn client_config(
     roots: impl IntoIterator<Item = rustls::pki_types::CertificateDer<'static>>,
     alpn: &[u8],
 ) -> Result<crate::ClientConfig, rustls::Error> {
-    let mut store = rustls::RootCertStore::empty();
-    roots.into_iter().try_for_each(|root| store.add(root))?;
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(store)
-        .with_no_client_auth();
-    tls.alpn_protocols = vec![alpn.to_vec()];
-    tls.key_log = Arc::new(rustls::KeyLogFile::new());
+    let tls = client_settings(roots, alpn)?;
     let server_name = name.to_owned().try_into();
     let invalid = |_| rustls::Error::General(format!("{name:?} is no DNS name or IP address"));
     Ok(crate::ClientConfig {
@@ -35,6 +28,23 @@ pub fn client_config(
         server_name: server_name.map_err(invalid)?,
         server,
     })
+}
+
+/// rustls's settings for a client that trusts `roots` and speaks `alpn`.
+#[cfg(feature = "client")]
+pub fn client_settings(
+    roots: impl IntoIterator<Item = rustls::pki_types::CertificateDer<'static>>,
+    alpn: &[u8],
+) -> Result<rustls::ClientConfig, rustls::Error> {
+    let mut store = rustls::RootCertStore::empty();
+    roots.into_iter().try_for_each(|root| store.add(root))?;
+    let mut tls = rustls::ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(store)
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![alpn.to_vec()];
+    tls.key_log = Arc::new(rustls::KeyLogFile::new());
+    Ok(tls)
 }
 
 /// Settings for a server that takes any client, and speaks `alpn`.

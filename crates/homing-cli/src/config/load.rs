@@ -222,7 +222,7 @@ mod tests {
             config.origin.at("backend.drain"),
             "command line: backend.drain"
         );
-        assert_eq!(config.forward.unwrap().to.host(), "::1");
+        assert_eq!(config.forward.unwrap().to.to_string(), "[::1]:80");
 
         let error = parse(MINIMAL, &["backend.drian=5s"])
             .unwrap_err()

@@ -66,11 +66,6 @@ pub fn at_most_50_ms<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D:
 pub struct HostPort(String);
 
 impl HostPort {
-    pub fn host(&self) -> &str {
-        let (host, _) = self.0.rsplit_once(':').expect("checked when it was read");
-        host.trim_matches(['[', ']'])
-    }
-
     pub async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
         Ok(tokio::net::lookup_host(&self.0).await?.collect())
     }

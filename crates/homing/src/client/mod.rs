@@ -1,6 +1,11 @@
 //! The phone's end.
 
+mod addresses;
+mod destination;
 mod driver;
+pub(crate) mod network;
+mod paths;
+mod phone;
 mod socket;
 
 use std::net::{SocketAddr, UdpSocket};
@@ -8,17 +13,24 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use homing_quic::{ClientConfig, CloseReason, ConnectionId, Dialer, PathEvent, Time};
+use homing_quic::{CloseReason, ConnectionId, Dialer, PathEvent, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-use self::driver::{Driver, Phone};
+pub use self::destination::Destination;
+use self::destination::Host;
+use self::driver::Driver;
+use self::network::Siblings;
+pub use self::network::{DefaultRoute, Network};
+use self::paths::{Paths, Source};
+use self::phone::Phone;
 use self::socket::PathSocket;
 use crate::Session;
 use crate::clock::{Clock, random_seed};
 use crate::hub::Hub;
 
-/// Keeps a session to one server open, over whichever paths the application tells it of.
+/// Keeps a session to one fleet open, over whichever networks the application tells it of. On each
+/// it finds the fleet's address, and changes port or address when no answer comes.
 ///
 /// Clones share it. It dials no more once the last is dropped, but its sessions live on.
 #[derive(Clone)]
@@ -27,11 +39,14 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     hub: Arc<Hub<Phone>>,
     runtime: Handle,
-    server: SocketAddr,
+    host: Host,
     patience: Duration,
     /// Its sender is dropped when the driver ends.
     running: watch::Receiver<()>,
 }
+
+/// Makes a path the active or the standby one.
+type GiveRole = fn(&mut Paths, &mut Dialer, Time, PathId) -> bool;
 
 /// Names one of a client's paths. It is the `local` of a [`PathEvent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,26 +68,29 @@ pub enum ClientEvent {
 
 impl Client {
     /// A client on the system's default route. It must be made inside a tokio runtime.
-    pub fn new(config: ClientConfig) -> io::Result<Self> {
-        let client = Self::without_path(config)?;
+    pub fn new(destination: impl Into<Destination>) -> io::Result<Self> {
+        let client = Self::without_path(destination)?;
         client.rebind()?;
         Ok(client)
     }
 
-    /// A client that waits for [`migrate`](Self::migrate) to give it its first path.
-    pub fn without_path(mut config: ClientConfig) -> io::Result<Self> {
-        // Sockets report an IPv4-mapped address as IPv4, and a session takes only its own server's.
-        config.server.set_ip(config.server.ip().to_canonical());
+    /// A client that waits for [`switch_to`](Self::switch_to) or [`migrate`](Self::migrate) to
+    /// give it its first path.
+    pub fn without_path(destination: impl Into<Destination>) -> io::Result<Self> {
         let runtime = Handle::try_current().map_err(io::Error::other)?;
+        let destination = destination.into();
+        let config = destination.nominal_config();
         let (server, patience) = (config.server, config.transport.handshake_timeout);
         let dialer = Dialer::new(Arc::new(config), random_seed());
-        let hub = Hub::new(Clock::start(), Phone::new(dialer));
+        let paths = Paths::new(destination.host.clone(), destination.port);
+        let clock = Clock::start();
+        let hub = Hub::new(clock, Phone::new(clock.now(), dialer, paths));
         let (alive, running) = watch::channel(());
-        runtime.spawn(Driver::new(hub.clone(), alive).run());
+        runtime.spawn(Driver::new(hub.clone(), server, alive).run());
         Ok(Self(Arc::new(Shared {
             hub,
             runtime,
-            server,
+            host: destination.host,
             patience,
             running,
         })))
@@ -114,40 +132,76 @@ impl Client {
         }
     }
 
-    /// Moves to a new path: a bound socket, usually tied to one network by the platform's API. The
-    /// old path carries data until the new one has answered.
-    pub fn migrate(&self, socket: UdpSocket) -> io::Result<PathId> {
-        self.add_path(socket, Dialer::migrate)
+    /// Tells the client of a network, without using it yet. Its path is remembered until
+    /// [`path_lost`](Self::path_lost).
+    pub fn add_network(&self, network: impl Network) -> PathId {
+        self.act(|phone, _| phone.paths.add(Arc::new(network), Source::Network))
     }
 
-    /// Moves to a new socket on the system's default route.
-    pub fn rebind(&self) -> io::Result<PathId> {
-        self.migrate(socket::bind_for(self.0.server)?)
-    }
-
-    /// Keeps a path validated without using it, in place of any other standby path. The client
-    /// moves there when the active path is lost, in one round trip.
-    pub fn set_standby(&self, socket: UdpSocket) -> io::Result<PathId> {
-        self.add_path(socket, Dialer::set_standby)
-    }
-
-    /// Moves to the standby path, or back to the path last left. False if that path is gone.
+    /// Moves to a path. The old one carries data until this one has answered. False if the path
+    /// is gone: one made from a socket lasts only while it is active, standby or the one last left.
     pub fn switch_to(&self, path: PathId) -> bool {
-        self.act(|phone, now| {
-            let known = phone.dialer.uses_path(path.0);
-            known.then(|| phone.dialer.migrate(now, path.0)).is_some()
-        })
+        self.act(|phone, now| phone.paths.switch_to(&mut phone.dialer, now, path))
+    }
+
+    /// Keeps a path validated without using it, in place of any other standby path. Sessions move
+    /// there in one round trip when the active path is lost or goes silent. False if it is gone.
+    pub fn stand_by(&self, path: PathId) -> bool {
+        self.act(|phone, now| phone.paths.stand_by(&mut phone.dialer, now, path))
+    }
+
+    /// Moves to a new path, made from a bound socket. When the client wants another port there, it
+    /// binds one to the same address, interface and routing mark, if the process may.
+    pub fn migrate(&self, socket: UdpSocket) -> io::Result<PathId> {
+        self.add_socket(socket, Paths::switch_to)
+    }
+
+    /// Makes a standby path from a bound socket, as [`migrate`](Self::migrate) makes an active one.
+    pub fn set_standby(&self, socket: UdpSocket) -> io::Result<PathId> {
+        self.add_socket(socket, Paths::stand_by)
+    }
+
+    /// Moves to a new path on the system's default route.
+    pub fn rebind(&self) -> io::Result<PathId> {
+        Ok(self.add_path(DefaultRoute, None, Paths::switch_to))
     }
 
     /// Says that a path carries nothing any more. Sessions wait for another, up to the idle timeout.
     pub fn path_lost(&self, path: PathId) {
-        self.act(|phone, now| phone.dialer.path_lost(now, path.0));
+        self.act(|phone, now| phone.paths.lose(&mut phone.dialer, now, path));
     }
 
-    /// The path last moved to, unless it was lost.
+    /// Says that the device or the application has woken. Sessions that have expired close at once,
+    /// and the others ask whether they still have a way to the fleet.
+    pub fn wake(&self) {
+        let mut state = self.0.hub.state.lock();
+        let now = self.0.hub.clock.now();
+        if !state.core.notice_sleep(now) {
+            state.core.wake(now);
+        }
+        state.touch();
+    }
+
+    /// The path last chosen, or the standby one if that was lost.
     pub fn active_path(&self) -> Option<PathId> {
-        let state = self.0.hub.state.lock();
-        state.core.dialer.active_path().map(PathId)
+        let phone = &self.0.hub.state.lock().core;
+        phone.paths.id_of(phone.dialer.active_path()?)
+    }
+
+    /// Whether the fleet has ever been heard on this path.
+    pub fn has_answered(&self, path: PathId) -> bool {
+        self.0.hub.state.lock().core.paths.has_answered(path)
+    }
+
+    /// The fleet's addresses as far as they are known, with the one that last answered first.
+    pub fn server_addresses(&self) -> Vec<SocketAddr> {
+        self.0.hub.state.lock().core.paths.servers()
+    }
+
+    /// Why the name did not resolve or no socket could be made, if that has happened since the
+    /// fleet was last heard. It explains a [`CloseReason::HandshakeTimeout`].
+    pub fn path_error(&self) -> Option<Arc<io::Error>> {
+        self.0.hub.state.lock().core.paths.error.clone()
     }
 
     /// Events from now on. A receiver that falls behind loses the oldest.
@@ -165,10 +219,13 @@ impl Client {
 
     fn current_or_dial(&self) -> Option<Session> {
         let hub = &self.0.hub;
-        let mut state = hub.state.lock();
+        let (mut state, now) = (hub.state.lock(), hub.clock.now());
+        if state.core.notice_sleep(now) {
+            state.touch();
+        }
         let open = state.core.dialer.current().map(|number| number.0);
         if open.is_none() {
-            state.core.dialer.dial(hub.clock.now());
+            state.core.dialer.dial(now);
             state.touch();
         }
         let key = open.filter(|&key| state.core.held == Some(key))?;
@@ -176,20 +233,37 @@ impl Client {
         Some(Session::new(hub.clone(), key))
     }
 
-    fn add_path(&self, socket: UdpSocket, tell: fn(&mut Dialer, Time, u32)) -> io::Result<PathId> {
+    fn add_socket(&self, socket: UdpSocket, give_role: GiveRole) -> io::Result<PathId> {
         let _entered = self.0.runtime.enter();
-        let socket = PathSocket::new(socket, self.0.server)?;
-        Ok(self.act(|phone, now| {
-            let local = phone.add_socket(socket);
-            tell(&mut phone.dialer, now, local);
-            PathId(local)
-        }))
+        let (siblings, socket) = (Siblings::of(&socket)?, PathSocket::new(socket)?);
+        match self.0.host {
+            Host::Address(server) if !socket.suits(server) => {
+                let message = format!("an IPv4 socket cannot reach {server}");
+                Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+            }
+            _ => Ok(self.add_path(siblings, Some(socket), give_role)),
+        }
+    }
+
+    fn add_path(
+        &self,
+        network: impl Network,
+        socket: Option<PathSocket>,
+        give_role: GiveRole,
+    ) -> PathId {
+        self.act(|phone, now| {
+            let path = phone.paths.add(Arc::new(network), Source::Socket(socket));
+            give_role(&mut phone.paths, &mut phone.dialer, now, path);
+            path
+        })
     }
 
     fn act<R>(&self, act: impl FnOnce(&mut Phone, Time) -> R) -> R {
         let mut state = self.0.hub.state.lock();
         state.touch();
-        act(&mut state.core, self.0.hub.clock.now())
+        let now = self.0.hub.clock.now();
+        state.core.notice_sleep(now);
+        act(&mut state.core, now)
     }
 }
 
@@ -214,13 +288,13 @@ impl Drop for Shared {
         let (now, mut state) = (self.hub.clock.now(), self.hub.state.lock());
         state.core.abandoned = true;
         state.core.dialer.stop_dialing(now);
-        driver::hold(&mut state, now, None);
+        phone::hold(&mut state, now, None);
         state.touch();
     }
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Client").field(&self.0.server).finish()
+        f.debug_tuple("Client").field(&self.0.host).finish()
     }
 }

@@ -1,8 +1,10 @@
-//! The socket of one of a client's paths.
+//! The socket of one of a client's ports.
 
 use std::io::{self, IoSliceMut};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::task::{Context, Poll, ready};
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Waker, ready};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
@@ -14,43 +16,43 @@ const KERNEL_QUEUE: usize = 2 << 20;
 /// Reads in a row that may each report an ICMP error.
 const READ_TRIES: usize = 16;
 
+/// A socket, and the one address of the fleet that it speaks to.
+pub(super) struct Port {
+    /// The dialer's name for it.
+    pub local: u32,
+    pub socket: PathSocket,
+    pub server: SocketAddr,
+    /// The server, in the socket's address family.
+    destination: SocketAddr,
+}
+
 pub(super) struct PathSocket {
     socket: UdpSocket,
     state: UdpSocketState,
-    /// The server, in this socket's address family.
-    server: SocketAddr,
+    pub address: SocketAddr,
+    is_dead: AtomicBool,
 }
 
-pub(super) fn bind_for(server: SocketAddr) -> io::Result<std::net::UdpSocket> {
-    match server {
-        SocketAddr::V4(_) => std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
-        SocketAddr::V6(_) => std::net::UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+/// `server` as a socket at `local` must name it.
+pub(super) fn as_seen_from(local: SocketAddr, server: SocketAddr) -> SocketAddr {
+    match (local, server) {
+        (SocketAddr::V6(_), SocketAddr::V4(v4)) => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+        _ => server,
     }
 }
 
-impl PathSocket {
-    pub fn new(socket: std::net::UdpSocket, server: SocketAddr) -> io::Result<Self> {
-        let server = match (socket.local_addr()?, server) {
-            (SocketAddr::V6(_), SocketAddr::V4(v4)) => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
-            (SocketAddr::V4(_), SocketAddr::V6(_)) => {
-                let message = format!("an IPv4 socket cannot reach {server}");
-                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-            }
-            _ => server,
-        };
-        let state = UdpSocketState::new((&socket).into())?;
-        // Some systems refuse a large queue instead of capping it, and theirs will do.
-        let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(KERNEL_QUEUE);
-        Ok(Self {
-            socket: UdpSocket::from_std(socket)?,
-            state,
+impl Port {
+    pub fn new(local: u32, socket: PathSocket, server: SocketAddr) -> Self {
+        Self {
+            local,
+            destination: as_seen_from(socket.address, server),
+            socket,
             server,
-        })
+        }
     }
 
-    /// How many datagrams one `send` may carry.
-    pub fn longest_run(&self) -> usize {
-        self.state.max_gso_segments()
+    pub fn is_server(&self, address: SocketAddr) -> bool {
+        (address.ip(), address.port()) == (self.destination.ip(), self.destination.port())
     }
 
     /// Sends datagrams of `segment_len` bytes, the last maybe shorter. What the kernel refuses is
@@ -58,13 +60,15 @@ impl PathSocket {
     pub fn send(&self, run: &[u8], segment_len: usize) {
         let send = |contents: &[u8]| {
             let transmit = Transmit {
-                destination: self.server,
+                destination: self.destination,
                 ecn: None,
                 contents,
                 segment_size: (contents.len() > segment_len).then_some(segment_len),
                 src_ip: None,
             };
-            self.state.try_send((&self.socket).into(), &transmit)
+            let PathSocket { socket, state, .. } = &self.socket;
+            let sent = state.try_send(socket.into(), &transmit);
+            sent.inspect_err(|error| self.socket.note(error))
         };
         // A size probe that is refused must not take the datagram after it down too.
         if send(run).is_err() && run.len() > segment_len {
@@ -72,8 +76,37 @@ impl PathSocket {
                 .for_each(|single| drop(send(single)));
         }
     }
+}
 
-    /// Fills some of `buffers`, and returns how many.
+impl PathSocket {
+    pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
+        let state = UdpSocketState::new((&socket).into())?;
+        // Some systems refuse a large queue instead of capping it, and theirs will do.
+        let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(KERNEL_QUEUE);
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket: UdpSocket::from_std(socket)?,
+            state,
+            is_dead: AtomicBool::new(false),
+        })
+    }
+
+    /// False for an IPv4 socket and an IPv6 server.
+    pub fn suits(&self, server: SocketAddr) -> bool {
+        self.address.is_ipv6() || server.is_ipv4()
+    }
+
+    /// Whether the system has shut it down, as iOS does to a suspended application's sockets.
+    pub fn is_dead(&self) -> bool {
+        self.is_dead.load(Ordering::Relaxed)
+    }
+
+    /// How many datagrams one `send` may carry.
+    pub fn longest_run(&self) -> usize {
+        self.state.max_gso_segments()
+    }
+
+    /// Fills some of `buffers`, and returns how many. A dead socket is pending for ever.
     pub fn poll_recv(
         &self,
         cx: &mut Context<'_>,
@@ -90,11 +123,16 @@ impl PathSocket {
         cx: &mut Context<'_>,
         mut recv: impl FnMut() -> io::Result<usize>,
     ) -> Poll<usize> {
-        while ready!(self.socket.poll_recv_ready(cx)).is_ok() {
+        while !self.is_dead() {
+            // A socket that was shut down stays readable, and never has anything to read.
+            if ready!(self.socket.poll_recv_ready(cx)).is_err() || self.is_shut_down() {
+                self.is_dead.store(true, Ordering::Relaxed);
+                break;
+            }
             // An ICMP error is unauthenticated, so it decides nothing. A socket that keeps failing
             // counts as empty, so that the next datagram wakes the task.
             let past_errors = || {
-                let mut tries = (0..READ_TRIES).map(|_| recv());
+                let mut tries = (0..READ_TRIES).map(|_| recv().inspect_err(|it| self.note(it)));
                 let is_empty = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
                 let outcome = tries.find(|outcome| outcome.as_ref().err().is_none_or(is_empty));
                 outcome.unwrap_or(Err(io::ErrorKind::WouldBlock.into()))
@@ -106,21 +144,25 @@ impl PathSocket {
         Poll::Pending
     }
 
-    pub fn is_server(&self, address: SocketAddr) -> bool {
-        (address.ip(), address.port()) == (self.server.ip(), self.server.port())
+    fn is_shut_down(&self) -> bool {
+        let readiness = pin!(self.socket.ready(Interest::READABLE));
+        let readiness = readiness.poll(&mut Context::from_waker(Waker::noop()));
+        matches!(readiness, Poll::Ready(Ok(ready)) if ready.is_read_closed())
     }
 
-    /// The server's address as it was configured.
-    pub fn server(&self) -> SocketAddr {
-        let mut server = self.server;
-        server.set_ip(server.ip().to_canonical());
-        server
+    /// No ICMP message causes these errors, so only this device can have.
+    fn note(&self, error: &io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionAborted, NotConnected};
+        if matches!(error.kind(), BrokenPipe | ConnectionAborted | NotConnected) {
+            self.is_dead.store(true, Ordering::Relaxed);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::future::poll_fn;
+    use std::net::Ipv4Addr;
     use std::time::Duration;
 
     use super::*;
@@ -130,7 +172,7 @@ mod tests {
         for errors in [1, 2, 3 * READ_TRIES] {
             let udp = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
             let (raw, address) = (udp.try_clone().unwrap(), udp.local_addr().unwrap());
-            let path = PathSocket::new(udp, address).unwrap();
+            let path = PathSocket::new(udp).unwrap();
             let sender = raw.try_clone().unwrap();
             let reader = tokio::spawn(async move {
                 let mut errors = (0..errors).map(|_| Err(io::ErrorKind::HostUnreachable.into()));

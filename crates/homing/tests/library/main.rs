@@ -2,6 +2,7 @@
 #![cfg(all(feature = "client", feature = "server"))]
 
 mod fleet;
+mod networks;
 mod reconnect;
 mod rig;
 mod roaming;

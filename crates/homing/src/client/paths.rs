@@ -1,0 +1,374 @@
+//! A client's paths: the networks behind the dialer's names, and the way to the fleet on each.
+//!
+//! The dialer decides when to try another port. Each new port takes the fleet's next address, so
+//! the dialer's timers also pace lookups and retries, and nothing here has a timer of its own.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing_quic::{Dialer, PathEvent, Time, path_of};
+
+use super::PathId;
+use super::addresses::{Addresses, look_up};
+use super::destination::Host;
+use super::network::Network;
+use super::socket::{PathSocket, Port};
+
+/// The dialer keeps the bits above these for a path's ports.
+const NAMES: u32 = 1 << 24;
+
+/// Sockets that keep dying are replaced no faster than this, because each costs a connection ID.
+const RENEWAL_GAP: Duration = Duration::from_secs(1);
+
+pub(super) struct Paths {
+    host: Host,
+    port: u16,
+    paths: Vec<Path>,
+    standby: Option<PathId>,
+    /// The addresses last found to work. A new path tries them while its own lookup is under way.
+    latest: Addresses,
+    /// Why the last lookup or socket failed. Any answer from the fleet clears it.
+    pub error: Option<Arc<io::Error>>,
+    next_id: u32,
+    next_name: u32,
+}
+
+struct Path {
+    id: PathId,
+    /// The dialer's name for it, which changes whenever the path starts afresh.
+    name: u32,
+    network: Arc<dyn Network>,
+    source: Source,
+    /// Its network can make sockets.
+    has_ports: bool,
+    addresses: Addresses,
+    lookup: LookupState,
+    heard_from: Option<SocketAddr>,
+    /// Ports asked for since the fleet was last heard here.
+    unanswered: u32,
+    /// The last port asked for got no socket.
+    is_stranded: bool,
+    may_renew_at: Time,
+}
+
+/// What the application gave, which also decides how long a path is remembered.
+pub(super) enum Source {
+    /// A network, which is remembered until the application says that it is lost.
+    Network,
+    /// A socket for the first port, or none. The path is forgotten when the dialer is done with it.
+    Socket(Option<PathSocket>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LookupState {
+    Idle,
+    Wanted,
+    Running,
+}
+
+/// A question for one network's resolver.
+pub(super) struct Lookup {
+    pub path: PathId,
+    network: Arc<dyn Network>,
+    host: Host,
+    port: u16,
+}
+
+impl Lookup {
+    /// This blocks.
+    pub fn run(&self) -> io::Result<Vec<SocketAddr>> {
+        look_up(&*self.network, &self.host, self.port)
+    }
+}
+
+impl Paths {
+    pub fn new(host: Host, port: u16) -> Self {
+        Self {
+            latest: Addresses::of(&host),
+            host,
+            port,
+            paths: Vec::new(),
+            standby: None,
+            error: None,
+            next_id: 0,
+            next_name: 0,
+        }
+    }
+
+    pub fn add(&mut self, network: Arc<dyn Network>, source: Source) -> PathId {
+        let (id, name) = (PathId(self.next_id), self.fresh_name());
+        self.next_id = self.next_id.wrapping_add(1);
+        let has_ports = match &source {
+            Source::Socket(Some(given)) => network.socket(given.address).is_ok(),
+            _ => true,
+        };
+        self.paths.push(Path {
+            has_ports,
+            id,
+            name,
+            network,
+            source,
+            addresses: self.latest.clone(),
+            lookup: match self.host {
+                Host::Name(_) => LookupState::Wanted,
+                Host::Address(_) => LookupState::Idle,
+            },
+            heard_from: None,
+            unanswered: 0,
+            is_stranded: false,
+            may_renew_at: Time::ZERO,
+        });
+        id
+    }
+
+    pub fn switch_to(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
+        let path = self.describe(dialer, id);
+        path.map(|path| dialer.migrate(now, path)).is_some()
+    }
+
+    pub fn stand_by(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
+        let Some(path) = self.describe(dialer, id) else {
+            return false;
+        };
+        self.standby = Some(id);
+        dialer.set_standby(now, path);
+        true
+    }
+
+    pub fn lose(&mut self, dialer: &mut Dialer, now: Time, id: PathId) {
+        if let Some(index) = self.index_of(id) {
+            dialer.path_lost(now, self.paths.remove(index).name);
+        }
+    }
+
+    pub fn forget_unused(&mut self, dialer: &Dialer) {
+        let is_needed =
+            |it: &Path| matches!(it.source, Source::Network) || dialer.uses_path(it.name);
+        self.paths.retain(is_needed);
+    }
+
+    /// The path that a port belongs to, unless it was lost or has started afresh.
+    pub fn id_of(&self, local: u32) -> Option<PathId> {
+        Some(self.paths[self.index_of_port(local)?].id)
+    }
+
+    /// The fleet's address as a port's path last heard it, or else as any path did.
+    pub fn server_of(&self, local: u32) -> Option<SocketAddr> {
+        let heard = self
+            .index_of_port(local)
+            .and_then(|at| self.paths[at].heard_from);
+        heard.or_else(|| self.servers().first().copied())
+    }
+
+    pub fn has_answered(&self, id: PathId) -> bool {
+        self.index_of(id)
+            .is_some_and(|index| self.paths[index].heard_from.is_some())
+    }
+
+    pub fn servers(&self) -> Vec<SocketAddr> {
+        self.latest.in_turn()
+    }
+
+    /// The event, with the application's name for its path.
+    pub fn translate(&self, mut event: PathEvent) -> Option<PathEvent> {
+        let (PathEvent::Moved { local, .. }
+        | PathEvent::StandbyReady { local }
+        | PathEvent::Rebound { local }
+        | PathEvent::Unresponsive { local }) = &mut event;
+        *local = self.id_of(*local)?.0;
+        Some(event)
+    }
+
+    /// Makes the socket for a port that the dialer has just sent from.
+    pub fn open(&mut self, local: u32) -> Option<Port> {
+        let index = self.index_of_port(local)?;
+        let path = &mut self.paths[index];
+        let (port, is_routed) = path.open(local);
+        path.is_stranded = !is_routed || port.is_err();
+        path.unanswered = path.unanswered.saturating_add(1);
+        if path.unanswered.is_power_of_two() && (path.is_stranded || path.unanswered > 1) {
+            path.want_lookup();
+        }
+        // With no address to try, the lookup's error is the one to report.
+        let has_addresses = !path.addresses.in_turn().is_empty();
+        port.map_err(|error| has_addresses.then(|| self.error = Some(error.into())))
+            .ok()
+    }
+
+    /// An authentic datagram has come to this port.
+    pub fn heard(&mut self, port: &Port) {
+        self.error = None;
+        if let Some(index) = self.index_of_port(port.local) {
+            let path = &mut self.paths[index];
+            let is_news = path.unanswered > 0 || path.heard_from != Some(port.server);
+            (path.unanswered, path.is_stranded) = (0, false);
+            path.heard_from = Some(port.server);
+            path.addresses.answered(port.server);
+            if is_news {
+                self.latest = path.addresses.clone();
+            }
+        }
+    }
+
+    /// The system has killed this port's socket. Its network may be fine.
+    pub fn socket_died(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
+        if let Some(index) = self.index_of_port(local)
+            && self.paths[index].may_renew_at <= now
+        {
+            self.paths[index].may_renew_at = now + RENEWAL_GAP;
+            self.start_afresh(dialer, now, index);
+        }
+    }
+
+    pub fn dial_failed(&mut self, dialer: &Dialer) {
+        self.latest.doubt();
+        for path in self.paths.iter_mut().filter(|it| dialer.uses_path(it.name)) {
+            path.addresses.doubt();
+            path.want_lookup();
+        }
+    }
+
+    pub fn next_lookup(&mut self) -> Option<Lookup> {
+        let mut paths = self.paths.iter_mut();
+        let path = paths.find(|path| path.lookup == LookupState::Wanted)?;
+        path.lookup = LookupState::Running;
+        Some(Lookup {
+            path: path.id,
+            network: path.network.clone(),
+            host: self.host.clone(),
+            port: self.port,
+        })
+    }
+
+    /// A failed lookup leaves the addresses as they were.
+    pub fn looked_up(
+        &mut self,
+        dialer: &mut Dialer,
+        now: Time,
+        id: PathId,
+        answer: io::Result<Vec<SocketAddr>>,
+    ) {
+        let Some(index) = self.index_of(id) else {
+            return;
+        };
+        let path = &mut self.paths[index];
+        path.lookup = LookupState::Idle;
+        match answer.map(|answer| path.addresses.replace(answer)) {
+            Err(error) => self.error = Some(error.into()),
+            Ok(false) => {}
+            Ok(true) => {
+                self.latest.replace(path.addresses.in_turn());
+                // What the dialer has sent here went nowhere, and it should not wait for a timeout.
+                if path.is_stranded && path.routed_address().is_ok() {
+                    self.start_afresh(dialer, now, index);
+                }
+            }
+        }
+    }
+
+    /// Gives a path a new name in the same role, so that sessions take it under a fresh ID (P9).
+    fn start_afresh(&mut self, dialer: &mut Dialer, now: Time, index: usize) {
+        let name = self.fresh_name();
+        let path = &mut self.paths[index];
+        let old = std::mem::replace(&mut path.name, name);
+        path.is_stranded = false;
+        if dialer.active_path() == Some(old) {
+            dialer.migrate(now, path.description());
+        } else if self.standby == Some(path.id) && dialer.uses_path(old) {
+            dialer.set_standby(now, path.description());
+        }
+        dialer.path_lost(now, old);
+    }
+
+    /// A name that the dialer has let go of never serves again.
+    fn describe(&mut self, dialer: &Dialer, id: PathId) -> Option<homing_quic::Path> {
+        let index = self.index_of(id)?;
+        if !dialer.uses_path(self.paths[index].name) {
+            self.paths[index].name = self.fresh_name();
+        }
+        Some(self.paths[index].description())
+    }
+
+    fn fresh_name(&mut self) -> u32 {
+        loop {
+            let name = self.next_name;
+            self.next_name = (name + 1) % NAMES;
+            if self.index_of_port(name).is_none() {
+                return name;
+            }
+        }
+    }
+
+    fn index_of(&self, id: PathId) -> Option<usize> {
+        self.paths.iter().position(|path| path.id == id)
+    }
+
+    fn index_of_port(&self, local: u32) -> Option<usize> {
+        let name = path_of(local);
+        self.paths.iter().position(|path| path.name == name)
+    }
+}
+
+impl Path {
+    fn description(&self) -> homing_quic::Path {
+        homing_quic::Path {
+            name: self.name,
+            network: self.id.0,
+            has_ports: self.has_ports,
+        }
+    }
+
+    /// Also says whether the system has a route for the port.
+    fn open(&mut self, local: u32) -> (io::Result<Port>, bool) {
+        let routed = self.routed_address();
+        let is_routed = routed.is_ok();
+        let port = match &mut self.source {
+            // The application's own socket may reach what the sockets that we can make do not.
+            Source::Socket(given @ Some(_)) => {
+                let suits =
+                    |server: &SocketAddr| given.as_ref().is_some_and(|it| it.suits(*server));
+                let any = self.addresses.in_turn().into_iter().find(suits);
+                let server = routed.or_else(|error| any.ok_or(error));
+                server.map(|server| Port::new(local, given.take().expect("it is there"), server))
+            }
+            _ => routed.and_then(|server| {
+                let socket = PathSocket::new(self.network.socket(server)?)?;
+                Ok(Port::new(local, socket, server))
+            }),
+        };
+        if let Ok(port) = &port {
+            self.addresses.tried(port.server);
+        }
+        (port, is_routed)
+    }
+
+    /// The next address that the system has a route to on this network. No packet is sent.
+    fn routed_address(&self) -> io::Result<SocketAddr> {
+        let connect = |socket: UdpSocket, server| {
+            socket.connect(super::socket::as_seen_from(socket.local_addr()?, server))
+        };
+        let mut failure = io::Error::from(io::ErrorKind::NotFound);
+        for server in self.addresses.in_turn() {
+            match self
+                .network
+                .socket(server)
+                .and_then(|it| connect(it, server))
+            {
+                Ok(()) => return Ok(server),
+                Err(error) => {
+                    failure =
+                        io::Error::new(error.kind(), format!("cannot reach {server}: {error}"));
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    fn want_lookup(&mut self) {
+        if self.lookup == LookupState::Idle {
+            self.lookup = LookupState::Wanted;
+        }
+    }
+}
