@@ -121,18 +121,9 @@ impl Control {
 
     fn publish(&mut self) -> io::Result<()> {
         let view = self.core.view();
-        if let Some(xdp) = &self.shared.xdp {
-            let now = self.shared.now();
-            xdp.lock()
-                .set_overdue(view, now)
-                .map_err(io::Error::other)?;
-        }
         if !Arc::ptr_eq(&self.shared.view.lock(), view) {
-            let earlier = std::mem::replace(&mut *self.shared.view.lock(), view.clone());
+            *self.shared.view.lock() = view.clone();
             self.shared.announce_change();
-            if view.has_deaths_since(&earlier) || view.has_new_keys_since(&earlier) {
-                self.shared.wake_all();
-            }
             if let Some(xdp) = &self.shared.xdp {
                 xdp.lock().update(view).map_err(io::Error::other)?;
             }
@@ -154,9 +145,10 @@ impl Control {
             self.state_file.write(contents);
         }
         while let Some(event) = self.core.poll_event() {
-            match event {
-                Event::DamagedState(_) | Event::RotationWaits(_) => tracing::warn!("{event}"),
-                _ => tracing::info!("{event}"),
+            if event.is_warning() {
+                tracing::warn!("{event}");
+            } else {
+                tracing::info!("{event}");
             }
             if event == Event::DrainRequested {
                 self.shared.drain_requested.store(true, Relaxed);

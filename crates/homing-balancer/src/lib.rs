@@ -110,6 +110,7 @@ impl Balancer {
         let (state_file, stored) = StateFile::open(&config.state_dir)?;
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
+            publics: public_addresses(sockets.public_addr())?,
             ..BalancerConfig::new(sockets.tunnel_addr(), config.range, config.seeds)
         };
         let core = homing_fleet::Balancer::new(
@@ -240,6 +241,15 @@ impl Drop for Balancer {
             let _ = thread.join();
         }
     }
+}
+
+/// The addresses that a socket on `listen` can send from.
+fn public_addresses(listen: SocketAddr) -> io::Result<Vec<SocketAddr>> {
+    let ips = homing_xdp::public_ips(listen.ip())?;
+    Ok(ips
+        .into_iter()
+        .map(|ip| (ip.to_canonical(), listen.port()).into())
+        .collect())
 }
 
 fn seed() -> io::Result<[u8; 32]> {

@@ -115,7 +115,7 @@ impl PacketThread {
             if !waker.is_empty() {
                 rustix::io::read(&lane.waker, &mut [0; 8])?;
             }
-            self.take_up_changes(&lane.tally);
+            self.take_up_changes();
 
             let now = shared.now();
             if tunnel.contains(PollFlags::ERR) {
@@ -162,7 +162,7 @@ impl PacketThread {
         }
     }
 
-    fn take_up_changes(&mut self, tally: &Tally) {
+    fn take_up_changes(&mut self) {
         let generation = self.shared.generation();
         if generation != self.generation {
             self.generation = generation;
@@ -174,32 +174,6 @@ impl PacketThread {
             if pinned != self.pinned || (pinned && is_new) {
                 self.set_pinned(pinned);
             }
-            let now = self.shared.now();
-            while let Some(reset) = self.forwarder.poll_late_reset(now) {
-                tally.resets.add(1);
-                self.public
-                    .push_to_phone(reset.client, reset.public, 0, &reset.bytes);
-            }
-            self.forwarder
-                .retry_held(now, |action, buffer| match action {
-                    Action::ToFleet { to } => self.tunnel.batch().push(Envelope::to(to), &[buffer]),
-                    Action::ToPhone {
-                        client,
-                        public,
-                        ecn,
-                        len,
-                    } => {
-                        tally.resets.add(1);
-                        self.public.push_to_phone(
-                            client,
-                            public,
-                            ecn,
-                            &buffer[HEADER_LEN..][..len],
-                        );
-                    }
-                    Action::Drop(_) | Action::Control => {}
-                });
-            self.flush(tally);
         }
     }
 

@@ -78,10 +78,8 @@ impl Epoch {
 
     /// How much longer the key of `epoch` must be kept.
     pub fn held_for(&self, now: Time, epoch: u32) -> Option<Duration> {
-        self.holds
-            .get(&epoch)
-            .filter(|until| **until > now)
-            .map(|until| *until - now)
+        let until = self.holds.range(..=epoch).map(|(_, until)| *until).max();
+        until.filter(|until| *until > now).map(|until| until - now)
     }
 
     pub fn news(&self, now: Time) -> EpochNews {

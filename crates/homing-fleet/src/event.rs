@@ -26,6 +26,36 @@ pub enum Event {
     },
     /// The scheduled rotation is overdue.
     RotationWaits(Wait),
+    /// Another balancer has stopped answering, and had not begun a drain.
+    BalancerMissing(SocketAddr),
+    /// A balancer that was missing answers again.
+    BalancerBack(SocketAddr),
+    /// Phones hold IDs of this later epoch, so the rest of the fleet runs on without this balancer.
+    CutOff {
+        epoch: u32,
+    },
+    /// The fleet has said that this node's only secret is retired. The node takes no traffic.
+    OwnSecretRetired(Fingerprint),
+    /// Another node holds nothing but a retired secret, and has been told so.
+    RetiredSecretSeen {
+        node: SocketAddr,
+        secret: Fingerprint,
+    },
+}
+
+impl Event {
+    /// Whether an operator should look into it.
+    pub fn is_warning(&self) -> bool {
+        !matches!(
+            self,
+            Self::State(_)
+                | Self::Epoch(_)
+                | Self::SecretInUse(_)
+                | Self::DrainRequested
+                | Self::Died { .. }
+                | Self::BalancerBack(_)
+        )
+    }
 }
 
 /// How a balancer knows of a death.
@@ -64,6 +94,19 @@ impl fmt::Display for Event {
                 write!(f, "worker {worker} ({incarnation:08x}) is gone: {cause}")
             }
             Self::RotationWaits(wait) => write!(f, "the key rotation waits: {wait}"),
+            Self::BalancerMissing(address) => write!(f, "balancer {address} is missing"),
+            Self::BalancerBack(address) => write!(f, "balancer {address} is back"),
+            Self::CutOff { epoch } => write!(
+                f,
+                "cut off from the rest of the fleet, which has moved on to key epoch {epoch}"
+            ),
+            Self::OwnSecretRetired(secret) => write!(
+                f,
+                "the fleet has retired secret {secret}; install its present secret file and send SIGHUP"
+            ),
+            Self::RetiredSecretSeen { node, secret } => {
+                write!(f, "{node} holds only the retired fleet secret {secret}")
+            }
         }
     }
 }

@@ -14,7 +14,6 @@ mod keys;
 mod message;
 mod node;
 mod note;
-mod probe;
 mod report;
 mod secret;
 mod stored;

@@ -47,10 +47,12 @@ pub(crate) enum Body {
     Beat(Beat),
     /// Asks another balancer what it knows of some workers.
     Inquiry(Vec<Suspect>),
-    /// Only what the sender knows: it leaves out workers that it does not hear either.
+    /// What the sender knows of some workers, in answer to an inquiry or after a verdict of its own.
     Testimony(Vec<Finding>),
     Request(Request),
     Response(Response),
+    /// The secret that this message is sealed under has been retired.
+    Retired,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +61,7 @@ pub(crate) struct Beat {
     pub news: EpochNews,
     /// The sender has served before: in this run, or by its state file.
     pub veteran: bool,
-    /// From a balancer, some of the others that it hears. From a worker, some that it knows of.
+    /// Some balancers that the sender hears.
     pub balancers: Vec<SocketAddr>,
     /// The receiver should beat back at once.
     pub urgent: bool,
@@ -78,6 +80,8 @@ pub(crate) struct Extras {
     pub outlook: Option<Outlook>,
     /// From a balancer: it is past its capacity, and is turning phones' packets away.
     pub shedding: bool,
+    /// From a balancer to a worker, some public addresses that it can send from.
+    pub publics: Option<Vec<SocketAddr>>,
 }
 
 /// What a balancer tells a worker of the other workers that it hears.
@@ -92,8 +96,8 @@ pub(crate) struct Outlook {
 pub(crate) struct Suspect {
     pub worker: SocketAddr,
     pub incarnation: u32,
-    /// It is reported closed, or may be at any moment, so the witness should prod the worker.
-    pub port_closed: bool,
+    /// The asker cannot wait for the worker's next heartbeat, so the witness should ask for one.
+    pub urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

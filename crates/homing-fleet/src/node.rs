@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use homing_quic::Time;
-use homing_route::tunnel::{Header, Kind};
+use homing_route::tunnel::{Header, Kind, TunnelKeys};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
@@ -13,7 +13,7 @@ use crate::epoch::Epoch;
 use crate::keys::Keys;
 use crate::message::{Beat, Body, Extras, Message, Stamp};
 use crate::stored::Stored;
-use crate::timing::FRESH;
+use crate::timing::{FRESH, UNHEARD};
 use crate::{AddressError, Event, Report, Role, SecretUse, Secrets, State};
 
 const MAX_QUEUED_DATAGRAMS: usize = 1 << 16;
@@ -30,6 +30,8 @@ pub(crate) struct Node {
     /// The latest time that any other node has echoed.
     pub reached: Option<Time>,
     state: State,
+    /// The fleet has retired the only secret that this node holds.
+    pub is_retired: bool,
     had_state: bool,
     is_balancer: bool,
     run: u64,
@@ -49,6 +51,12 @@ pub(crate) struct Contact {
     pub heard: Option<Time>,
     /// The time that it echoed: what was sent to it then has arrived.
     pub reached: Option<Time>,
+}
+
+impl Contact {
+    pub fn is_heard(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < UNHEARD)
+    }
 }
 
 impl Node {
@@ -75,6 +83,7 @@ impl Node {
             keys: Arc::new(Keys::new(secrets, false, stored.epoch)),
             epoch: Epoch::new(now, stored.epoch, stored.epoch_age_secs),
             state: State::Starting,
+            is_retired: false,
             had_state: file.is_some(),
             is_balancer,
             run: rng.next_u64() | 1,
@@ -124,6 +133,7 @@ impl Node {
         if secrets != self.keys.secrets {
             let uses_new = secrets.new.as_ref() == Some(self.keys.in_use());
             self.on_disk = None;
+            self.is_retired &= secrets.newest() == self.keys.secrets.newest();
             self.derive_keys(secrets, uses_new);
         }
     }
@@ -191,7 +201,15 @@ impl Node {
     pub fn open(&mut self, now: Time, datagram: &[u8]) -> Option<Message> {
         let (header, payload) = Header::open(&self.keys.tunnel, datagram).ok()?;
         self.raise_epoch(now, header.epoch);
-        (header.kind == Kind::Control).then(|| Message::parse(payload))?
+        let message = (header.kind == Kind::Control).then(|| Message::parse(payload))??;
+        // Retirement is for good, so a replay is as true as the original. A node that holds a newer
+        // secret ignores the word, which whoever has the old secret could forge.
+        let secrets = &self.keys.secrets;
+        if matches!(message.body, Body::Retired) && secrets.new.is_none() && !self.is_retired {
+            self.is_retired = true;
+            self.emit(Event::OwnSecretRetired(secrets.old.fingerprint));
+        }
+        Some(message)
     }
 
     /// Whether `message` was written lately, and after the last one from its address.
@@ -233,20 +251,26 @@ impl Node {
         fresh
     }
 
-    pub fn stamp(&self, now: Time) -> Stamp {
+    fn stamp(&self, now: Time) -> Stamp {
         Stamp {
             run: self.run,
             micros: now.as_micros(),
         }
     }
 
-    /// The time on a stamp, if it is this process's own.
-    pub fn read(&self, stamp: Stamp) -> Option<Time> {
-        (stamp.run == self.run).then_some(Time::from_micros(stamp.micros))
-    }
-
     /// Sends a copy under each secret held, so that a node with either one hears it.
     pub fn send(&mut self, now: Time, to: SocketAddr, echo: Stamp, body: Body) {
+        self.send_under(self.keys.tunnel, now, to, echo, body);
+    }
+
+    pub fn send_under(
+        &mut self,
+        keys: TunnelKeys,
+        now: Time,
+        to: SocketAddr,
+        echo: Stamp,
+        body: Body,
+    ) {
         self.serial += 1;
         let message = Message {
             from: Some(self.address),
@@ -255,7 +279,7 @@ impl Node {
             echo,
             body,
         };
-        for datagram in message.seal(&self.keys.tunnel, self.epoch.number()) {
+        for datagram in message.seal(&keys, self.epoch.number()) {
             self.queue(to, datagram);
         }
     }

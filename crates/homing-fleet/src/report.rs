@@ -43,9 +43,10 @@ pub enum State {
     Ready,
     /// A worker at its limit of sessions.
     Full,
-    /// A balancer that hears no other node.
+    /// A balancer that hears no other node, or that the rest of the fleet runs on without.
     Isolated,
-    /// A balancer that lacks a fleet secret that some worker uses, or some session holds IDs from.
+    /// A balancer that lacks a fleet secret that some worker uses or some session holds IDs from,
+    /// or any node whose only secret has been retired.
     LacksSecret,
     Draining,
     /// Drained. The process may exit once it has sent what is queued.
@@ -63,7 +64,10 @@ impl State {
 
     /// Whether a worker in this state keeps its sessions and is not about to stop.
     pub(crate) fn is_serving(self) -> bool {
-        matches!(self, Self::Ready | Self::Full | Self::Impaired)
+        matches!(
+            self,
+            Self::Ready | Self::Full | Self::Impaired | Self::LacksSecret
+        )
     }
 
     pub const fn name(self) -> &'static str {
@@ -124,7 +128,7 @@ pub enum Wait {
     #[error("it would drop the key of epoch {epoch}, which sessions reported by {node} still use")]
     InUse { epoch: u32, node: SocketAddr },
     #[error(
-        "it would drop the key of epoch {epoch}, which a lost worker's phones may use for {secs} s more"
+        "it would drop the key of epoch {epoch}, which a lost node's phones may use for {secs} s more"
     )]
     Held { epoch: u32, secs: u32 },
 }

@@ -3,17 +3,48 @@
 use std::fmt;
 
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk, Salt};
+use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 const MAGIC: &str = "homing-secret";
 const VERSION: &str = "1";
 
+/// A retired secret's line starts as a comment, so that release 0.1 reads the file too.
+const RETIRED: &str = "# retired ";
+const MAX_RETIRED: usize = 4;
+
 /// The secret that every key follows from; while it is being replaced, the old one and the new.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Secrets {
     pub(crate) old: Secret,
     pub(crate) new: Option<Secret>,
+    /// The last few secrets that were retired, the latest first.
+    pub(crate) retired: Vec<Retired>,
+}
+
+/// What remains of a retired secret: enough to recognise a node that still holds it and to tell
+/// that node so, and nothing that opens an ID or a ticket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Retired {
+    pub fingerprint: Fingerprint,
+    pub tunnel_key: [u8; 16],
+}
+
+impl Retired {
+    fn parse(line: &str) -> Option<Self> {
+        let (fingerprint, key) = line.trim().strip_prefix(RETIRED)?.split_once(' ')?;
+        Some(Self {
+            fingerprint: Fingerprint(FromHex::from_hex(fingerprint).ok()?),
+            tunnel_key: FromHex::from_hex(key).ok()?,
+        })
+    }
+}
+
+impl fmt::Debug for Retired {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Retired({})", self.fingerprint)
+    }
 }
 
 impl Secrets {
@@ -22,6 +53,7 @@ impl Secrets {
         Self {
             old: Secret::new(&Zeroizing::new(random)),
             new: None,
+            retired: Vec::new(),
         }
     }
 
@@ -51,6 +83,11 @@ impl Secrets {
             [old] | [old, _] => Ok(Self {
                 old: old.clone(),
                 new: secrets.get(1).cloned(),
+                retired: text
+                    .lines()
+                    .filter_map(Retired::parse)
+                    .take(MAX_RETIRED)
+                    .collect(),
             }),
             _ => Err(SecretError::Count(secrets.len())),
         }
@@ -60,7 +97,18 @@ impl Secrets {
     pub fn to_file(&self) -> String {
         let line =
             |secret: &Secret| format!("{} # {}\n", hex::encode(**secret.bytes), secret.fingerprint);
-        format!("{MAGIC} {VERSION}\n") + &self.iter().map(line).collect::<String>()
+        let retired = |it: &Retired| {
+            format!(
+                "{RETIRED}{} {}\n",
+                it.fingerprint,
+                hex::encode(it.tunnel_key)
+            )
+        };
+        let lines = self
+            .iter()
+            .map(line)
+            .chain(self.retired.iter().map(retired));
+        format!("{MAGIC} {VERSION}\n") + &lines.collect::<String>()
     }
 
     /// The first step of a replacement. `None` if one is under way already.
@@ -68,12 +116,22 @@ impl Secrets {
         self.new.is_none().then(|| Self {
             old: self.old.clone(),
             new: Some(Secret::new(&Zeroizing::new(random))),
+            retired: self.retired.clone(),
         })
     }
 
     /// The last step of a replacement, once no node needs the old secret. `None` if there is none.
     pub fn without_old(&self) -> Option<Self> {
-        self.new.clone().map(|old| Self { old, new: None })
+        let latest = Retired {
+            fingerprint: self.old.fingerprint,
+            tunnel_key: self.old.derive("tunnel", &[]),
+        };
+        let retired = std::iter::once(latest).chain(self.retired.iter().copied());
+        Some(Self {
+            old: self.new.clone()?,
+            new: None,
+            retired: retired.take(MAX_RETIRED).collect(),
+        })
     }
 
     /// The older first.

@@ -10,48 +10,39 @@ pub const BEAT: Duration = Duration::from_millis(500);
 /// Between the heartbeats of a node that is catching up.
 pub const EAGER_BEAT: Duration = Duration::from_millis(100);
 
-/// Between the signs of life of a worker that no balancer answers: the shortest gap between two
-/// silences that is sure to keep them apart.
-pub const BEACON: Duration = Duration::from_millis(5);
-
-/// A worker replies through another balancer, and a balancer looks for another way to a worker,
-/// when it has had no answer for this long.
+/// A worker replies through another balancer, and a balancer relays through another, when the one
+/// in use has not answered for this long.
 pub const UNANSWERED: Duration = Duration::from_millis(200);
 
 /// A starting balancer has heard every living worker after this long.
 pub const CATCH_UP: Duration = Duration::from_millis(600);
 
-/// One missed heartbeat: the worker gets no new sessions, and the other balancers are asked. Their
-/// answers are then in by the time that a machine which sends one ICMP report a second has sent one.
+/// One missed heartbeat. The worker gets no new sessions, and the other balancers are asked about it.
 pub const OVERDUE: Duration = Duration::from_millis(650);
 
-/// Two missed heartbeats: the node is no longer heard.
-pub const SUSPECT_AFTER: Duration = Duration::from_millis(1200);
+/// Two missed heartbeats, and time for a third. The node no longer counts as heard.
+pub const UNHEARD: Duration = Duration::from_millis(1500);
 
 /// A message counts only if it echoes a reading of its receiver's clock that is at most this old.
 pub const FRESH: Duration = Duration::from_secs(3);
 
-/// A balancer that hears no other node for this long takes no traffic.
-pub const ISOLATED_AFTER: Duration = Duration::from_secs(3);
+/// A balancer that has been silent for this long is missing. One that has heard no node for this
+/// long takes no traffic.
+pub const MISSING: Duration = Duration::from_secs(3);
 
-/// From a report that a worker's port is closed to the verdict, if no balancer hears it meanwhile.
+/// How long a worker whose port is reported closed is asked about before it is declared dead.
 pub const CLOSED_VERDICT: Duration = Duration::from_millis(300);
 
-/// The same, if a balancer that was heard until now does not answer.
-pub const CLOSED_VERDICT_UNANSWERED: Duration = Duration::from_millis(500);
+/// The silence that means death while every balancer answers. It is well over the 8 s pause that
+/// sessions survive, and leaves a phone 3 s to be told within 15 s.
+pub const QUICK_VERDICT: Duration = Duration::from_secs(12);
 
-/// Between questions about a worker whose port was reported closed.
-pub const CLOSED_INQUIRY: Duration = Duration::from_millis(100);
-
-/// Silence that means death: an 8 s pause, a heartbeat either side of it, and a second to spare.
-pub const SILENT_VERDICT: Duration = Duration::from_secs(10);
+/// The silence that means death while some balancer does not answer. That balancer may still be
+/// forwarding for the worker, which sessions survive for 20 s. A phone is told within 25 s.
+pub const SLOW_VERDICT: Duration = Duration::from_millis(21_500);
 
 /// A worker that has had no answer for this long may have been declared dead meanwhile.
-pub const MAYBE_CONDEMNED: Duration = Duration::from_secs(9);
-
-/// From a worker's last heartbeat until other balancers have been told to hold its keys: it is no
-/// longer heard, an inquiry comes round, and a heartbeat follows.
-pub const HOLD_SPREADS: Duration = Duration::from_millis(2500);
+pub const MAYBE_CONDEMNED: Duration = Duration::from_secs(11);
 
 /// How long a silent balancer's address is remembered, and a death at the least.
 pub const MEMORY: Duration = Duration::from_secs(600);

@@ -7,7 +7,7 @@ use std::{fs, io};
 use rustix::thread::{CapabilitySet, capabilities};
 use rustix::time::{ClockId, clock_getres};
 
-use crate::Cause;
+use crate::{Cause, public_ips};
 
 /// Without `CAP_PERFMON` the kernel would blame the program's pointer arithmetic.
 pub(crate) fn check_privileges() -> Result<(), Cause> {
@@ -26,21 +26,6 @@ pub(crate) fn tick_ns() -> u32 {
     clock_getres(ClockId::MonotonicCoarse).tv_nsec as u32
 }
 
-/// The addresses that a socket bound to `listen` receives on, from other machines.
-pub(crate) fn public_ips(listen: IpAddr) -> Result<Vec<IpAddr>, Cause> {
-    if !listen.is_unspecified() {
-        return Ok(vec![listen]);
-    }
-    let all = if_addrs::get_if_addrs().map_err(Cause::Host)?;
-    let reachable = all
-        .iter()
-        .filter(|address| !address.is_loopback() && !address.is_link_local());
-    Ok(reachable
-        .map(|address| address.ip())
-        .filter(|ip| ip.is_ipv4() || listen.is_ipv6())
-        .collect())
-}
-
 /// Without forwarding the kernel answers no routing question, and every packet would quietly take
 /// the socket path.
 pub(crate) fn check_interface(
@@ -51,7 +36,11 @@ pub(crate) fn check_interface(
     if interface.is_empty() || interface.contains(['/', '\0']) {
         return Err(Cause::NoInterface);
     }
-    for ip in public_ips(listen)?.into_iter().chain([tunnel]) {
+    for ip in public_ips(listen)
+        .map_err(Cause::Host)?
+        .into_iter()
+        .chain([tunnel])
+    {
         let family = if ip.is_ipv4() { "ipv4" } else { "ipv6" };
         let setting = format!("net/{family}/conf/{interface}/forwarding");
         match fs::read_to_string(Path::new("/proc/sys").join(&setting)) {

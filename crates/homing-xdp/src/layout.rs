@@ -4,7 +4,6 @@ use homing_route::tunnel::TunnelKey;
 use homing_route::{ATTEMPTS, BackendRange, Endpoint};
 
 pub const MAX_WORKERS: u32 = 1 << 16;
-pub const MAX_OVERDUE: u32 = 1 << 12;
 pub const MAX_PUBLIC_IPS: usize = 8;
 pub const MAX_SIGHTINGS: u32 = 1 << 14;
 
@@ -30,8 +29,6 @@ pub struct Settings {
     pub serial: u32,
     /// The length of the kernel's tick, in which the program tells the time.
     pub tick_ns: u32,
-    /// Not zero if the socket path holds keys that the program does not.
-    pub lacks_keys: u64,
     /// The key to the program's cache of opened IDs. A new one empties it.
     pub mask_key: [u64; 10],
 }
@@ -68,9 +65,6 @@ pub mod placeholder {
 pub const fn worker_key(worker: core::net::SocketAddrV4) -> u64 {
     (worker.ip().to_bits() as u64) << 16 | worker.port() as u64
 }
-
-/// Set in the key of a worker whose heartbeat is overdue.
-pub const OVERDUE: u64 = 1 << 48;
 
 /// A value of that map: the last answer of the kernel's routing table for that worker.
 #[derive(Clone, Copy, Default)]

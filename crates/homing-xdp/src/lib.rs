@@ -3,6 +3,7 @@
 //! The program is in `kernel/`. Only `./build` compiles it in, so that an ordinary build needs
 //! nothing but stable Rust. `docs/xdp.md` is the manual.
 
+mod addresses;
 mod ciphers;
 mod error;
 mod host;
@@ -15,15 +16,16 @@ use std::net::SocketAddr;
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray, Queue};
 use aya::programs::XdpMode;
 use aya::{Ebpf, Pod};
-use homing_fleet::{Time, View};
+use homing_fleet::View;
 use homing_route::{ATTEMPTS, Endpoint, LABELS};
 
+pub use crate::addresses::public_ips;
 use crate::ciphers::{Ciphers, ID_KEYS};
 pub use crate::error::{Cause, Error};
 pub use crate::layout::Counters;
 use crate::layout::{
-    MAX_OVERDUE, MAX_PUBLIC_IPS, MAX_SIGHTINGS, MAX_WORKERS, NextHop, OVERDUE, Settings, Sighting,
-    id_key_index, worker_key,
+    MAX_PUBLIC_IPS, MAX_SIGHTINGS, MAX_WORKERS, NextHop, Settings, Sighting, id_key_index,
+    worker_key,
 };
 
 static PROGRAM: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program"));
@@ -47,9 +49,8 @@ pub struct Xdp {
     id_keys: [Option<[u8; 16]>; ID_KEYS],
     mask_key: [u64; 10],
     workers: HashMap<MapData, u64, NextHop>,
-    /// The keys in `workers`, of each sort.
+    /// The keys in `workers`.
     direct: HashSet<u64>,
-    overdue: HashSet<u64>,
     sightings: Queue<MapData, Sighting>,
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
@@ -84,7 +85,6 @@ impl Xdp {
                 mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
                 direct: HashSet::new(),
-                overdue: HashSet::new(),
                 sightings: take_map(&mut program, "SIGHTINGS")?,
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
@@ -112,14 +112,6 @@ impl Xdp {
     /// Routes by `view` from now on.
     pub fn update(&mut self, view: &View) -> Result<(), Error> {
         self.write_maps(view).map_err(|cause| self.error(cause))
-    }
-
-    /// Says which workers are [overdue](View::overdue). That changes with time as well as with the
-    /// view, so call it at every tick, and ahead of each [`update`](Self::update).
-    pub fn set_overdue(&mut self, view: &View, now: Time) -> Result<(), Error> {
-        let overdue = view.overdue(now).take(MAX_OVERDUE as usize);
-        let keys = overdue.map(|worker| worker_key(worker) | OVERDUE);
-        replace_keys(&mut self.workers, &mut self.overdue, keys).map_err(|cause| self.error(cause))
     }
 
     /// Where replies have come from since the last call. A busy worker appears about once in 134 ms.
@@ -152,7 +144,14 @@ impl Xdp {
 
     fn write_maps(&mut self, view: &View) -> Result<(), Cause> {
         let direct = view.direct().take(MAX_WORKERS as usize).map(worker_key);
-        replace_keys(&mut self.workers, &mut self.direct, direct)?;
+        let direct: HashSet<u64> = direct.collect();
+        for gone in self.direct.difference(&direct) {
+            self.workers.remove(gone)?;
+        }
+        for new in direct.difference(&self.direct) {
+            self.workers.insert(new, NextHop::default(), 0)?;
+        }
+        self.direct = direct;
 
         // The new serial voids the program's copies of the workers, so it must come after them.
         self.serial = self.serial.wrapping_add(1);
@@ -185,12 +184,11 @@ impl Xdp {
             serial: self.serial,
             mask_key: self.mask_key,
             tick_ns: host::tick_ns(),
-            lacks_keys: view.stranded_epoch().is_some().into(),
         };
         for (slot, ip) in settings
             .public_ips
             .iter_mut()
-            .zip(host::public_ips(self.public.ip())?)
+            .zip(public_ips(self.public.ip()).map_err(Cause::Host)?)
         {
             *slot = Endpoint::from(SocketAddr::new(ip, 0)).ip;
         }
@@ -202,23 +200,6 @@ impl Xdp {
         }
         Ok(settings)
     }
-}
-
-/// Puts `keys` in the map of workers, in place of those `held`.
-fn replace_keys(
-    workers: &mut HashMap<MapData, u64, NextHop>,
-    held: &mut HashSet<u64>,
-    keys: impl Iterator<Item = u64>,
-) -> Result<(), Cause> {
-    let keys: HashSet<u64> = keys.collect();
-    for gone in held.difference(&keys) {
-        workers.remove(gone)?;
-    }
-    for new in keys.difference(held) {
-        workers.insert(new, NextHop::default(), 0)?;
-    }
-    *held = keys;
-    Ok(())
 }
 
 fn id_keys(view: &View) -> [Option<[u8; 16]>; ID_KEYS] {

@@ -3,23 +3,22 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use homing_quic::{LATE_RESET_LEN, SMALL_DATAGRAM, Time, stateless_reset};
+use homing_quic::{Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{ID_LEN, Owner, Route};
+use homing_route::{Decoded, ID_LEN, Owner, Route, route};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::View;
 use super::guard::Guard;
-use super::held::Held;
-use super::recent::{Packet, Recent};
+use super::retired;
 use super::view::Reach;
-use crate::message::Stamp;
-use crate::probe::{Hop, Probe};
+use crate::secret::Retired;
 
 /// Of each kind, between two calls of `take_sightings`.
 const MAX_SIGHTINGS: usize = 1 << 15;
+const MAX_RETIRED_SIGHTINGS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -52,10 +51,12 @@ pub enum DropReason {
     Flood,
     /// A worker's empty packet, whose only job was to be seen.
     SignOfLife,
+    /// A heartbeat from a node that holds only a retired secret.
+    RetiredSecret,
 }
 
 impl DropReason {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Malformed,
         Self::InvalidId,
         Self::WrongMac,
@@ -63,6 +64,7 @@ impl DropReason {
         Self::DeadOwner,
         Self::Flood,
         Self::SignOfLife,
+        Self::RetiredSecret,
     ];
 
     /// A label for metrics.
@@ -75,6 +77,7 @@ impl DropReason {
             Self::DeadOwner => "dead_owner",
             Self::Flood => "flood",
             Self::SignOfLife => "sign_of_life",
+            Self::RetiredSecret => "retired_secret",
         }
     }
 }
@@ -84,45 +87,32 @@ impl DropReason {
 pub struct Sightings {
     pub(super) epoch: u32,
     pub(super) heard: FxHashSet<SocketAddr>,
-    /// Owners that were neither heard nor known dead.
-    pub(super) strangers: FxHashSet<Owner>,
-    /// Workers whose signs of life came by way of another balancer, and the last stamp on those.
-    pub(super) signs: FxHashMap<SocketAddr, Stamp>,
+    /// Owners that were neither heard nor known dead, and the latest epoch of their IDs.
+    pub(super) strangers: FxHashMap<Owner, u32>,
+    /// Nodes that hold only a retired secret.
+    pub(super) retired: FxHashMap<SocketAddr, Retired>,
     /// An ID that no key opened.
     pub(super) unopened: Option<[u8; ID_LEN]>,
 }
 
 impl Sightings {
-    fn note_stranger(&mut self, owner: Owner) {
+    #[cold]
+    fn note_stranger(&mut self, id: &Decoded, own_epoch: u32) {
         if self.strangers.len() < MAX_SIGHTINGS {
-            self.strangers.insert(owner);
+            let latest = self.strangers.entry(id.id.owner).or_default();
+            *latest = id
+                .attempt
+                .epoch(id.label, own_epoch)
+                .unwrap_or(0)
+                .max(*latest);
         }
     }
-}
-
-/// The answer to a packet that was forwarded just before its owner was declared dead.
-#[derive(Clone, Copy, Debug)]
-pub struct LateReset {
-    pub client: SocketAddr,
-    /// The address to send it from.
-    pub public: SocketAddr,
-    pub bytes: [u8; LATE_RESET_LEN],
 }
 
 /// One packet thread's share of a balancer. Losing it changes no routing.
 pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
-    /// Small packets, which need outlast only the report of their owner's closed port.
-    recent: Recent,
-    /// Packets for owners in doubt, kept apart so that the others' cannot push them out before a verdict.
-    doubted: Recent,
-    /// Since `poll_late_reset` was last called.
-    new_doubts: bool,
-    new_deaths: bool,
-    held: Held,
-    /// Since `retry_held` was last called.
-    new_keys: bool,
     sightings: Sightings,
     rng: ChaCha12Rng,
 }
@@ -134,12 +124,6 @@ impl Forwarder {
         Self {
             view,
             guard: Guard::new(&mut rng),
-            recent: Recent::new(),
-            doubted: Recent::new(),
-            new_doubts: false,
-            new_deaths: false,
-            held: Held::default(),
-            new_keys: false,
             sightings: Sightings::default(),
             rng,
         }
@@ -149,67 +133,8 @@ impl Forwarder {
         &self.view
     }
 
-    /// Drain [`Forwarder::poll_late_reset`] next, and call [`Forwarder::retry_held`].
     pub fn set_view(&mut self, view: Arc<View>) {
-        self.new_doubts |= view.has_doubts_since(&self.view);
-        self.new_deaths |= view.has_deaths_since(&self.view);
-        self.new_keys |= view.has_new_keys_since(&self.view);
         self.view = view;
-    }
-
-    /// Decides again on the packets lately dropped as [`DropReason::InvalidId`] that new keys open.
-    /// `act` gets each decision and its buffer.
-    pub fn retry_held(&mut self, now: Time, mut act: impl FnMut(Action, &[u8])) {
-        if !std::mem::take(&mut self.new_keys) {
-            return;
-        }
-        let view = &*self.view;
-        let opened = self.held.take(now, |packet| {
-            let routed = view.route(&packet.buffer[HEADER_LEN..]);
-            matches!(routed, Route::Owner { .. })
-        });
-        for mut packet in opened {
-            packet.header.epoch = self.view.epoch();
-            let action = self.forward(now, packet.header, packet.relayed, &mut packet.buffer);
-            act(action, &packet.buffer);
-        }
-    }
-
-    pub fn poll_late_reset(&mut self, now: Time) -> Option<LateReset> {
-        let view = &*self.view;
-        let decode = |packet: &Packet| view.keys.ids.decode(&packet.id, &view.range);
-        let new_deaths = std::mem::take(&mut self.new_deaths);
-        if std::mem::take(&mut self.new_doubts) || new_deaths {
-            self.recent.hand_over(now, &mut self.doubted, |packet| {
-                let owner = decode(packet).map(|decoded| decoded.id.owner);
-                let Some(owner) = owner.filter(|owner| !view.reaches(*owner)) else {
-                    return false;
-                };
-                // A worker that was heard only through the tunnel never told its incarnation.
-                self.sightings.note_stranger(owner);
-                true
-            });
-        }
-        if new_deaths {
-            self.doubted.review();
-        }
-        self.doubted.answer_next(now, |packet| {
-            let dead = decode(packet).filter(|decoded| view.dead.contains(&decoded.id.owner))?;
-            // A reset on the heels of a close would hide that close's reason.
-            if view.goodbyes.contains(&dead.id.owner) {
-                return None;
-            }
-            let token = view.keys.reset_token(dead.attempt, &packet.id);
-            let (mut noise, mut bytes) = ([0; 32], [0; LATE_RESET_LEN]);
-            self.rng.fill_bytes(&mut noise);
-            stateless_reset(LATE_RESET_LEN + 1, &token, &noise, &mut bytes)?;
-            let [client, public] = packet.addresses();
-            Some(LateReset {
-                client,
-                public,
-                bytes,
-            })
-        })
     }
 
     /// For [`Balancer::absorb`](super::Balancer::absorb). `None` if there is nothing to tell.
@@ -218,12 +143,12 @@ impl Forwarder {
             epoch,
             heard,
             strangers,
-            signs,
+            retired,
             unopened,
         } = &self.sightings;
         let news = *epoch > self.view.epoch()
             || unopened.is_some()
-            || !(heard.is_empty() && strangers.is_empty() && signs.is_empty());
+            || !(heard.is_empty() && strangers.is_empty() && retired.is_empty());
         news.then(|| std::mem::take(&mut self.sightings))
     }
 
@@ -250,23 +175,12 @@ impl Forwarder {
     pub fn fleet_packet(&mut self, now: Time, from: SocketAddr, buffer: &mut [u8]) -> Action {
         let (header, len) = match Header::open(&self.view.keys.tunnel, buffer) {
             Ok((header, payload)) => (header, payload.len()),
-            Err(OpenError::WrongMac) => return Action::Drop(DropReason::WrongMac),
+            Err(OpenError::WrongMac) => return Action::Drop(self.refuse(from, buffer)),
             Err(OpenError::Malformed) => return Action::Drop(DropReason::Malformed),
         };
         self.sightings.epoch = self.sightings.epoch.max(header.epoch);
         match header.kind {
             Kind::Control => Action::Control,
-            Kind::Probe => match Probe::pass_on(&self.view.keys, None, buffer) {
-                Some(Hop::To(to)) => Action::ToFleet { to },
-                Some(Hop::Home) => Action::Control,
-                Some(Hop::End { sender, stamp }) => {
-                    if self.sightings.signs.len() < MAX_SIGHTINGS {
-                        self.sightings.signs.insert(sender, stamp);
-                    }
-                    Action::Drop(DropReason::SignOfLife)
-                }
-                None => Action::Drop(DropReason::Malformed),
-            },
             Kind::Relayed => {
                 let (kind, epoch) = (Kind::ToBackend, self.view.epoch());
                 self.forward(
@@ -293,6 +207,17 @@ impl Forwarder {
         }
     }
 
+    #[cold]
+    fn refuse(&mut self, from: SocketAddr, datagram: &[u8]) -> DropReason {
+        let Some(retired) = retired::recognise(&self.view.keys.secrets, datagram) else {
+            return DropReason::WrongMac;
+        };
+        if self.sightings.retired.len() < MAX_RETIRED_SIGHTINGS {
+            self.sightings.retired.insert(from, retired);
+        }
+        DropReason::RetiredSecret
+    }
+
     #[inline]
     fn forward(
         &mut self,
@@ -303,14 +228,12 @@ impl Forwarder {
     ) -> Action {
         let view = &*self.view;
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
-        let routed = view.route(packet);
+        let routed = route(packet, &view.keys.ids, &view.range);
         let id = match routed {
             Route::Owner { wire_id, .. } => wire_id,
             Route::New { first_id } => first_id,
             Route::Drop(homing_route::DropReason::InvalidId) => {
-                if self.held.keep(now, header, relayed, buffer)
-                    && let [..0x80, rest @ ..] = packet
-                {
+                if let [..0x80, rest @ ..] = packet {
                     self.sightings.unopened = rest.first_chunk().copied();
                 }
                 return Action::Drop(DropReason::InvalidId);
@@ -343,25 +266,14 @@ impl Forwarder {
                         to_phone(&header, 0, len)
                     });
             }
-            Route::Owner {
-                decoded,
-                wire_id,
-                long_header,
-            } => match view.reach.get(&decoded.id.owner.worker) {
+            Route::Owner { decoded, .. } => match view.reach.get(&decoded.id.owner.worker) {
                 Some(Reach::Relay(peer)) if !relayed => {
                     header.kind = Kind::Relayed;
                     *peer
                 }
                 reach => {
                     if reach.is_none() {
-                        self.sightings.note_stranger(decoded.id.owner);
-                    }
-                    // Uploads would fill the record, so they are noted only for an owner in doubt.
-                    if !long_header && reach.is_none() {
-                        self.doubted
-                            .note(now, wire_id, header.client, header.public);
-                    } else if !long_header && packet.len() <= SMALL_DATAGRAM {
-                        self.recent.note(now, wire_id, header.client, header.public);
+                        self.sightings.note_stranger(&decoded, view.epoch());
                     }
                     view.range.expand(decoded.id.owner.worker)
                 }

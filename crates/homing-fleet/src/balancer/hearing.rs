@@ -5,20 +5,25 @@ use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
-use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
 
-use super::{Balancer, LONGEST_TICK, Sightings, TICK};
+use super::footing::PAUSE;
+use super::{Balancer, Sightings, TICK};
 use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
-use crate::message::{Beat, Body, Message, PAGE};
+use crate::message::{Beat, Body, Message};
 use crate::node::Contact;
-use crate::probe::Probe;
-use crate::timing::{CLOSED_INQUIRY, OVERDUE, SILENT_VERDICT, SUSPECT_AFTER, UNANSWERED, before};
+use crate::timing::{OVERDUE, UNANSWERED, before};
 use crate::{Cause, Event, Role, State};
 
-/// How many balancers a routine heartbeat names. A node that is starting is told of a whole page.
+/// How many balancers a routine heartbeat names. A node that is starting is told of more.
 const GOSSIP: usize = 4;
+const GOSSIP_TO_NEWCOMER: usize = 24;
+
+const MAX_PUBLICS: usize = 8;
+
+/// A balancer has read what lay in its sockets this long after a pause.
+const BACKLOG: Duration = Duration::from_millis(300);
 
 /// A sighting may be this old by the time that it is collected.
 const SIGHTING_LAG: Duration = Duration::from_millis(150);
@@ -29,16 +34,12 @@ impl Balancer {
     /// Takes a datagram for which a forwarder said [`Action::Control`](super::Action::Control).
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.node.open(now, datagram) else {
-            if let Ok((header, payload)) = Header::open(&self.node.keys.tunnel, datagram)
-                && let (Kind::Probe, Some(probe)) = (header.kind, Probe::parse(payload))
-            {
-                self.hear_probe(now, &probe);
-            }
             return;
         };
         let from_worker = match &message.body {
             Body::Request(request) => return self.answer(now, from, &message, *request),
             Body::Response(_) => return,
+            Body::Retired => return self.update_state(now),
             Body::Challenge { from_balancer } => !from_balancer,
             Body::Beat(beat) => matches!(beat.report.role, Role::Worker { .. }),
             Body::Inquiry(_) | Body::Testimony(_) => false,
@@ -56,18 +57,16 @@ impl Balancer {
         for address in sightings.heard {
             self.heard_from(now, address);
         }
-        for (address, stamp) in sightings.signs {
-            let worker = self.config.range.compress(address);
-            if let Some(member) = worker.and_then(|it| self.members.by_address.get_mut(&it)) {
-                member.hear_sign(now, stamp);
-            }
+        for (node, retired) in sightings.retired {
+            self.tell_retired(now, node, retired);
         }
         if let Some(id) = sightings.unopened {
             self.look_for_epoch(now, &id);
         }
-        for owner in sightings.strangers {
+        for (owner, epoch) in sightings.strangers {
+            self.note_id_epoch(now, owner, epoch);
             if self.members.note_stranger(now, owner) {
-                self.history.fleet_ran = true;
+                self.fleet_ran = true;
                 self.next_tick = now;
             }
         }
@@ -78,18 +77,14 @@ impl Balancer {
         let Some(worker) = self.config.range.compress(address) else {
             return;
         };
-        // After a pause, the packet may have lain in the socket for any time. It does show that a
-        // silence which began before the pause has ended.
-        if now - self.last_tick > LONGEST_TICK || now - self.woke < LONGEST_TICK {
-            if let Some(member) = self.members.by_address.get_mut(&worker) {
-                member.break_silence();
-            }
+        // After a pause, the packet may have lain in the socket for any time.
+        if now - self.last_tick > PAUSE || now - self.footing.woke < BACKLOG {
             return;
         }
         let seen = before(now, SIGHTING_LAG);
         (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
         let member = self.members.by_address.entry(worker).or_default();
-        self.history.fleet_ran |= member.contact.heard.is_none();
+        self.fleet_ran |= member.contact.heard.is_none();
         // A worker's last packets are collected after its goodbye.
         let has_left = member.report.is_none() && member.contact.heard >= Some(seen);
         if !has_left
@@ -121,7 +116,7 @@ impl Balancer {
         let echoed = Time::from_micros(message.echo.micros);
         // A last heartbeat can be read after the report of the closed port, and a machine may send
         // no second report for a second.
-        let overtaken = |closed| echoed < closed && now - closed < CLOSED_INQUIRY;
+        let overtaken = |closed| echoed < closed && now - closed < TICK;
         let goodbye = matches!(&message.body, Body::Beat(it) if it.report.state == State::Stopped);
         if run_before == message.stamp.run
             && member.port_closed().is_some_and(overtaken)
@@ -129,52 +124,51 @@ impl Balancer {
         {
             return;
         }
-        // A slow worker's echoes are old too, but they move on.
-        let stuck = echoed_before == Some(echoed) && now - echoed >= OVERDUE - TICK && !goodbye;
-        member.deaf = (stuck || now - echoed >= SUSPECT_AFTER).then_some(now);
-        if member.deaf.is_some() {
-            // It falls into doubt if this goes unanswered.
+        // An overloaded worker's echoes are old too, but they move on.
+        if echoed_before != Some(echoed) {
+            member.echo_moved = now;
+        }
+        let stuck = now - member.echo_moved >= UNANSWERED - TICK / 2;
+        member.deaf = stuck.then_some(now);
+        if stuck {
+            // It falls into doubt if the answer to this heartbeat is lost too.
             member.heard = member.heard.min(Some(before(now, OVERDUE - UNANSWERED)));
-            return self.beat_worker(now, worker, |beat| beat.urgent = true);
+        } else {
+            self.changed |= member.hear(now);
         }
         match &message.body {
-            Body::Beat(beat) => self.hear_worker_beat(now, worker, beat),
-            _ => {
-                self.changed |= member.hear(now);
-                self.beat_worker(now, worker, |beat| beat.urgent = true);
-            }
+            Body::Beat(beat) => self.hear_worker_beat(now, worker, beat, stuck),
+            _ => self.prod(now, worker),
         }
     }
 
-    fn hear_worker_beat(&mut self, now: Time, worker: SocketAddrV4, beat: &Beat) {
+    fn hear_worker_beat(&mut self, now: Time, worker: SocketAddrV4, beat: &Beat, urgent: bool) {
         let (report, Role::Worker { incarnation, .. }) = (beat.report, beat.report.role) else {
             return;
         };
         self.node.epoch.merge(now, report.epoch, &beat.news);
-        self.history.fleet_ran |= beat.veteran && self.state() == State::Starting;
+        self.fleet_ran |= beat.veteran && self.state() == State::Starting;
         for &address in &beat.balancers {
-            self.peers.add_rumour(now, address);
+            self.peers.vouch_for(now, address);
         }
         let owner = Owner {
             worker,
             incarnation,
         };
+        let member = self.members.by_address.entry(worker).or_default();
         if self.members.deaths.contains_key(&owner) {
+            // Its old IDs must not go to it, least of all from the kernel, which knows no deaths.
+            member.heard = None;
             return self.beat_worker(now, worker, |beat| beat.condemned = Some(incarnation));
         }
-        if report.state == State::Starting {
-            self.bury_predecessors(now, owner);
-        }
-        let member = self.members.by_address.entry(worker).or_default();
         let before = member.take_report(report);
         self.changed |= member.note != beat.extras.note;
         member.note.clone_from(&beat.extras.note);
         // Two empty balancers can make each other ready before any worker has found them.
-        self.history.fleet_ran |=
+        self.fleet_ran |=
             before.is_none() && beat.veteran && (report.epoch > 0 || report.sessions > 0);
-        self.changed |= member.hear(now)
-            || before
-                .is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
+        self.changed |=
+            before.is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
             return self.declare_process_dead(now, worker, Cause::Goodbye);
@@ -184,7 +178,9 @@ impl Balancer {
             self.directory.add(worker, member);
         }
         let balancers = self.gossip(report.state == State::Starting);
-        self.beat_worker(now, worker, |beat| beat.balancers = balancers);
+        self.beat_worker(now, worker, |beat| {
+            (beat.balancers, beat.urgent) = (balancers, urgent)
+        });
     }
 
     fn hear_peer(&mut self, now: Time, sender: SocketAddr, message: &Message) {
@@ -201,16 +197,11 @@ impl Balancer {
             return;
         };
         let same_run = peer.contact.stamp.run == contact.stamp.run;
-        let earlier = peer.contact.heard.zip(peer.report.take_if(|_| !same_run));
+        let replaced = peer.report.take_if(|_| !same_run).zip(peer.contact.heard);
         peer.hear(contact);
         match &message.body {
             Body::Beat(beat) => {
-                if peer.report.replace(beat.report).is_none() {
-                    self.tell_recent_deaths(now, sender);
-                }
-                if beat.report.state == State::Stopped {
-                    self.hold_lost_peers_keys(now, now, beat.report);
-                }
+                peer.report = Some(beat.report);
                 self.node.epoch.merge(now, beat.report.epoch, &beat.news);
                 self.knows_epoch |= beat.report.state.has_caught_up();
                 for &address in &beat.balancers {
@@ -223,16 +214,23 @@ impl Balancer {
                 }
             }
             Body::Inquiry(suspects) => self.testify(now, sender, suspects),
-            Body::Testimony(findings) => self.weigh(now, sender, findings),
+            Body::Testimony(findings) => self.weigh(
+                now,
+                sender,
+                Time::from_micros(message.echo.micros),
+                findings,
+            ),
             _ => self.beat_peer(now, sender, true),
         }
-        if let Some((heard, report)) = earlier.filter(|(heard, _)| now - *heard < SILENT_VERDICT) {
-            self.hold_lost_peers_keys(now, heard, report);
-        }
+        self.hold_keys(replaced);
     }
 
     fn gossip(&mut self, to_newcomer: bool) -> Vec<SocketAddr> {
-        let count = if to_newcomer { PAGE } else { GOSSIP };
+        let count = if to_newcomer {
+            GOSSIP_TO_NEWCOMER
+        } else {
+            GOSSIP
+        };
         self.peers.sample(count, self.node.rng.next_u32())
     }
 
@@ -268,6 +266,8 @@ impl Balancer {
             beat.extras.outlook = Some(self.directory.outlook(worker, member, random));
         }
         beat.extras.shedding = self.shedding;
+        let publics = self.config.publics.iter().take(MAX_PUBLICS);
+        beat.extras.publics = Some(publics.copied().collect());
         edit(&mut beat);
         self.node.send(
             now,
@@ -279,7 +279,7 @@ impl Balancer {
 
     /// Tells every worker of a change, ahead of its next heartbeat.
     pub(super) fn beat_workers(&mut self, now: Time) {
-        for worker in self.heard_workers() {
+        for worker in self.members.heard() {
             self.beat_worker(now, worker, |_| {});
         }
     }
@@ -320,7 +320,8 @@ impl Balancer {
         }
     }
 
-    /// This balancer and every node that has reported to it and is not known dead, by address.
+    /// This balancer and every node that has reported to it, by address. Dead workers are left
+    /// out, and so are balancers that drained before they stopped.
     pub fn nodes(&self, now: Time) -> Vec<NodeStatus> {
         let status = |address, report, heard: Option<Time>, suspect| NodeStatus {
             address,
@@ -342,7 +343,7 @@ impl Balancer {
                 ))
             });
         let peers = self.peers.iter().filter_map(|(address, peer)| {
-            let report = peer.report.filter(|_| !peer.has_left())?;
+            let report = peer.report.filter(|_| !peer.has_drained(now))?;
             Some(status(
                 address,
                 report,

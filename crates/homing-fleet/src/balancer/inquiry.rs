@@ -7,98 +7,101 @@ use homing_quic::Time;
 use homing_route::Owner;
 use rand_chacha::rand_core::RngCore;
 
-use super::Balancer;
+use super::members::Doubt;
+use super::{Balancer, TICK};
 use crate::Cause;
 use crate::epoch::whole_millis;
 use crate::message::{Body, Finding, PAGE, Suspect};
-use crate::timing::{CLOSED_INQUIRY, SUSPECT_AFTER, UNANSWERED, before};
+use crate::timing::{BEAT, OVERDUE, UNHEARD, before};
 
-/// Workers asked to answer at each inquiry about a closed port.
-const PRODDED: usize = 4;
+/// How many other workers are asked to answer at each inquiry about a closed port.
+const BYSTANDERS: usize = 4;
 
 impl Balancer {
-    /// Asks each worker itself and every balancer that is heard, and probes through the others.
-    pub(super) fn inquire(&mut self, now: Time, workers: &[SocketAddrV4]) {
-        let mut suspects = Vec::new();
-        for &worker in workers {
-            let member = self.members.by_address.get(&worker);
-            let Some(doubt) = member.and_then(|member| member.doubt.as_ref()) else {
+    /// Asks the workers in doubt for heartbeats, and the other balancers when they last heard them.
+    pub(super) fn inquire(&mut self, now: Time) {
+        let (mut workers, mut suspects, mut any_closed) = (Vec::new(), Vec::new(), false);
+        for (&worker, member) in &mut self.members.by_address {
+            let Some(doubt) = member.doubt.as_mut().filter(|it| now >= it.next_inquiry) else {
                 continue;
             };
-            suspects.extend(doubt.silence.keys().map(|&incarnation| Suspect {
+            // Phones wait on a relay and on a closed port. A long silence can take its time.
+            let urgent = now
+                - doubt
+                    .asking_since
+                    .max(doubt.port_closed.unwrap_or_default())
+                < UNHEARD;
+            doubt.next_inquiry = now + if urgent { TICK } else { BEAT };
+            any_closed |= doubt.port_closed.is_some();
+            workers.push(worker);
+            suspects.extend(doubt.silent_since.keys().map(|&incarnation| Suspect {
                 worker: self.config.range.expand(worker),
                 incarnation,
-                port_closed: doubt.port_closed.or(doubt.overdue).is_some(),
+                urgent,
             }));
-            self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
+        // An answer shows that what this balancer sends gets through, even if no other is running.
+        if any_closed {
+            let heard = self.members.heard();
+            let first = self.node.rng.next_u32() as usize % heard.len().max(1);
+            let bystanders = heard.iter().cycle().skip(first);
+            workers.extend(bystanders.take(BYSTANDERS.min(heard.len())));
+        }
+        workers
+            .into_iter()
+            .for_each(|worker| self.prod(now, worker));
         for page in suspects.chunks(PAGE) {
             self.tell_peers(now, &Body::Inquiry(page.to_vec()));
         }
-        if !suspects.is_empty() {
-            self.probe(now, workers);
-        }
-        if suspects.iter().any(|suspect| suspect.port_closed) {
-            self.prod_some_workers(now);
-        }
     }
 
-    /// An answer shows that what this balancer sends gets through, even if no other is running.
-    fn prod_some_workers(&mut self, now: Time) {
-        let heard = self.heard_workers();
-        let first = self.node.rng.next_u32() as usize % heard.len().max(1);
-        let workers = heard.iter().cycle().skip(first);
-        for &worker in workers.take(PRODDED.min(heard.len())) {
+    /// Asks a worker for a heartbeat at once.
+    pub(super) fn prod(&mut self, now: Time, worker: SocketAddrV4) {
+        if let Some(member) = self.members.by_address.get_mut(&worker) {
+            member.prodded = now;
             self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
     }
 
     pub(super) fn testify(&mut self, now: Time, asker: SocketAddr, suspects: &[Suspect]) {
-        let mut findings = Vec::new();
-        for suspect in suspects.iter().take(PAGE) {
-            let Suspect {
-                worker: address,
-                incarnation,
-                port_closed,
-            } = *suspect;
-            let Some(worker) = self.config.range.compress(address) else {
-                continue;
-            };
-            let owner = Owner {
-                worker,
-                incarnation,
-            };
-            if self.members.deaths.contains_key(&owner) {
-                findings.push(Finding::Dead {
-                    worker: address,
-                    incarnation,
-                });
-            } else if let Some(member) = self.members.by_address.get(&worker)
-                && let Some(heard) = member.heard.filter(|_| member.is_heard())
-            {
-                let millis_ago = whole_millis(now - heard);
-                findings.push(Finding::Heard {
-                    worker: address,
-                    millis_ago,
-                });
-                // The asker cannot wait for the next heartbeat.
-                if port_closed && now - heard >= CLOSED_INQUIRY / 2 {
-                    self.beat_worker(now, worker, |beat| beat.urgent = true);
-                }
-            }
-        }
-        let awaited = suspects.iter().any(|suspect| suspect.port_closed);
-        if let Some(peer) = self
-            .peers
-            .get(asker)
-            .filter(|_| awaited || !findings.is_empty())
-        {
-            self.node
-                .send(now, asker, peer.contact.stamp, Body::Testimony(findings));
+        let suspects = suspects.iter().take(PAGE);
+        let findings = suspects.filter_map(|it| self.finding(now, it)).collect();
+        if let Some(peer) = self.peers.get(asker) {
+            let echo = peer.contact.stamp;
+            self.node.send(now, asker, echo, Body::Testimony(findings));
         }
     }
 
-    pub(super) fn weigh(&mut self, now: Time, witness: SocketAddr, findings: &[Finding]) {
+    fn finding(&mut self, now: Time, suspect: &Suspect) -> Option<Finding> {
+        let owner = Owner {
+            worker: self.config.range.compress(suspect.worker)?,
+            incarnation: suspect.incarnation,
+        };
+        if self.members.deaths.contains_key(&owner) {
+            return Some(Finding::Dead {
+                worker: suspect.worker,
+                incarnation: suspect.incarnation,
+            });
+        }
+        let member = self.members.by_address.get(&owner.worker)?;
+        let heard = member.heard.filter(|_| member.port_closed().is_none())?;
+        if suspect.urgent && member.is_heard() && now - heard.max(member.prodded) >= TICK / 2 {
+            self.prod(now, owner.worker);
+        }
+        Some(Finding::Heard {
+            worker: suspect.worker,
+            millis_ago: whole_millis(now - heard),
+        })
+    }
+
+    /// `asked` is when the witness last heard from this balancer, which bounds its testimony's age.
+    pub(super) fn weigh(
+        &mut self,
+        now: Time,
+        witness: SocketAddr,
+        asked: Time,
+        findings: &[Finding],
+    ) {
         for finding in findings {
             let (Finding::Heard { worker, .. } | Finding::Dead { worker, .. }) = *finding;
             let Some(worker) = self.config.range.compress(worker) else {
@@ -113,50 +116,12 @@ impl Balancer {
                     self.declare_dead(now, owner, Cause::Reported);
                 }
                 Finding::Heard { millis_ago, .. } => {
-                    let ago = Duration::from_millis(millis_ago.into());
-                    self.heard_elsewhere(now, worker, Some(witness), ago);
+                    let heard = before(asked, Duration::from_millis(millis_ago.into()));
                     let member = self.members.by_address.get_mut(&worker);
                     if let Some(doubt) = member.and_then(|member| member.doubt.as_mut()) {
-                        doubt.testified = Some(now);
+                        self.changed |= doubt.heard_by(now, witness, heard);
                     }
                 }
-            }
-        }
-    }
-
-    /// `witness` can relay to it.
-    pub(super) fn heard_elsewhere(
-        &mut self,
-        now: Time,
-        worker: SocketAddrV4,
-        witness: Option<SocketAddr>,
-        ago: Duration,
-    ) {
-        let member = self.members.by_address.get_mut(&worker);
-        let Some(doubt) = member.and_then(|member| member.doubt.as_mut()) else {
-            return;
-        };
-        doubt
-            .silence
-            .values_mut()
-            .for_each(|silence| *silence = ago.min(*silence));
-        doubt.port_closed.take_if(|closed| ago < now - *closed);
-        if doubt.overdue.take_if(|since| ago <= now - *since).is_some() {
-            doubt.asked = [None; 2];
-        }
-        if let Some(witness) = witness
-            && doubt.port_closed.or(doubt.overdue).is_none()
-            && ago < SUSPECT_AFTER
-        {
-            let heard = before(now, ago);
-            // It keeps its witness until that one falls behind.
-            if doubt
-                .relay
-                .is_none_or(|(relay, last)| relay == witness || heard >= last + UNANSWERED)
-            {
-                self.changed |= doubt.relay.is_none_or(|(relay, _)| relay != witness);
-                // Testimony can be older than the last probe through the same witness.
-                doubt.relay = Some((witness, doubt.relay.map_or(heard, |it| heard.max(it.1))));
             }
         }
     }
@@ -166,5 +131,31 @@ impl Balancer {
             self.node
                 .send(now, address, peer.contact.stamp, body.clone());
         }
+    }
+}
+
+impl Doubt {
+    /// Takes the word of a `witness` that it `heard` the worker then. True if it is the new relay.
+    fn heard_by(&mut self, now: Time, witness: SocketAddr, heard: Time) -> bool {
+        for since in self.silent_since.values_mut() {
+            *since = heard.max(*since);
+        }
+        self.asking_since = self.asking_since.max(heard);
+        self.port_closed.take_if(|closed| *closed < heard);
+        // A relay stays until another witness is clearly ahead of it.
+        let is_better = |(relay, last)| {
+            heard
+                >= if relay == witness {
+                    last
+                } else {
+                    last + TICK * 3 / 2
+                }
+        };
+        if self.port_closed.is_some() || now - heard >= OVERDUE || !self.relay.is_none_or(is_better)
+        {
+            return false;
+        }
+        self.next_inquiry = self.next_inquiry.min(now + TICK);
+        (self.relay.replace((witness, heard))).is_none_or(|(relay, _)| relay != witness)
     }
 }

@@ -1,76 +1,63 @@
 //! What a balancer knows of the workers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
-use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
 
-use crate::message::Stamp;
 use crate::node::Contact;
-use crate::timing::{SUSPECT_AFTER, UNANSWERED};
+use crate::timing::UNHEARD;
 use crate::{Note, Report, Role, SecretUse, Secrets, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
 
-/// Earlier lives of one worker that can be in doubt together.
-const MAX_DOUBTED: usize = 16;
-/// Any before these are found when a phone uses their IDs.
-const MAX_FORMER: usize = 4;
+/// The most incarnations of one worker that are remembered, or in doubt together.
+const MAX_INCARNATIONS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Members {
     pub by_address: BTreeMap<SocketAddrV4, Member>,
     /// When each death was learnt.
     pub deaths: BTreeMap<Owner, Time>,
-    /// Those that closed their own sessions first.
-    pub goodbyes: BTreeSet<Owner>,
-    /// How many others there have been, forgotten ones too.
-    pub deaths_ever: u64,
 }
 
+/// One worker's address, and whatever process is there.
 #[derive(Default)]
 pub(super) struct Member {
     pub contact: Contact,
     /// `None` before its first heartbeat, and after its death.
     pub report: Option<Report>,
-    /// Its process's earlier incarnations, whose sessions it may have kept. They end with it.
-    pub former: VecDeque<u32>,
-    /// Its last sign of life, by heartbeat or tunnel.
-    pub heard: Option<Time>,
-    /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then
-    /// settle no doubt, since packets sent straight to it would be lost.
-    pub deaf: Option<Time>,
-    /// The stamp on its last sign of life that came by way of another balancer.
-    last_sign: Stamp,
-    pub doubt: Option<Doubt>,
     pub note: Option<Note>,
+    /// The incarnations that its process has reported, the present one last. A process may keep
+    /// sessions from one to the next, so they all end with it.
+    pub incarnations: VecDeque<u32>,
+    /// Its last sign of life here, by heartbeat or tunnel.
+    pub heard: Option<Time>,
+    /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then do
+    /// not count, since packets sent straight to it would be lost.
+    pub deaf: Option<Time>,
+    /// When a heartbeat last showed that it had heard something new from this balancer.
+    pub echo_moved: Time,
+    /// When it was last asked for a heartbeat.
+    pub prodded: Time,
+    pub doubt: Option<Doubt>,
 }
 
-/// Evidence is gathered by address, but a verdict names an incarnation, and one that was known
-/// before the evidence was gathered: a worker that starts meanwhile is never taken for dead.
+/// The case against a worker that has missed a heartbeat, or whose port was reported closed.
+///
+/// Evidence is gathered by address, but a verdict names an incarnation that was known before the
+/// evidence. A worker that starts meanwhile is therefore never taken for dead.
 pub(super) struct Doubt {
-    /// For how long no balancer has heard it, counted only while this one was fit to judge.
-    pub silence: BTreeMap<u32, Duration>,
+    /// Each incarnation in doubt, and since when no balancer has heard it.
+    pub silent_since: BTreeMap<u32, Time>,
+    /// Since when the other balancers have been asked in vain.
+    pub asking_since: Time,
     /// When its port was first reported closed, if no balancer has heard it since.
     pub port_closed: Option<Time>,
-    /// When its heartbeat became overdue, if that was lately and no balancer has heard it since.
-    pub overdue: Option<Time>,
-    /// The first two inquiries since either of those. The first has the others prod the worker, and
-    /// only the answers to the second can show the result.
-    pub asked: [Option<Time>; 2],
     /// A balancer that hears it, and when that one last did.
     pub relay: Option<(SocketAddr, Time)>,
-    /// When another balancer last said that it hears it. Probes pass even through one that does not.
-    pub testified: Option<Time>,
-    /// That was lately, and the relay's heartbeats arrive, so the keys that it uses are told of.
-    pub spoken_for: bool,
-    /// The nodes through which a probe last reached it.
-    pub detour: Option<Vec<SocketAddr>>,
-    /// How many balancers probes have been sent through.
-    pub tried: usize,
     pub next_inquiry: Time,
 }
 
@@ -82,14 +69,6 @@ pub(super) struct Census {
     pub secret_missing: bool,
 }
 
-impl Doubt {
-    /// Nothing has come back through its relay for long enough to look for another.
-    pub fn relay_is_quiet(&self, now: Time) -> bool {
-        self.relay
-            .is_some_and(|(_, heard)| now - heard >= UNANSWERED)
-    }
-}
-
 impl Member {
     pub fn incarnation(&self) -> Option<u32> {
         match self.report?.role {
@@ -98,43 +77,39 @@ impl Member {
         }
     }
 
-    /// Those of its process that it is known to have had, the present one last.
-    pub fn incarnations(&self) -> Vec<u32> {
-        self.former
-            .iter()
-            .copied()
-            .chain(self.incarnation())
-            .collect()
-    }
-
     /// Gives the report that this one replaces.
     pub fn take_report(&mut self, report: Report) -> Option<Report> {
-        let (earlier, before) = (self.incarnation(), self.report.replace(report));
-        if earlier != self.incarnation() {
-            self.former.extend(earlier);
-            if self.former.len() > MAX_FORMER {
-                self.former.pop_front();
+        let before = self.report.replace(report);
+        if self.incarnations.back().copied() != self.incarnation() {
+            self.incarnations.extend(self.incarnation());
+            if self.incarnations.len() > MAX_INCARNATIONS {
+                self.incarnations.pop_front();
             }
         }
         before
     }
 
-    /// Packets can go straight to it.
+    /// Its report, unless its heartbeats have stopped coming.
+    pub fn fresh_report(&self, now: Time) -> Option<Report> {
+        self.report.filter(|_| self.contact.is_heard(now))
+    }
+
+    /// It and this balancer hear each other.
     pub fn is_heard(&self) -> bool {
         self.heard.is_some() && self.doubt.is_none()
     }
 
-    /// It has missed one heartbeat at the most.
-    pub fn was_heard_lately(&self, now: Time) -> bool {
-        self.heard.is_some_and(|heard| now - heard < SUSPECT_AFTER)
-    }
-
     pub fn is_deaf(&self, now: Time) -> bool {
-        self.deaf.is_some_and(|deaf| now - deaf < SUSPECT_AFTER)
+        self.deaf.is_some_and(|deaf| now - deaf < UNHEARD)
     }
 
     pub fn port_closed(&self) -> Option<Time> {
         self.doubt.as_ref()?.port_closed
+    }
+
+    /// It is in doubt, and nothing shows whether it is dead or out of reach.
+    pub fn is_only_silent(&self) -> bool {
+        (self.doubt.as_ref()).is_some_and(|it| it.port_closed.is_none() && it.relay.is_none())
     }
 
     /// It has reported and is not known dead, or phones hold IDs that name it.
@@ -149,54 +124,16 @@ impl Member {
         news
     }
 
-    /// It has run at some time since the last tick, though it may be out of reach now.
-    pub fn break_silence(&mut self) {
-        let counts = self.doubt.iter_mut().flat_map(|it| it.silence.values_mut());
-        counts.for_each(|silence| *silence = Duration::ZERO);
-    }
-
-    /// A sign counts once, and only if it is later than all else that has come from that process.
-    /// Only the first of a series breaks a silence: a worker that can send and not receive makes
-    /// them without end, and a paused balancer passes the last of them on late.
-    pub fn hear_sign(&mut self, now: Time, stamp: Stamp) {
-        let is_later =
-            |last: Stamp| last.run == 0 || last.run == stamp.run && last.micros < stamp.micros;
-        if self.last_sign.run != self.contact.stamp.run && self.contact.heard.is_some() {
-            self.last_sign = self.contact.stamp;
-        }
-        if is_later(self.contact.stamp) && is_later(self.last_sign) {
-            let last = std::mem::replace(&mut self.last_sign, stamp);
-            let apart = Duration::from_micros(stamp.micros.saturating_sub(last.micros));
-            if (last.run == 0 || apart >= SUSPECT_AFTER) && !self.is_deaf(now) {
-                self.break_silence();
-            }
-        }
-    }
-
     /// Its doubt, opened if there was none.
     pub fn doubt(&mut self, now: Time) -> &mut Doubt {
-        let silence = self
-            .heard
-            .map_or(Duration::ZERO, |heard| SUSPECT_AFTER.min(now - heard));
-        let known = self.incarnations();
+        let since = self.heard.unwrap_or(now);
         self.doubt.get_or_insert_with(|| Doubt {
-            silence: known.into_iter().map(|it| (it, silence)).collect(),
+            silent_since: self.incarnations.iter().map(|it| (*it, since)).collect(),
+            asking_since: now,
             port_closed: None,
-            overdue: None,
-            asked: [None; 2],
             relay: None,
-            testified: None,
-            spoken_for: false,
-            detour: None,
-            tried: 0,
             next_inquiry: now,
         })
-    }
-
-    /// Its last report, unless another balancer hears it better and speaks for it.
-    pub fn own_report(&self) -> Option<Report> {
-        self.report
-            .filter(|_| self.doubt.as_ref().is_none_or(|doubt| !doubt.spoken_for))
     }
 }
 
@@ -213,14 +150,19 @@ impl Members {
             return false;
         }
         let doubt = member.doubt(now);
-        let news =
-            doubt.silence.len() < MAX_DOUBTED && !doubt.silence.contains_key(&owner.incarnation);
+        let news = doubt.silent_since.len() < 2 * MAX_INCARNATIONS
+            && !doubt.silent_since.contains_key(&owner.incarnation);
         if news {
-            doubt.silence.insert(owner.incarnation, Duration::ZERO);
+            doubt.silent_since.insert(owner.incarnation, now);
             // An earlier report of a closed port may be from before this incarnation began.
-            (doubt.port_closed, doubt.overdue, doubt.next_inquiry) = (None, None, now);
+            (doubt.port_closed, doubt.asking_since, doubt.next_inquiry) = (None, now, now);
         }
         news
+    }
+
+    pub fn heard(&self) -> Vec<SocketAddrV4> {
+        let heard = self.by_address.iter().filter(|(_, it)| it.is_heard());
+        heard.map(|(worker, _)| *worker).collect()
     }
 
     /// The other workers of the process that this one belongs to.
@@ -246,18 +188,12 @@ impl Members {
             .collect()
     }
 
-    pub fn census(&self, secrets: &Secrets) -> Census {
+    pub fn census(&self, now: Time, secrets: &Secrets) -> Census {
         let mut census = Census::default();
         for member in self.by_address.values() {
-            let Some(report) = member.own_report() else {
-                continue;
-            };
-            census.oldest_epoch = census
-                .oldest_epoch
-                .into_iter()
-                .chain(report.oldest_epoch)
-                .min();
-            if member.is_heard() {
+            let oldest = member.fresh_report(now).and_then(|it| it.oldest_epoch);
+            census.oldest_epoch = census.oldest_epoch.into_iter().chain(oldest).min();
+            if let Some(report) = member.report.filter(|_| member.is_heard()) {
                 census.heard += 1;
                 let mut needed = report.secrets.needed();
                 census.secret_missing |= needed.any(|secret| secrets.find(secret).is_none());
@@ -266,8 +202,10 @@ impl Members {
         census
     }
 
+    /// What each worker holds, but for those that only another balancer hears.
     pub fn secrets(&self) -> impl Iterator<Item = Option<SecretUse>> {
-        let reports = self.by_address.values().filter_map(Member::own_report);
-        reports.map(|report| Some(report.secrets))
+        let members = self.by_address.values();
+        let own = members.filter(|it| it.doubt.as_ref().is_none_or(|it| it.relay.is_none()));
+        own.filter_map(|member| Some(Some(member.report?.secrets)))
     }
 }

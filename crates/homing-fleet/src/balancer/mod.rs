@@ -1,19 +1,18 @@
 //! A balancer: a control part that publishes a [`View`], and a [`Forwarder`] for each packet
 //! thread, which decides from that view alone.
 
-mod detour;
 mod directory;
+mod footing;
 mod forwarder;
 mod guard;
 mod hearing;
-mod held;
 mod inquiry;
 mod lost_epoch;
 mod members;
+mod partition;
 mod peers;
 mod placement;
-mod quorum;
-mod recent;
+mod retired;
 mod rotation;
 mod verdict;
 mod view;
@@ -25,17 +24,14 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::BackendRange;
 
-pub use self::forwarder::{Action, DropReason, Forwarder, LateReset, Sightings};
+pub use self::forwarder::{Action, DropReason, Forwarder, Sightings};
 pub use self::view::View;
-use self::{members::Members, peers::Peers, rotation::History};
+use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
 use crate::node::Node;
-use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, ISOLATED_AFTER};
+use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING};
 use crate::{AddressError, Event, Report, Role, Secrets, State};
 
 const TICK: Duration = Duration::from_millis(100);
-
-/// A longer gap between ticks means that this balancer was not running.
-const LONGEST_TICK: Duration = Duration::from_millis(300);
 
 /// Views come at most this often, however fast the members change.
 const PUBLISH_GAP: Duration = Duration::from_millis(10);
@@ -51,6 +47,9 @@ pub struct BalancerConfig {
     pub rotate_every: Option<Duration>,
     /// How long the phones of a lost worker may go on using its IDs: over their idle timeout.
     pub phone_memory: Duration,
+    /// Public addresses that it can send from. Workers are told the first eight, and learn of any
+    /// other when a packet for it comes through this balancer.
+    pub publics: Vec<SocketAddr>,
 }
 
 impl BalancerConfig {
@@ -61,6 +60,7 @@ impl BalancerConfig {
             seeds,
             rotate_every: Some(Duration::from_secs(24 * 3600)),
             phone_memory: Duration::from_secs(200),
+            publics: Vec::new(),
         }
     }
 }
@@ -74,7 +74,13 @@ pub struct Balancer {
     peers: Peers,
     view: Arc<View>,
     started: Time,
-    history: History,
+    footing: Footing,
+    outrun: Outrun,
+    /// Some sign shows that the fleet ran before this balancer started.
+    fleet_ran: bool,
+    /// No ready balancer was there to catch up from.
+    caught_up_alone: bool,
+    next_retired_log: Time,
     /// When any other node last gave a sign of life.
     heard_anyone: Option<Time>,
     /// It has had the epoch from a worker, or from a balancer that had caught up.
@@ -82,8 +88,6 @@ pub struct Balancer {
     /// How many more IDs it may try under far later keys.
     searches_left: u8,
     last_tick: Time,
-    /// When it last ran again after a pause.
-    woke: Time,
     next_tick: Time,
     next_beat: Time,
     published: Time,
@@ -115,8 +119,12 @@ impl Balancer {
             peers.add(now, address);
         }
         Ok(Self {
-            view: Arc::new(View::new(node.keys.clone(), config.range, &members, None)),
-            history: History::new(node.is_veteran()),
+            view: Arc::new(View::new(now, &node, config.range, &members)),
+            footing: Footing::default(),
+            outrun: Outrun::default(),
+            fleet_ran: node.is_veteran(),
+            caught_up_alone: false,
+            next_retired_log: now,
             searches_left: lost_epoch::searches_allowed(&config.range),
             config,
             node,
@@ -126,7 +134,6 @@ impl Balancer {
             heard_anyone: None,
             knows_epoch: false,
             last_tick: now,
-            woke: Time::ZERO,
             next_tick: now,
             next_beat: now,
             published: now,
@@ -184,16 +191,15 @@ impl Balancer {
     pub fn handle_timeout(&mut self, now: Time) {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.judge(now);
-            if now - self.last_tick > LONGEST_TICK {
-                self.woke = now;
-            }
+            self.find_footing(now);
             self.last_tick = now;
-            self.census = self.members.census(&self.node.keys.secrets);
+            self.judge(now);
+            self.watch_peers(now);
+            self.census = self.members.census(now, &self.node.keys.secrets);
             self.stop_looking_if_epoch_is_known();
-            self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
+            self.hold_keys_of_the_lost(now);
+            self.signal_across_cut(now);
             self.update_state(now);
-            self.hold_keys_of_the_unknown();
             if now >= self.next_beat {
                 self.beat_peers(now);
             }
@@ -240,30 +246,34 @@ impl Balancer {
     }
 
     fn publish(&mut self, now: Time) {
-        self.view = Arc::new(View::new(
-            self.node.keys.clone(),
-            self.config.range,
-            &self.members,
-            self.stranded_epoch(now),
-        ));
+        self.view = Arc::new(View::new(now, &self.node, self.config.range, &self.members));
         self.directory = directory::Directory::new(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }
 
+    fn watch_peers(&mut self, now: Time) {
+        let mut members = self.members.by_address.values();
+        let silent = members.any(|it| it.report.is_some() && it.is_only_silent());
+        for event in self
+            .peers
+            .tick(now, &self.footing, silent, &self.config.seeds)
+        {
+            self.node.emit(event);
+        }
+    }
+
     fn update_state(&mut self, now: Time) {
-        let alone = self
-            .heard_anyone
-            .is_none_or(|heard| now - heard >= ISOLATED_AFTER);
+        let alone = self.heard_anyone.is_none_or(|heard| now - heard >= MISSING);
         let state = if now >= self.stop_at {
             State::Stopped
         } else if self.stop_at != Time::NEVER {
             State::Draining
         } else if self.state() == State::Starting && !self.has_caught_up(now) {
             State::Starting
-        } else if self.census.secret_missing {
+        } else if self.census.secret_missing || self.node.is_retired {
             State::LacksSecret
-        } else if alone && self.peers.any_ever_heard() {
-            // The only balancer stays in service, since no other could do better.
+        } else if self.is_cut_off(now) || alone && self.peers.any_ever_heard(now) {
+            // A fleet's only balancer stays in service, since no other could do better.
             State::Isolated
         } else {
             State::Ready
@@ -271,10 +281,11 @@ impl Balancer {
         let was_starting = self.state() == State::Starting;
         if self.node.set_state(state) {
             if was_starting {
-                self.history.caught_up_alone = self.peers.most_workers().unwrap_or(0) == 0;
-                self.history.fleet_ran |= self.node.epoch.number() > 0;
+                self.find_footing(now);
+                self.caught_up_alone = self.peers.most_workers().unwrap_or(0) == 0;
+                self.fleet_ran |= self.node.epoch.number() > 0;
                 // Another may catch up from the heartbeat below, and must get the hold with it.
-                self.hold_keys_of_the_unknown();
+                self.hold_keys_of_the_lost(now);
             }
             self.publish(now);
             self.beat_peers(now);
@@ -287,7 +298,7 @@ impl Balancer {
     /// It hears as many workers as a running balancer does, or has listened for a whole heartbeat.
     fn has_caught_up(&self, now: Time) -> bool {
         // Balancers that restart together may all have old disks, and only a paused worker the epoch.
-        let listened = now - self.started.max(self.woke) >= CATCH_UP && self.knows_epoch;
+        let listened = now - self.started.max(self.footing.woke) >= CATCH_UP && self.knows_epoch;
         listened
             || self
                 .peers

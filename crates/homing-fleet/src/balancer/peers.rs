@@ -6,53 +6,66 @@ use std::time::Duration;
 
 use homing_quic::Time;
 
+use super::footing::Footing;
 use crate::node::Contact;
-use crate::timing::{MEMORY, SILENT_VERDICT, SUSPECT_AFTER};
-use crate::{Report, Role, State};
+use crate::timing::{FRESH, MEMORY, MISSING, SLOW_VERDICT, UNHEARD};
+use crate::{Event, Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
-/// A worker knows of any address that a tunnel packet came from, and those can be replayed.
-const MAX_RUMOURED: usize = 64;
 
 pub(super) struct Peers {
     own: SocketAddr,
     peers: BTreeMap<SocketAddr, Peer>,
     /// Those heard as of the last tick, which heartbeats pass on.
     heard: Vec<SocketAddr>,
-    /// Those that only workers have named, and when one last did. They have no vote.
-    rumoured: BTreeMap<SocketAddr, Time>,
 }
 
 #[derive(Default)]
 pub(super) struct Peer {
     pub contact: Contact,
     pub report: Option<Report>,
-    /// Its port was reported closed since it was last heard.
-    pub port_closed: bool,
-    /// Counted only while this balancer was fit to judge.
-    silence: Duration,
+    /// When its port was last reported closed, if it has not been heard since.
+    pub port_closed: Option<Time>,
+    /// When a worker last said that this one answers it.
+    vouched: Option<Time>,
+    /// It has been reported missing.
+    missing: bool,
+    /// A worker was silent too when it went missing, so the two may be cut off together.
+    with_a_backend: bool,
+    /// It has been silent for as long as a dead worker, and has lost its vote.
+    written_off: bool,
     added: Time,
 }
 
 impl Peer {
     pub fn hear(&mut self, contact: Contact) {
-        (self.contact, self.port_closed, self.silence) = (contact, false, Duration::ZERO);
+        (self.contact, self.port_closed, self.written_off) = (contact, None, false);
     }
 
     pub fn is_heard(&self, now: Time) -> bool {
-        let recent = self
-            .contact
-            .heard
-            .is_some_and(|heard| now - heard < SUSPECT_AFTER);
-        recent && !self.has_left()
+        self.contact.is_heard(now) && !self.has_stopped(now)
+    }
+
+    /// It said that it was stopping, and has.
+    pub fn has_drained(&self, now: Time) -> bool {
+        self.report.is_some_and(|report| match report.state {
+            State::Draining => !self.contact.is_heard(now) || self.port_closed.is_some(),
+            state => state == State::Stopped,
+        })
+    }
+
+    /// It is known not to be running.
+    fn has_stopped(&self, now: Time) -> bool {
+        self.has_drained(now) || self.port_closed.is_some_and(|at| now - at < FRESH)
     }
 
     /// It no longer counts as part of the fleet, though it is still sent heartbeats for a while.
-    pub fn has_left(&self) -> bool {
-        self.silence >= SILENT_VERDICT
-            || self
-                .report
-                .is_some_and(|report| report.state == State::Stopped)
+    pub fn has_left(&self, now: Time) -> bool {
+        self.written_off || self.has_drained(now)
+    }
+
+    fn last_heard(&self) -> Time {
+        self.contact.heard.unwrap_or(self.added)
     }
 }
 
@@ -62,7 +75,6 @@ impl Peers {
             own,
             peers: BTreeMap::new(),
             heard: Vec::new(),
-            rumoured: BTreeMap::new(),
         }
     }
 
@@ -77,23 +89,20 @@ impl Peers {
         new
     }
 
-    pub fn add_rumour(&mut self, now: Time, address: SocketAddr) {
-        let has_room = self.rumoured.len() < MAX_RUMOURED || self.rumoured.contains_key(&address);
-        if has_room && address != self.own && !self.peers.contains_key(&address) {
-            self.rumoured.insert(address, now);
+    pub fn vouch_for(&mut self, now: Time, address: SocketAddr) {
+        self.add(now, address);
+        if let Some(peer) = self.get_mut(address) {
+            peer.vouched = Some(now);
         }
     }
 
-    /// Every balancer that it knows of. Those that are heard come last.
-    pub fn silent_first(&self, now: Time) -> Vec<SocketAddr> {
-        let mut all: Vec<_> = self
-            .peers
-            .keys()
-            .chain(self.rumoured.keys())
-            .copied()
-            .collect();
-        all.sort_by_key(|address| self.get(*address).is_some_and(|peer| peer.is_heard(now)));
-        all
+    /// Whether a worker has just vouched for one that is not heard here. That one may hear workers
+    /// that this one does not, and cannot say so.
+    pub fn any_out_of_earshot(&self, now: Time) -> bool {
+        self.peers.values().any(|peer| {
+            let vouched = peer.vouched.filter(|at| now - *at < UNHEARD);
+            vouched.is_some_and(|at| at - peer.last_heard() >= UNHEARD)
+        })
     }
 
     pub fn get(&self, address: SocketAddr) -> Option<&Peer> {
@@ -114,10 +123,27 @@ impl Peers {
 
     /// Whether each is heard, or is known not to be running.
     pub fn are_all_accounted_for(&self, now: Time) -> bool {
-        let stopped = |peer: &Peer| peer.report.is_some_and(|it| it.state == State::Stopped);
-        let mut peers = self.peers.values();
-        self.rumoured.is_empty()
-            && peers.all(|peer| peer.is_heard(now) || peer.port_closed || stopped(peer))
+        (self.peers.values()).all(|peer| peer.is_heard(now) || peer.has_stopped(now))
+    }
+
+    /// Whether no other is part of the fleet. A seed that has never answered, and is not running
+    /// now, is not.
+    pub fn is_only_balancer(&self, now: Time) -> bool {
+        let never_ran = |peer: &Peer| peer.contact.heard.is_none() && peer.has_stopped(now);
+        (self.peers.values()).all(|peer| peer.has_left(now) || never_ran(peer))
+    }
+
+    /// Whether the balancer with the lowest address is this one, or is heard.
+    pub fn hears_lowest(&self, now: Time) -> bool {
+        let lowest = self.iter().find(|(_, peer)| !peer.has_left(now));
+        lowest.is_none_or(|(address, peer)| self.own < address || peer.is_heard(now))
+    }
+
+    /// The shortest silence of a balancer that may be cut off with a backend.
+    pub fn lost_with_a_backend(&self, now: Time) -> Option<Duration> {
+        let lost = (self.peers.values()).filter(|it| it.with_a_backend && !it.has_stopped(now));
+        let silences = lost.map(|peer| now - peer.last_heard());
+        silences.filter(|it| (MISSING..MEMORY).contains(it)).min()
     }
 
     /// Those that have ever answered.
@@ -126,10 +152,10 @@ impl Peers {
         proven.map(|(address, _)| address).collect()
     }
 
-    pub fn any_ever_heard(&self) -> bool {
+    pub fn any_ever_heard(&self, now: Time) -> bool {
         self.peers
             .values()
-            .any(|peer| peer.report.is_some() && !peer.has_left())
+            .any(|peer| peer.report.is_some() && !peer.has_left(now))
     }
 
     /// The most workers that any ready balancer hears.
@@ -151,16 +177,33 @@ impl Peers {
         after.iter().chain(before).take(count).copied().collect()
     }
 
-    /// `judged` is the time since the last tick for which this balancer was fit to judge.
-    pub fn tick(&mut self, now: Time, judged: Duration, seeds: &[SocketAddr]) {
-        self.peers.retain(|address, peer| {
-            peer.silence += judged;
-            let last = peer.contact.heard.unwrap_or(peer.added);
-            !peer.has_left() || now - last < MEMORY || seeds.contains(address)
+    /// Gives an event for each that has just gone missing or come back.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        footing: &Footing,
+        a_worker_is_silent: bool,
+        seeds: &[SocketAddr],
+    ) -> Vec<Event> {
+        let mut events = Vec::new();
+        self.peers.retain(|&address, peer| {
+            let last = peer.last_heard();
+            let watched = footing.fit_since.map(|since| now - since.max(last));
+            peer.written_off |= watched >= Some(SLOW_VERDICT);
+            if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
+                events.push(Event::BalancerBack(address));
+            } else if !peer.missing
+                && peer.report.is_some()
+                && !peer.has_drained(now)
+                && (now - last.max(footing.woke) >= MISSING || peer.has_stopped(now))
+            {
+                (peer.missing, peer.with_a_backend) = (true, a_worker_is_silent);
+                events.push(Event::BalancerMissing(address));
+            }
+            !peer.has_left(now) || now - last < MEMORY || seeds.contains(&address)
         });
-        (self.rumoured)
-            .retain(|address, named| now - *named < MEMORY && !self.peers.contains_key(address));
         let heard = self.iter().filter(|(_, peer)| peer.is_heard(now));
         self.heard = heard.map(|(address, _)| address).collect();
+        events
     }
 }

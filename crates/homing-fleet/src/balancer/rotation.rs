@@ -1,30 +1,14 @@
 //! Raising the epoch, unless that would drop a key that some phone may still need.
-
-use std::net::SocketAddrV4;
+//!
+//! Each heartbeat names the oldest key that its sender has a use for. That key is kept until the
+//! same process names a later one, or for 200 s after the process was last heard.
 
 use homing_quic::Time;
 
 use super::Balancer;
+use super::footing::PAUSE;
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::timing::HOLD_SPREADS;
-use crate::{Event, Report, Role, Wait};
-
-/// What a balancer can tell of the time before it started.
-pub(super) struct History {
-    /// Some sign shows that the fleet is not a new one.
-    pub fleet_ran: bool,
-    /// No ready balancer was there to catch up from.
-    pub caught_up_alone: bool,
-}
-
-impl History {
-    pub fn new(fleet_ran: bool) -> Self {
-        Self {
-            fleet_ran,
-            caught_up_alone: false,
-        }
-    }
-}
+use crate::{Event, Report, Wait};
 
 impl Balancer {
     /// Raises the epoch by one, and gives the new epoch.
@@ -44,10 +28,15 @@ impl Balancer {
         if let Some(wait) = self.rotation_waits(now) {
             return Err(wait);
         }
-        self.node.raise_epoch(now, epoch.saturating_add(1));
+        self.raise_epoch(now);
+        Ok(self.node.epoch.number())
+    }
+
+    pub(super) fn raise_epoch(&mut self, now: Time) {
+        let next = self.node.epoch.number().saturating_add(1);
+        self.node.raise_epoch(now, next);
         self.publish(now);
         self.next_beat = now;
-        Ok(self.node.epoch.number())
     }
 
     pub(super) fn rotate_if_due(&mut self, now: Time) {
@@ -63,20 +52,31 @@ impl Balancer {
     }
 
     pub(super) fn rotation_waits(&self, now: Time) -> Option<Wait> {
-        if !self.is_fit_to_judge(now) {
+        // Its footing is as old as its last tick.
+        if self.footing.fit_since.is_none() || now - self.last_tick > PAUSE {
             return Some(Wait::OutOfTouch);
         }
-        let kept = oldest_routable(self.node.epoch.number().saturating_add(1));
-        let epoch = kept.checked_sub(1)?;
+        self.key_in_use(now)
+    }
+
+    /// Why the key that the next epoch drops is still needed.
+    pub(super) fn key_in_use(&self, now: Time) -> Option<Wait> {
+        let epoch = oldest_routable(self.node.epoch.number().saturating_add(1)).checked_sub(1)?;
+        // A node that was heard at the last tick has no hold yet.
         let workers = self
             .members
             .by_address
             .iter()
             .filter_map(|(worker, member)| {
-                Some((self.config.range.expand(*worker), member.own_report()?))
+                Some((
+                    self.config.range.expand(*worker),
+                    member.fresh_report(self.last_tick)?,
+                ))
             });
-        // A balancer that has just gone quiet may be the only one that knows of a silent worker.
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left());
+        let peers = self
+            .peers
+            .iter()
+            .filter(|(_, it)| it.contact.is_heard(self.last_tick));
         let user = workers
             .chain(peers.filter_map(|(address, peer)| Some((address, peer.report?))))
             .find(|(_, report)| report.oldest_epoch.is_some_and(|oldest| oldest <= epoch));
@@ -87,58 +87,41 @@ impl Balancer {
         Some(Wait::Held { epoch, secs })
     }
 
-    /// Holds travel in heartbeats, so they outlast this balancer, which its doubts do not.
-    pub(super) fn hold_suspects_keys(&mut self, now: Time, suspects: &[SocketAddrV4]) {
-        for worker in suspects {
-            let Some(member) = self.members.by_address.get(worker) else {
-                continue;
-            };
-            let doubt = member.doubt.as_ref();
-            if member.report.is_none()
-                && doubt.is_some_and(|doubt| doubt.detour.is_some() && !doubt.spoken_for)
-            {
-                // Only probes show that it runs, so its sessions may hold any key.
-                self.node.epoch.hold(0, now + self.config.phone_memory);
-            } else if member.port_closed().is_some() || !member.was_heard_lately(now) {
-                self.hold_key(now, member.own_report());
-            }
+    /// Keeps the keys that lost processes last reported, counting from when each was last heard.
+    /// Holds travel in heartbeats, so they outlast this balancer.
+    pub(super) fn hold_keys(&mut self, lost: impl IntoIterator<Item = (Report, Time)>) {
+        for (report, heard) in lost {
+            let oldest = report.oldest_epoch.unwrap_or(report.epoch);
+            self.node
+                .epoch
+                .hold(oldest, heard + self.config.phone_memory);
         }
     }
 
-    pub(super) fn hold_silent_peers_keys(&mut self, now: Time) {
-        let silent = (self.peers.iter()).filter(|(_, it)| !it.is_heard(now) && !it.has_left());
-        let last = silent.filter_map(|(_, it)| it.contact.heard.zip(it.report));
-        for (heard, report) in last.collect::<Vec<_>>() {
-            self.hold_lost_peers_keys(now, heard, report);
-        }
-    }
-
-    /// A balancer that was last `heard` then may have known of workers that this one does not: if it
-    /// heard more, or if one fell silent just before this one started.
-    pub(super) fn hold_lost_peers_keys(&mut self, now: Time, heard: Time, report: Report) {
-        let known = self.members.by_address.values();
-        let known = known.filter(|member| member.report.is_some()).count();
-        let heard_more =
-            matches!(report.role, Role::Balancer { workers } if workers as usize > known);
-        if heard_more || heard - self.started < HOLD_SPREADS {
-            self.hold_key(now, Some(report));
-        }
-    }
-
-    /// With no running balancer to catch up from, it cannot know of a worker that is silent just
-    /// now, whose phones may hold any key.
-    pub(super) fn hold_keys_of_the_unknown(&mut self) {
-        if self.history.fleet_ran && std::mem::take(&mut self.history.caught_up_alone) {
+    /// Runs every tick.
+    pub(super) fn hold_keys_of_the_lost(&mut self, now: Time) {
+        let workers = self
+            .members
+            .by_address
+            .values()
+            .map(|it| (it.contact, it.report, it.heard));
+        let peers = self
+            .peers
+            .iter()
+            .map(|(_, it)| (it.contact, it.report, it.contact.heard));
+        let lost = workers
+            .chain(peers)
+            .filter(|(contact, ..)| !contact.is_heard(now));
+        let lost: Vec<_> = lost
+            .filter_map(|(_, report, heard)| report.zip(heard))
+            .collect();
+        self.hold_keys(lost);
+        // With no running balancer to catch up from, it cannot know of a worker that is silent just
+        // now, whose phones may hold any key. Only a new fleet has none.
+        if self.fleet_ran && std::mem::take(&mut self.caught_up_alone) {
             self.node
                 .epoch
                 .hold(0, self.started + self.config.phone_memory);
-        }
-    }
-
-    /// A lost worker's phones learn of it only while their IDs still open.
-    pub(super) fn hold_key(&mut self, now: Time, last_report: Option<Report>) {
-        if let Some(oldest) = last_report.and_then(|report| report.oldest_epoch) {
-            self.node.epoch.hold(oldest, now + self.config.phone_memory);
         }
     }
 }

@@ -5,30 +5,24 @@ use std::sync::Arc;
 
 use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
-use homing_route::{BackendRange, KeyTable, Owner, Route, route};
+use homing_route::{BackendRange, KeyTable, Owner};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::members::{Member, Members};
 use super::placement::Placement;
 use crate::State;
 use crate::keys::Keys;
-use crate::timing::SUSPECT_AFTER;
+use crate::node::Node;
+use crate::timing::UNHEARD;
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
 /// ID to that ID's owner or nowhere.
 pub struct View {
     pub(super) keys: Arc<Keys>,
-    /// The keys around an epoch that is out of date and that sessions still use. That happens when
-    /// a part of the fleet has lost the epoch with its disks, and served before it learnt better.
-    pub(super) stranded: Option<Keys>,
     pub(super) range: BackendRange,
+    /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
-    /// Workers against which there is only silence, and when each was last heard.
-    silent: Vec<(SocketAddrV4, Time)>,
     pub(super) dead: FxHashSet<Owner>,
-    /// Those of the dead that closed their own sessions.
-    pub(super) goodbyes: FxHashSet<Owner>,
-    deaths_ever: u64,
     pub(super) placement: Placement,
 }
 
@@ -40,59 +34,43 @@ pub(super) enum Reach {
 }
 
 impl View {
-    pub(super) fn new(
-        keys: Arc<Keys>,
-        range: BackendRange,
-        members: &Members,
-        stranded: Option<u32>,
-    ) -> Self {
+    pub(super) fn new(now: Time, node: &Node, range: BackendRange, members: &Members) -> Self {
         let reach = members.by_address.iter().filter_map(|(worker, member)| {
-            let reach = match &member.doubt {
-                None => member.heard.map(|_| Reach::Direct)?,
-                Some(doubt) => Reach::Relay(doubt.relay?.0),
+            // One late heartbeat must not move a worker's packets out of the kernel: under
+            // overload, that would lose more heartbeats.
+            let only_late = |heard| member.is_only_silent() && now - heard < UNHEARD;
+            let reach = match member.doubt.as_ref().and_then(|doubt| doubt.relay) {
+                Some((relay, _)) => Reach::Relay(relay),
+                None if member.is_heard() || member.heard.is_some_and(only_late) => Reach::Direct,
+                None => return None,
             };
             Some((*worker, reach))
         });
-        let silent = members.by_address.iter().filter_map(|(worker, member)| {
-            let doubt = member.doubt.as_ref()?;
-            let only_silence = doubt.port_closed.is_none() && doubt.relay.is_none();
-            Some((*worker, member.heard.filter(|_| only_silence)?))
-        });
-        let in_state = |state, fit: fn(&Member) -> bool| -> Vec<_> {
+        // New sessions go to the first of these sorts that there is any of. A full worker refuses
+        // a session, which is better than silence. Hearing nobody says more about this balancer
+        // than about the workers.
+        let in_doubt = |it: &Member| it.doubt.is_some() && it.port_closed().is_none();
+        let sorts = [
+            (State::Ready, Member::is_heard as fn(&Member) -> bool),
+            (State::Impaired, Member::is_heard),
+            (State::Full, Member::is_heard),
+            (State::Ready, in_doubt),
+            (State::Impaired, in_doubt),
+        ];
+        let mut sorts = sorts.into_iter().map(|(state, fit)| -> Vec<_> {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
-            fit.filter_map(|(worker, member)| {
-                let report = member.report.filter(|report| report.state == state)?;
-                Some((*worker, report))
+            fit.filter_map(|(worker, it)| {
+                Some((*worker, it.report.filter(|it| it.state == state)?))
             })
             .collect()
-        };
-        let mut workers = in_state(State::Ready, Member::is_heard);
-        if workers.is_empty() {
-            workers = in_state(State::Impaired, Member::is_heard);
-        }
-        if workers.is_empty() {
-            // A full worker refuses a session, which is better than silence.
-            workers = in_state(State::Full, Member::is_heard);
-        }
-        if workers.is_empty() {
-            // Hearing nobody says more about this balancer than about the workers.
-            workers = in_state(State::Ready, |member| {
-                member
-                    .doubt
-                    .as_ref()
-                    .is_some_and(|doubt| doubt.port_closed.is_none())
-            });
-        }
+        });
+        let workers = sorts.find(|workers| !workers.is_empty() && !node.is_retired);
         Self {
-            placement: Placement::new(keys.placement, &workers),
-            stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
-            keys,
+            placement: Placement::new(node.keys.placement, &workers.unwrap_or_default()),
+            keys: node.keys.clone(),
             range,
             reach: reach.collect(),
-            silent: silent.collect(),
             dead: members.deaths.keys().copied().collect(),
-            goodbyes: members.goodbyes.iter().copied().collect(),
-            deaths_ever: members.deaths_ever,
         }
     }
 
@@ -100,42 +78,8 @@ impl View {
         self.keys.epoch()
     }
 
-    /// Whether a forwarder that goes from `earlier` to this view may have late resets to send.
-    pub fn has_deaths_since(&self, earlier: &Self) -> bool {
-        self.deaths_ever != earlier.deaths_ever
-    }
-
-    /// Whether such a forwarder may hold packets that it can now route.
-    pub fn has_new_keys_since(&self, earlier: &Self) -> bool {
-        !Arc::ptr_eq(&self.keys, &earlier.keys) || self.stranded_epoch() != earlier.stranded_epoch()
-    }
-
-    /// An epoch out of date, around which it opens IDs besides those of [`View::id_keys`].
-    pub fn stranded_epoch(&self) -> Option<u32> {
-        self.stranded.as_ref().map(Keys::epoch)
-    }
-
-    #[inline(always)]
-    pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Route<'a> {
-        let routed = route(packet, &self.keys.ids, &self.range);
-        match (routed, &self.stranded) {
-            (Route::Owner { .. }, _) | (_, None) => routed,
-            (_, Some(keys)) => self.route_under(keys, packet),
-        }
-    }
-
-    #[cold]
-    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Route<'a> {
-        route(packet, &keys.ids, &self.range)
-    }
-
-    /// Whether a worker that `earlier` could reach is out of reach in this view.
-    pub(super) fn has_doubts_since(&self, earlier: &Self) -> bool {
-        (earlier.reach.keys()).any(|worker| !self.reach.contains_key(worker))
-    }
-
-    pub(super) fn reaches(&self, owner: Owner) -> bool {
-        self.reach.contains_key(&owner.worker) && !self.dead.contains(&owner)
+    pub(super) fn is_direct(&self, worker: SocketAddrV4) -> bool {
+        self.reach.get(&worker) == Some(&Reach::Direct)
     }
 
     pub fn id_keys(&self) -> &KeyTable {
@@ -157,12 +101,6 @@ impl View {
             .iter()
             .filter(|(_, reach)| **reach == Reach::Direct);
         direct.map(|(worker, _)| *worker)
-    }
-
-    /// The workers in doubt for one missed heartbeat and nothing else. Packets still go straight to them.
-    pub fn overdue(&self, now: Time) -> impl Iterator<Item = SocketAddrV4> {
-        let lately = move |(_, heard): &&(_, Time)| now - *heard < SUSPECT_AFTER;
-        self.silent.iter().filter(lately).map(|(worker, _)| *worker)
     }
 
     /// The worker that would get a session with this first ID.

@@ -13,9 +13,11 @@ use super::impairment::Impairment;
 use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook};
 use crate::node::Contact;
-use crate::probe::{Hop, Probe};
-use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED, SUSPECT_AFTER, UNANSWERED};
+use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED};
 use crate::{Event, Neighbours, Note, Report, Role, State};
+
+/// Between looks at which balancers have gone quiet.
+const CHECK: Duration = Duration::from_millis(100);
 
 /// By how many keys a worker's sessions are behind, the time between moving one to new IDs and the
 /// next. Every worker starts at once and a whole pool of IDs fills a packet, so a routine rotation
@@ -28,13 +30,9 @@ const LONGEST_RENEWAL: Duration = Duration::from_secs(3600);
 /// A worker's side of its exchanges with the balancers.
 pub(super) struct Control {
     pub next_beat: Time,
-    /// When the last heartbeats will be overdue for an answer.
     pub next_check: Time,
     /// When a balancer last answered a heartbeat.
     pub answered: Time,
-    /// When the last heartbeat that drew an answer was sent. The answer may have waited out a pause.
-    pub last_heard: Time,
-    pub next_beacon: Time,
     /// The incarnation that it left after a long silence, which a late answer may yet condemn.
     pub former: Option<u32>,
     note: Option<Note>,
@@ -47,10 +45,8 @@ impl Control {
     pub fn new(now: Time) -> Self {
         Self {
             next_beat: now,
-            next_check: Time::NEVER,
+            next_check: now,
             answered: now,
-            last_heard: now,
-            next_beacon: now,
             former: None,
             note: None,
             outlook: None,
@@ -59,13 +55,7 @@ impl Control {
     }
 
     pub fn next_timeout(&self) -> Time {
-        (self.next_beat.min(self.next_check))
-            .min(self.beacon_due())
-            .min(self.impairment.next_step)
-    }
-
-    fn beacon_due(&self) -> Time {
-        self.next_beacon.max(self.last_heard + SUSPECT_AFTER)
+        (self.next_beat.min(self.next_check)).min(self.impairment.next_step)
     }
 
     pub fn outlook(&self, now: Time) -> Option<&Outlook> {
@@ -94,9 +84,6 @@ impl Worker {
         }
         if now >= self.control.next_beat {
             self.beat_all(now);
-        }
-        if now >= self.control.beacon_due() {
-            self.send_beacon(now);
         }
         if now >= self.control.impairment.next_step {
             self.shed_sessions(now);
@@ -144,16 +131,10 @@ impl Worker {
         now: Time,
         from: SocketAddr,
         kind: Kind,
-        datagram: &mut [u8],
+        datagram: &[u8],
     ) {
         match kind {
             Kind::Control => self.receive_control(now, from, datagram),
-            Kind::Probe => {
-                match Probe::pass_on(&self.node.keys, Some(self.node.address), datagram) {
-                    Some(Hop::To(to)) => self.node.queue(to, datagram.to_vec()),
-                    Some(Hop::Home | Hop::End { .. }) | None => self.stats.malformed += 1,
-                }
-            }
             _ => self.stats.malformed += 1,
         }
     }
@@ -185,13 +166,9 @@ impl Worker {
         let Some((link, _)) = self.links.add(now, sender) else {
             return;
         };
-        self.links.get_mut(link).contact = contact;
+        self.links.heard(link, contact);
         match beat {
             Some(beat) => {
-                self.control.last_heard = self
-                    .control
-                    .last_heard
-                    .max(Time::from_micros(message.echo.micros));
                 if !beat.urgent {
                     self.time_answer(now, link, Time::from_micros(message.echo.micros));
                 }
@@ -202,10 +179,13 @@ impl Worker {
     }
 
     fn hear_beat(&mut self, now: Time, link: u16, beat: &Beat) {
-        self.links.answered(link, beat.report);
+        self.links.answered(link, beat);
         self.node.epoch.merge(now, beat.report.epoch, &beat.news);
         if let Some(outlook) = &beat.extras.outlook {
             self.control.take_outlook(now, outlook);
+        } else if beat.extras.publics.is_none() && beat.report.state == State::Ready {
+            // Release 0.1 describes no neighbours, and an application must not wait for them.
+            self.control.take_outlook(now, &Outlook::default());
         }
         for &address in &beat.balancers {
             if let Some((new, true)) = self.links.add(now, address) {
@@ -262,7 +242,9 @@ impl Worker {
     }
 
     fn serving_state(&self) -> State {
-        if self.listener.stats().sessions >= self.server.max_sessions as u64 {
+        if self.node.is_retired {
+            State::LacksSecret
+        } else if self.listener.stats().sessions >= self.server.max_sessions as u64 {
             State::Full
         } else if self.control.impairment.is_on() {
             State::Impaired
@@ -300,18 +282,16 @@ impl Worker {
         let (address, quiet) = (link.address, link.is_quiet(now));
         link.asked.get_or_insert(now);
         if quiet && self.state() != State::Starting {
-            // Heartbeats may be lost where sessions' packets pass.
             self.show_life(address);
         }
         self.send_beat(now, index);
-        self.control.next_check = self.control.next_check.min(now + UNANSWERED);
     }
 
     /// Unlike `beat_one`, it draws no conclusion from a missing answer.
     pub(super) fn send_beat(&mut self, now: Time, link: u16) {
         let mut beat = Beat {
             // A balancer that forwards may be unknown to another, which must not judge without it.
-            balancers: self.links.sample(self.node.rng.next_u32()),
+            balancers: self.links.sample(now, self.node.rng.next_u32()),
             ..self.node.beat(now, self.report())
         };
         beat.extras.note = self.control.note.clone();
@@ -321,8 +301,7 @@ impl Worker {
     }
 
     pub(super) fn check_links(&mut self, now: Time) {
-        self.control.next_check = Time::NEVER;
-        // Most often one datagram was lost, and replies need not stay away until the next heartbeat.
+        self.control.next_check = self.links.next_quiet(now).min(now + CHECK);
         for link in self.links.check(now, &self.config.seeds) {
             self.beat_one(now, link);
         }

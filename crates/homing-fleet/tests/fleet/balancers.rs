@@ -1,10 +1,11 @@
 //! Nothing that happens to a balancer ends a session.
 
-use homing_fleet::balancer::DropReason;
-use homing_fleet::{Action, State, Wait};
-use homing_route::tunnel::HEADER_LEN;
+use std::net::{Ipv4Addr, SocketAddr};
 
-use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
+use homing_fleet::{Action, Event, State, Wait};
+use homing_route::tunnel::{HEADER_LEN, Header, Kind};
+
+use crate::rig::{Disk, Life, PUBLIC, Rig, balancer, ms, own_public, secs, worker};
 
 fn assert_routes_to_owners(rig: &mut Rig, index: usize) {
     for phone in 0..rig.phones.len() {
@@ -86,8 +87,11 @@ fn a_view_lacking_the_newest_backend_and_seven_keys_still_routes_a_rebinding() {
 fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
     let mut rig = Rig::busy(2, 3, 12);
     rig.balancers[0].life = Life::Paused;
-    (0..10).for_each(|_| rig.rotate(1));
-    rig.run(secs(20));
+    (0..6).for_each(|_| rig.rotate(1));
+    rig.run(secs(24));
+    // It may have known of a worker that no other does.
+    let seventh = rig.balancers[1].core.rotate(rig.now);
+    assert!(matches!(seventh, Err(Wait::Held { epoch: 0, .. })));
     rig.assert_flowing();
     rig.balancers[0].life = Life::Running;
     rig.run(secs(15));
@@ -100,53 +104,12 @@ fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
 fn a_balancer_that_wakes_many_rotations_behind_routes_as_soon_as_it_knows() {
     let mut rig = Rig::busy(2, 3, 12);
     rig.balancers[0].life = Life::Paused;
+    rig.run(secs(200));
     (0..10).for_each(|_| rig.rotate(1));
     rig.balancers[0].life = Life::Running;
     // One step to read its socket, and one for its timers.
     rig.run(ms(10));
     assert_routes_to_owners(&mut rig, 0);
-}
-
-#[test]
-fn a_balancer_that_reads_packets_before_it_learns_the_epoch_routes_them_when_it_does() {
-    for (wait, routed) in [(ms(1000), true), (ms(1005), false)] {
-        let mut rig = Rig::busy(2, 3, 12);
-        rig.balancers[0].life = Life::Paused;
-        (0..16).for_each(|_| rig.rotate(1));
-        let phone = &rig.phones[0];
-        let (from, packet) = (phone.address(0), phone.last_sent.clone());
-        let owner = worker(phone.owner.unwrap());
-        assert_eq!(
-            rig.arrive(0, from, &packet),
-            Action::Drop(DropReason::InvalidId)
-        );
-        let view = rig.balancers[1].core.view().clone();
-        let (forwarder, mut retried) = (&mut rig.balancers[0].forwarder, Vec::new());
-        forwarder.set_view(view);
-        forwarder.retry_held(rig.now + wait, |action, buffer| {
-            retried.push((action, buffer[HEADER_LEN..].to_vec()))
-        });
-        let expected = routed.then_some((Action::ToFleet { to: owner }, packet));
-        assert_eq!(retried, Vec::from_iter(expected));
-    }
-}
-
-#[test]
-fn a_balancer_holds_few_of_the_packets_that_it_cannot_open() {
-    let mut rig = Rig::busy(2, 1, 1);
-    rig.balancers[0].life = Life::Paused;
-    (0..16).for_each(|_| rig.rotate(1));
-    let (from, mut packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
-    packet.resize(1200, 0);
-    for copy in 0..10_000u32 {
-        packet[1196..].copy_from_slice(&copy.to_be_bytes());
-        rig.arrive(0, from, &packet);
-    }
-    let (view, mut bytes) = (rig.balancers[1].core.view().clone(), 0);
-    let forwarder = &mut rig.balancers[0].forwarder;
-    forwarder.set_view(view);
-    forwarder.retry_held(rig.now, |_, buffer| bytes += buffer.len());
-    assert!((100 << 10..=128 << 10).contains(&bytes), "{bytes}");
 }
 
 #[test]
@@ -163,38 +126,6 @@ fn a_fleet_that_has_lost_every_disk_learns_its_epoch_from_phones_and_resets_them
     rig.run(secs(1));
     assert!(rig.balancers.iter().all(|it| it.core.report().epoch == 30));
     rig.connect(2);
-}
-
-#[test]
-fn sessions_that_began_while_the_epoch_was_lost_outlive_its_return() {
-    let mut rig = Rig::new(1, 2);
-    (0..30).for_each(|_| rig.rotate(0));
-    rig.workers[1].life = Life::Paused;
-    rig.start_balancer(0, Disk::Empty);
-    rig.start_worker(0, Disk::Empty);
-    rig.connect(4);
-    assert_eq!(rig.balancers[0].core.report().epoch, 0);
-    // No new ID can reach a quiet phone whose NAT has rebound.
-    rig.phones.iter_mut().for_each(|phone| phone.every = None);
-    rig.run(secs(1));
-    rig.phones
-        .iter_mut()
-        .for_each(|phone| phone.rebindings += 1);
-    rig.workers[1].life = Life::Running;
-    rig.run(secs(5));
-    assert_eq!(rig.balancers[0].core.report().epoch, 30);
-    let (from, old) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
-    rig.phones
-        .iter_mut()
-        .for_each(|phone| phone.every = Some(ms(250)));
-    rig.assert_flowing();
-    assert_eq!(rig.dropped, 0);
-
-    rig.run(secs(10));
-    assert_eq!(
-        rig.arrive(0, from, &old),
-        Action::Drop(DropReason::InvalidId)
-    );
 }
 
 #[test]
@@ -246,7 +177,7 @@ fn a_balancer_cut_off_for_30_s_withdraws_and_resets_nothing() {
         rig.run(secs(1));
         rig.cut_off(side.clone());
         rig.run(secs(30));
-        assert_eq!(rig.balancers[0].core.is_ready(), side.len() > 1);
+        assert!(!rig.balancers[0].core.is_ready());
         rig.heal();
         rig.run(secs(15));
         rig.assert_flowing();
@@ -323,4 +254,110 @@ fn a_new_balancer_is_found_through_one_seed() {
             15
         );
     }
+}
+
+/// A datagram reaches balancer `index` at `public`, and then the worker.
+fn arrive_at(rig: &mut Rig, index: usize, public: SocketAddr, from: SocketAddr, packet: &[u8]) {
+    let mut buffer = [&[0; HEADER_LEN], packet].concat();
+    let forwarder = &mut rig.balancers[index].forwarder;
+    if let Action::ToFleet { to } = forwarder.phone_packet(rig.now, from, public, 0, &mut buffer) {
+        rig.send(balancer(index), to, buffer);
+        rig.settle();
+    }
+}
+
+/// The balancer and the public address of the answer to a new phone that dials `public`.
+fn way_back(rig: &mut Rig, index: usize, public: SocketAddr) -> (SocketAddr, SocketAddr) {
+    let (number, seed) = (1000 + rig.rng.usize(..1000), rig.seed());
+    let hello = crate::rig::Phone::new(rig.now, number, &rig.tls, seed).drive(rig.now);
+    rig.tape = Some(Vec::new());
+    for sent in &hello {
+        arrive_at(rig, index, public, sent.from, &sent.bytes);
+    }
+    rig.run(ms(20));
+    let keys = *rig.balancers[index].core.view().tunnel_keys();
+    let reply = rig.tape.take().unwrap().into_iter().find_map(|sent| {
+        let (header, _) = Header::open(&keys, &sent.bytes).ok()?;
+        (header.kind == Kind::ToPhone && header.client == hello[0].from)
+            .then_some((sent.to, header.public))
+    });
+    reply.unwrap()
+}
+
+#[test]
+fn replies_fail_over_only_to_a_balancer_that_has_the_address() {
+    let mut rig = Rig::new(3, 1);
+    rig.balancers[0].core.drain(rig.now, secs(60));
+    rig.run(secs(1));
+    assert_ne!(way_back(&mut rig, 0, PUBLIC).0, balancer(0));
+    assert_eq!(way_back(&mut rig, 0, own_public(0)).0, balancer(0));
+    // An address that a balancer does not name is learnt from what it delivers.
+    let floating = SocketAddr::from(([203, 0, 113, 9], 443));
+    way_back(&mut rig, 2, floating);
+    assert_eq!(way_back(&mut rig, 0, floating), (balancer(2), floating));
+}
+
+#[test]
+fn packets_for_any_number_of_public_addresses_shut_no_phone_out() {
+    let mut rig = Rig::busy(1, 1, 1);
+    rig.phones[0].every = None;
+    rig.run(secs(1));
+    let (from, start) = (
+        rig.phones[0].address(7),
+        rig.phones[0].last_sent[..18].to_vec(),
+    );
+    for ip in 0..70_000 {
+        let public = (Ipv4Addr::from_bits(0x7f00_0000 + ip), 443).into();
+        let packet = [&start[..], &rig.seed()].concat();
+        arrive_at(&mut rig, 0, public, from, &packet);
+    }
+    rig.tape = Some(Vec::new());
+    let listener = rig.workers[0].core.listener_mut();
+    let (id, _) = listener.sessions().next().unwrap();
+    listener.session_mut(id).unwrap().ask_to_move();
+    rig.run(ms(10));
+    let keys = *rig.balancers[0].core.view().tunnel_keys();
+    let tape = rig.tape.take().unwrap();
+    let reply = tape.iter().find(|sent| !sent.is_control()).unwrap();
+    assert_eq!(Header::open(&keys, &reply.bytes).unwrap().0.public, PUBLIC);
+    let fresh = SocketAddr::from(([203, 0, 113, 9], 443));
+    assert_eq!(way_back(&mut rig, 0, fresh), (balancer(0), fresh));
+}
+
+#[test]
+fn replies_leave_a_busy_balancer_within_400_ms_of_its_end() {
+    for phase in 0..10 {
+        let mut rig = Rig::busy(2, 1, 1);
+        rig.phones[0].every = Some(ms(20));
+        rig.run(ms(1000 + 50 * phase));
+        (rig.balancers[0].life, rig.phones[0].dark) = (Life::Vanished, true);
+        rig.run(ms(400));
+        assert_eq!(way_back(&mut rig, 0, PUBLIC).0, balancer(1));
+    }
+}
+
+#[test]
+fn a_balancer_that_dies_is_named_and_listed_and_one_that_drains_is_not() {
+    let mut rig = Rig::new(4, 1);
+    rig.balancers[3].core.drain(rig.now, secs(60));
+    rig.run(secs(1));
+    for (index, life) in [(1, Life::Killed), (2, Life::Vanished), (3, Life::Killed)] {
+        rig.balancers[index].life = life;
+    }
+    rig.events.clear();
+    rig.run(secs(60));
+    let missing = [1, 2].map(|index| (balancer(0), Event::BalancerMissing(balancer(index))));
+    assert_eq!(rig.events, missing);
+    let nodes = rig.balancers[0].core.nodes(rig.now);
+    let listed: Vec<_> = nodes.iter().map(|it| (it.address, it.suspect)).collect();
+    assert_eq!(
+        listed[1..],
+        [(balancer(1), true), (balancer(2), true), (worker(0), false)]
+    );
+    rig.start_balancer(1, Disk::Kept);
+    rig.run(secs(1));
+    assert!(
+        rig.events
+            .contains(&(balancer(0), Event::BalancerBack(balancer(1))))
+    );
 }

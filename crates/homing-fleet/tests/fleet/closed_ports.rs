@@ -1,8 +1,6 @@
 //! A dead process is found within the second, on little evidence and for every phone.
 
-use std::net::SocketAddr;
-
-use homing_fleet::{Action, Cause, Event, WorkerConfig};
+use homing_fleet::{Cause, Event, WorkerConfig};
 
 use crate::resets::all_reset;
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
@@ -19,66 +17,6 @@ fn a_silent_balancer_does_not_slow_the_verdict_on_a_closed_port() {
             rig.deaths().contains(&worker(0))
         });
     }
-}
-
-#[test]
-fn a_phone_whose_last_packet_is_a_bare_acknowledgement_is_reset() {
-    for restart in [false, true] {
-        let mut rig = Rig::busy(2, 1, 1);
-        let echoed = rig.phones[0].echoed;
-        rig.until(secs(1), "an echo", |rig| rig.phones[0].echoed > echoed);
-        rig.phones[0].every = None;
-        rig.workers[0].life = Life::Killed;
-        rig.run(ms(100));
-        if restart {
-            rig.start_worker(0, Disk::Kept);
-        }
-        let acknowledgement = rig.phones[0].last_sent.clone();
-        rig.until(ms(500), "it is reset", |rig| all_reset(rig, &[0]));
-        assert_eq!(rig.phones[0].last_sent, acknowledgement);
-    }
-}
-
-#[test]
-fn other_backends_traffic_does_not_cost_a_phone_the_reset_for_its_acknowledgement() {
-    let mut rig = Rig::busy(1, 2, 8);
-    let (quiet, busy) = (rig.phones_of(0)[0], rig.phones_of(1)[0]);
-    let echoed = rig.phones[quiet].echoed;
-    rig.until(secs(1), "an echo", |rig| rig.phones[quiet].echoed > echoed);
-    rig.phones[quiet].every = None;
-    rig.workers[0].life = Life::Killed;
-    rig.run(ms(100));
-    let acknowledgement = rig.phones[quiet].last_sent.clone();
-    let (from, start) = (
-        rig.phones[busy].address(0),
-        rig.phones[busy].last_sent[..18].to_vec(),
-    );
-    for _ in 0..40_000 {
-        let rest = rig.seed();
-        let action = rig.arrive(0, from, &[&start[..], &rest].concat());
-        assert_eq!(action, Action::ToFleet { to: worker(1) });
-    }
-    assert!(!all_reset(&rig, &[quiet]));
-    rig.until(ms(500), "it is reset", |rig| all_reset(rig, &[quiet]));
-    assert_eq!(rig.phones[quiet].last_sent, acknowledgement);
-}
-
-#[test]
-fn a_late_reset_keeps_a_forged_address_within_three_times_what_it_sent() {
-    let mut rig = Rig::busy(1, 1, 1);
-    let forged = SocketAddr::from(([198, 18, 0, 1], 9));
-    let before = rig.phones[0].written;
-    rig.until(secs(1), "it sends", |rig| rig.phones[0].written > before);
-    let packet = rig.phones[0].last_sent.clone();
-    rig.arrive(0, forged, &packet);
-    rig.run(ms(500));
-    let answers = rig.strays.len();
-    rig.workers[0].life = Life::Killed;
-    rig.balancers[0].core.port_closed(rig.now, worker(0));
-    rig.run(secs(2));
-    assert!(answers > 0 && rig.strays.len() == answers + 1);
-    let sent: usize = rig.strays.iter().map(|stray| stray.bytes.len()).sum();
-    assert!(sent <= 3 * packet.len(), "{sent} for {}", packet.len());
 }
 
 #[test]

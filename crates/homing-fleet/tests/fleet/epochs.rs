@@ -441,3 +441,66 @@ fn balancers_that_restart_after_every_backend_died_still_reset_its_phones() {
         });
     }
 }
+
+/// A fleet that has replaced its secret, by way of the text of the files.
+fn with_retired_secret() -> Rig {
+    let mut rig = Rig::busy(2, 2, 8);
+    let both = secrets().with_new([8; 32]).unwrap();
+    set_secrets_everywhere(&mut rig, &both);
+    rig.run(secs(5));
+    let file = both.without_old().unwrap().to_file();
+    set_secrets_everywhere(&mut rig, &Secrets::parse(file.as_bytes()).unwrap());
+    rig
+}
+
+#[test]
+fn nodes_that_hold_a_retired_secret_form_no_second_fleet() {
+    let mut rig = with_retired_secret();
+    assert!(!rig.events.iter().any(|(_, event)| event.is_warning()));
+    let present = std::mem::replace(&mut rig.secrets, secrets());
+    rig.start_balancer(1, Disk::Empty);
+    rig.start_worker(2, Disk::Empty);
+    for _ in 0..500 {
+        rig.run(ms(10));
+        assert!(rig.balancers[0].core.is_ready() && !rig.balancers[1].core.is_ready());
+        assert_ne!(rig.workers[2].core.state(), State::Ready);
+    }
+    let old = secrets().fingerprints().next().unwrap();
+    for node in [balancer(1), worker(2)] {
+        assert!(rig.events.contains(&(node, Event::OwnSecretRetired(old))));
+    }
+    let seen = |(_, event): &&(_, Event)| matches!(event, Event::RetiredSecretSeen { .. });
+    assert_eq!(rig.events.iter().filter(seen).count(), 1);
+    rig.assert_flowing();
+
+    rig.balancers[1].core.set_secrets(rig.now, present.clone());
+    rig.workers[2].core.set_secrets(rig.now, present);
+    rig.until(secs(2), "they serve", |rig| {
+        rig.balancers[1].core.is_ready() && rig.workers[2].core.state() == State::Ready
+    });
+}
+
+#[test]
+fn word_of_a_retirement_stops_no_node_that_holds_the_new_secret() {
+    let mut rig = with_retired_secret();
+    let both = secrets().with_new([8; 32]).unwrap();
+    rig.balancers[1].core.set_secrets(rig.now, both.clone());
+    rig.workers[1].core.set_secrets(rig.now, both);
+    (rig.secrets, rig.tape) = (secrets(), Some(Vec::new()));
+    rig.start_worker(2, Disk::Empty);
+    rig.run(secs(1));
+    let mut tape = rig.tape.take().unwrap();
+    tape.retain(|sent| (sent.from, sent.to) == (balancer(0), worker(2)));
+    assert!(!tape.is_empty());
+    for to in [balancer(0), balancer(1), worker(0), worker(1)] {
+        tape.iter()
+            .for_each(|it| rig.send(balancer(0), to, it.bytes.clone()));
+    }
+    rig.run(secs(2));
+    assert!(rig.balancers.iter().all(|node| node.core.is_ready()));
+    assert!(
+        rig.workers[..2]
+            .iter()
+            .all(|it| it.core.state() == State::Ready)
+    );
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use homing_route::tunnel::Kind;
+use homing_fleet::Event;
 
 use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
 
@@ -20,19 +20,21 @@ fn is_blind_spot(sent: &Datagram) -> bool {
 }
 
 #[test]
-fn a_balancer_that_exchanges_no_heartbeats_still_relays_for_one_that_cannot_reach_a_worker() {
-    for refused in [false, true] {
+fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
+    for phase in 0..5 {
         let mut rig = Rig::busy(2, 4, 24);
+        rig.run(ms(100 * phase));
         let mute = |sent: &Datagram| sent.is_control() && touches(sent, balancer(1));
+        rig.lose = Box::new(mute);
+        rig.run(secs(2));
         rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
-        rig.refuse = Box::new(move |sent| refused && is_blind_spot(sent));
-        assert!(rig.phones_of(0).iter().any(|phone| phone % 2 == 0));
-        rig.run(secs(30));
+        rig.run(secs(20));
+        rig.lose = Box::new(mute);
         rig.assert_flowing();
         assert!(rig.deaths().is_empty());
 
         rig.workers[0].life = Life::Vanished;
-        rig.until(secs(12), "a true death is still found", |rig| {
+        rig.until(secs(23), "a true death is still found", |rig| {
             rig.deaths().contains(&worker(0))
         });
     }
@@ -57,75 +59,15 @@ fn a_balancer_cut_from_a_worker_and_from_every_other_balancer_resets_nothing() {
     }
 }
 
-/// Worker 0 is cut from balancer 0, and no other balancer exchanges heartbeats.
-fn behind_mute_balancers(sent: &Datagram) -> bool {
-    let with_the_judge = (0..8).any(|index| is_between(sent, balancer(0), worker(index)));
-    is_blind_spot(sent) || sent.is_control() && !with_the_judge
-}
-
-#[test]
-fn a_short_gap_between_two_silences_counts_though_only_mute_balancers_see_it() {
-    for (balancers, gap) in [(2, ms(10)), (3, ms(30)), (4, ms(60))] {
-        for phase in 0..8 {
-            let mut rig = Rig::busy(balancers, 8, 40);
-            rig.phones_of(0);
-            rig.phones.iter_mut().for_each(|phone| phone.every = None);
-            for _ in 0..3 {
-                rig.lose = Box::new(|sent| behind_mute_balancers(sent) || touches(sent, worker(0)));
-                rig.run(secs(7) + ms(55) * phase);
-                rig.lose = Box::new(behind_mute_balancers);
-                rig.run(gap);
-            }
-            assert!(
-                rig.deaths().is_empty(),
-                "{balancers} balancers, phase {phase}"
-            );
-        }
-    }
-}
-
 #[test]
 fn a_worker_that_can_send_and_not_receive_is_declared_dead() {
     for balancers in 1..=3 {
         let mut rig = Rig::busy(balancers, 4, 20);
         rig.lose = Box::new(|sent| sent.to == worker(0));
-        rig.until(secs(12), "a verdict", |rig| {
+        rig.until(secs(23), "a verdict", |rig| {
             rig.deaths().contains(&worker(0))
         });
     }
-}
-
-#[test]
-fn signs_of_life_that_never_stop_put_off_no_verdict() {
-    let mut rig = Rig::busy(2, 3, 12);
-    let cuts = [
-        (balancer(0), balancer(1)),
-        (balancer(1), worker(0)),
-        (worker(0), balancer(0)),
-    ];
-    rig.lose = Box::new(move |sent| cuts.contains(&(sent.from, sent.to)));
-    rig.until(secs(13), "a verdict", |rig| {
-        rig.deaths().contains(&worker(0))
-    });
-}
-
-#[test]
-fn a_replayed_sign_of_life_puts_off_no_verdict() {
-    let mut rig = Rig::busy(2, 8, 40);
-    rig.lose = Box::new(behind_mute_balancers);
-    rig.run(secs(3));
-    rig.tape = Some(Vec::new());
-    rig.run(ms(100));
-    let mut tape = rig.tape.take().unwrap();
-    tape.retain(|sent| sent.from == worker(0) && sent.bytes[1] >> 2 == Kind::Probe as u8);
-    assert!(tape.len() >= 10);
-    rig.run(ms(200));
-    rig.workers[0].life = Life::Vanished;
-    for sent in tape.iter().cycle().take(110) {
-        rig.send(worker(0), sent.to, sent.bytes.clone());
-        rig.run(ms(100));
-    }
-    assert!(rig.deaths().contains(&worker(0)));
 }
 
 #[test]
@@ -140,41 +82,8 @@ fn a_firewall_that_refuses_only_what_a_balancer_sends_kills_nobody() {
     }
 }
 
-#[test]
-fn a_probe_vouches_only_for_the_worker_that_it_names_and_only_once() {
-    let mut rig = Rig::busy(2, 4, 12);
-    rig.lose =
-        Box::new(|sent| is_blind_spot(sent) || sent.is_control() && touches(sent, balancer(1)));
-    rig.tape = Some(Vec::new());
-    rig.run(secs(5));
-    rig.workers[0].life = Life::Paused;
-    let is_probe = |sent: &&Datagram| sent.bytes[1] >> 2 == Kind::Probe as u8;
-    let mut seen = 0;
-    for _ in 0..24 {
-        rig.run(ms(500));
-        // Every probe so far goes again to every node, the unanswered ones included.
-        let tape = rig.tape.take().unwrap();
-        for sent in tape.iter().filter(is_probe) {
-            for to in [balancer(0), balancer(1), worker(1)] {
-                rig.send(balancer(1), to, sent.bytes.clone());
-            }
-            seen += 1;
-        }
-        rig.settle();
-        rig.tape = Some(tape);
-    }
-    assert!(seen > 0 && rig.deaths().contains(&worker(0)));
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
-    Lost,
-    Refused,
-    HeartbeatsLost,
-}
-
-/// Each direction of each link may fail. Worker 0 serves through balancer 1, and worker 1 can pass
-/// packets between that one and any other.
+/// Each direction of each link may lose everything, or its heartbeats alone. Worker 0 and balancer 1
+/// hear each other, and worker 1 hears every balancer.
 #[test]
 fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
     for seed in 0..200 {
@@ -184,54 +93,116 @@ fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
             .map(balancer)
             .chain([0, 1].map(worker))
             .collect();
-        let mut faults = BTreeMap::new();
+        let mut loses_all = BTreeMap::new();
         for (&from, &to) in nodes.iter().flat_map(|a| nodes.iter().map(move |b| (a, b))) {
             let link = [from, to];
             let needed = link.contains(&worker(1))
                 || link.contains(&worker(0)) && link.contains(&balancer(1));
-            let fault = rng.choice([Fault::Lost, Fault::Refused, Fault::HeartbeatsLost]);
-            let fault = fault.filter(|fault| !needed || *fault == Fault::HeartbeatsLost);
-            faults.extend(fault.filter(|_| rng.u8(..4) > 0).map(|it| (link, it)));
+            loses_all.extend((!needed && rng.u8(..4) > 0).then(|| (link, rng.bool())));
         }
-        let (refusals, drawn) = (faults.clone(), format!("{faults:?}"));
-        rig.refuse =
-            Box::new(move |sent| refusals.get(&[sent.from, sent.to]) == Some(&Fault::Refused));
-        rig.lose = Box::new(move |sent| match faults.get(&[sent.from, sent.to]) {
-            Some(Fault::HeartbeatsLost) => sent.is_control(),
-            fault => fault.is_some(),
+        let drawn = format!("{loses_all:?}");
+        rig.lose = Box::new(move |sent| {
+            (loses_all.get(&[sent.from, sent.to])).is_some_and(|all| *all || sent.is_control())
         });
-        rig.run(secs(20));
-        assert!(
-            !rig.deaths().contains(&worker(0)),
-            "{drawn}: {:?}",
-            rig.events
-        );
+        rig.run(secs(30));
+        assert!(rig.deaths().is_empty(), "{drawn}: {:?}", rig.events);
     }
 }
 
 #[test]
-fn a_rotation_keeps_the_keys_of_a_worker_that_only_probes_reach() {
+fn a_rotation_keeps_the_keys_of_a_worker_whose_heartbeats_are_lost() {
     for restarts in [false, true] {
         let mut rig = Rig::busy(3, 4, 24);
-        rig.lose = Box::new(|sent| {
-            let blind = is_blind_spot(sent) || is_between(sent, balancer(2), worker(0));
-            blind || sent.is_control() && touches(sent, balancer(1))
-        });
+        let phone = rig.phones_of(0)[0];
+        rig.phones[phone].dark = true;
+        rig.lose = Box::new(|sent| sent.is_control() && touches(sent, worker(0)));
         if restarts {
-            (0..3)
-                .step_by(2)
-                .for_each(|index| rig.start_balancer(index, Disk::Empty));
+            (0..3).for_each(|index| rig.start_balancer(index, Disk::Empty));
         }
-        // Past the hold that a restart of its own brings.
-        rig.phones
-            .iter_mut()
-            .for_each(|phone| phone.every = Some(secs(2)));
-        rig.run(secs(if restarts { 205 } else { 15 }));
+        rig.run(secs(15));
         for _ in 0..10 {
             let _ = rig.balancers[0].core.rotate(rig.now);
             rig.run(secs(2));
         }
         assert_eq!(rig.balancers[0].core.report().epoch, 6);
+        rig.phones[phone].dark = false;
         rig.assert_flowing();
+    }
+}
+
+/// Balancer 0 and worker 0 against the rest. Phones reach both sides.
+fn cut_off_together(balancers: usize, workers: usize) -> Rig {
+    let mut rig = Rig::busy(balancers, workers, 24);
+    rig.cut_off([balancer(0), worker(0)]);
+    rig
+}
+
+fn ready(rig: &Rig) -> Vec<bool> {
+    rig.balancers.iter().map(|it| it.core.is_ready()).collect()
+}
+
+#[test]
+fn a_balancer_cut_off_with_a_backend_stands_aside_until_the_cut_heals() {
+    let mut rig = cut_off_together(3, 4);
+    rig.until(secs(6), "it stands aside", |rig| {
+        ready(rig) == [false, true, true]
+    });
+    assert!(
+        rig.events
+            .contains(&(balancer(0), Event::CutOff { epoch: 1 }))
+    );
+    rig.run(secs(25));
+    assert_eq!(ready(&rig), [false, true, true]);
+    rig.assert_flowing_except(&[0]);
+    rig.heal();
+    rig.until(secs(1), "it serves", |rig| ready(rig) == [true; 3]);
+}
+
+#[test]
+fn of_two_equal_halves_one_stands_aside() {
+    let mut rig = cut_off_together(2, 2);
+    rig.until(secs(6), "one stands aside", |rig| {
+        ready(rig) == [true, false]
+    });
+    rig.run(secs(30));
+    assert_eq!(ready(&rig), [true, false]);
+}
+
+#[test]
+fn the_last_balancer_stays_ready_whatever_is_replayed_or_made_up() {
+    for outlived_the_cut in [false, true] {
+        let mut rig = cut_off_together(3, 4);
+        rig.run(secs(8 * u64::from(outlived_the_cut)));
+        let seen: Vec<_> = rig.phones.iter().map(|it| it.last_sent.clone()).collect();
+        (1..3).for_each(|index| rig.balancers[index].life = Life::Vanished);
+        (1..4).for_each(|index| rig.workers[index].life = Life::Vanished);
+        for second in 0..130 {
+            for packet in &seen {
+                let junk = [&packet[..2], &rig.seed(), &[0; 20]].concat();
+                rig.arrive(0, rig.phones[0].address(0), packet);
+                rig.arrive(0, rig.phones[0].address(0), &junk);
+            }
+            rig.run(secs(1));
+            assert!(
+                ready(&rig)[0] || outlived_the_cut && second < 100,
+                "at {second} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn queues_of_a_second_and_lost_heartbeats_kill_nobody() {
+    for (balancers, percent_lost) in [(1, 0), (1, 50), (2, 30), (3, 60)] {
+        let mut rig = Rig::busy(balancers, 3, 12);
+        let rng = std::cell::RefCell::new(fastrand::Rng::with_seed(percent_lost));
+        rig.lose = Box::new(move |_| rng.borrow_mut().u64(..100) < percent_lost);
+        rig.queue = secs(1);
+        rig.run(secs(120));
+        rig.queue = ms(0);
+        rig.heal();
+        rig.run(secs(3));
+        rig.assert_flowing();
+        assert!(rig.deaths().is_empty());
     }
 }

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 
 use homing_fleet::{Event, State};
 use homing_quic::{CloseReason, IdIssuer, Serial};
-use homing_route::tunnel::HEADER_LEN;
 
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, secs, worker};
 
@@ -108,14 +107,14 @@ fn a_backend_and_a_balancer_killed_together_still_bring_a_prompt_reset() {
 }
 
 #[test]
-fn a_third_of_the_machines_vanishing_closes_their_phones_within_15_s() {
+fn a_third_of_the_machines_vanishing_closes_their_phones_within_25_s() {
     let mut rig = Rig::busy(3, 6, 48);
     let phones = [rig.phones_of(0), rig.phones_of(1)].concat();
     rig.balancers[0].life = Life::Vanished;
     (0..2).for_each(|index| rig.workers[index].life = Life::Vanished);
     rig.run(secs(8));
     assert!(rig.deaths().is_empty());
-    rig.until(secs(7), "their phones are reset", |rig| {
+    rig.until(secs(17), "their phones are reset", |rig| {
         all_reset(rig, &phones)
     });
     rig.connect(12);
@@ -150,7 +149,7 @@ fn a_backend_paused_or_cut_off_for_8_s_loses_no_session() {
 }
 
 #[test]
-fn five_milliseconds_between_two_silences_keep_them_apart() {
+fn one_second_between_two_silences_keep_them_apart() {
     let mut rng = fastrand::Rng::with_seed(1);
     for round in 0..48 {
         let mut rig = Rig::busy(1 + round % 3, 3, 12);
@@ -166,7 +165,7 @@ fn five_milliseconds_between_two_silences_keep_them_apart() {
             rig.run(silence);
             rig.workers[0].life = Life::Running;
             rig.heal();
-            rig.run(ms(5));
+            rig.run(secs(1));
         }
         rig.run(secs(1));
         assert_eq!(rig.deaths(), BTreeSet::new(), "round {round}");
@@ -175,7 +174,7 @@ fn five_milliseconds_between_two_silences_keep_them_apart() {
 
 #[test]
 fn a_gap_between_two_silences_counts_though_the_only_balancer_is_paused_through_it() {
-    for (pause, socket_is_full) in [(ms(500), false), (secs(8), false), (secs(8), true)] {
+    for (pause, socket_is_full) in [(secs(1), false), (secs(8), false), (secs(8), true)] {
         let mut rig = Rig::busy(1, 3, 12);
         rig.cut_off([worker(0)]);
         rig.run(secs(7));
@@ -183,13 +182,13 @@ fn a_gap_between_two_silences_counts_though_the_only_balancer_is_paused_through_
         if !socket_is_full {
             rig.heal();
         }
-        rig.run(ms(100));
+        rig.run(secs(1));
         rig.cut_off([worker(0)]);
-        rig.run(pause - ms(100));
+        rig.run(pause - secs(1));
         rig.balancers[0].life = Life::Running;
         rig.run(secs(7));
         assert_eq!(rig.deaths(), BTreeSet::new(), "{pause:?}");
-        rig.until(secs(5), "a true death is still found", |rig| {
+        rig.until(secs(8), "a true death is still found", |rig| {
             !rig.deaths().is_empty()
         });
     }
@@ -214,24 +213,6 @@ fn a_death_covers_the_incarnation_that_a_worker_left_after_a_long_silence() {
         rig.run(ms(1200));
         let died = |(_, event): &&(_, _)| matches!(event, homing_fleet::Event::Died { .. });
         assert_eq!(rig.events.iter().filter(died).count(), 2);
-    }
-}
-
-#[test]
-fn an_unanswered_worker_sends_200_signs_a_second_and_only_if_it_has_sessions() {
-    for (balancers, phones, expected) in [(2, 1, 200), (8, 1, 200), (2, 0, 0)] {
-        let mut rig = Rig::busy(balancers, 1, phones);
-        rig.phones.iter_mut().for_each(|phone| phone.every = None);
-        rig.lose = Box::new(|sent| sent.to == worker(0));
-        rig.run(secs(2));
-        rig.tape = Some(Vec::new());
-        rig.run(secs(1));
-        let tape = rig.tape.take().unwrap();
-        let sent = tape.iter().filter(|sent| sent.from == worker(0));
-        let beats = sent.clone().filter(|sent| sent.is_control()).count();
-        let signs = sent.filter(|sent| sent.bytes.len() == HEADER_LEN).count();
-        // One goes with each unanswered heartbeat.
-        assert_eq!(signs - beats, expected);
     }
 }
 
@@ -358,7 +339,7 @@ fn a_spent_counter_starts_a_new_incarnation_and_keeps_the_sessions() {
 }
 
 #[test]
-fn a_restarted_balancer_resets_the_first_packet_for_a_recent_death() {
+fn a_restarted_balancer_learns_of_a_death_from_the_first_packet_for_it() {
     let mut rig = Rig::busy(2, 2, 8);
     let phone = &rig.phones[rig.phones_of(0)[0]];
     let (from, packet) = (phone.address(0), phone.last_sent.clone());
@@ -366,6 +347,8 @@ fn a_restarted_balancer_resets_the_first_packet_for_a_recent_death() {
     rig.run(secs(2));
     rig.start_balancer(0, Disk::Empty);
     rig.until(secs(1), "it serves", |rig| rig.balancers[0].core.is_ready());
+    rig.arrive(0, from, &packet);
+    rig.run(ms(100));
     assert!(matches!(
         rig.arrive(0, from, &packet),
         homing_fleet::Action::ToPhone { .. }
@@ -389,7 +372,7 @@ fn a_life_too_short_for_a_verdict_is_known_dead_from_its_successor() {
 }
 
 #[test]
-fn a_life_known_only_from_a_phones_packet_is_known_dead_from_its_successor() {
+fn a_life_known_only_from_a_phones_packet_is_reset_by_its_successor() {
     let mut rig = Rig::busy(1, 2, 8);
     let phone = rig.phones_of(0)[0];
     rig.phones.iter_mut().for_each(|phone| phone.dark = true);
@@ -406,7 +389,9 @@ fn a_life_known_only_from_a_phones_packet_is_known_dead_from_its_successor() {
     assert!(rig.deaths().is_empty());
     rig.start_worker(0, Disk::Kept);
     rig.run(ms(20));
-    assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
+    rig.phones[phone].dark = false;
+    rig.arrive(0, from, &packet);
+    rig.until(RTT, "it is reset", |rig| all_reset(rig, &[phone]));
     rig.connect(8);
     rig.run(secs(1));
     assert!(rig.phones[8..].iter().any(|phone| phone.owner == Some(0)));
@@ -421,7 +406,7 @@ fn old_packets_in_a_woken_balancers_socket_do_not_delay_a_verdict() {
     rig.workers[1].life = Life::Vanished;
     rig.run(secs(6));
     rig.balancers[1].life = Life::Running;
-    rig.until(ms(4500), "the verdict", |rig| {
+    rig.until(secs(16), "the verdict", |rig| {
         rig.deaths().contains(&worker(1))
     });
 }

@@ -24,7 +24,6 @@ use aya_ebpf::programs::XdpContext;
 use homing_route::tunnel::{COVERED_LEN, HEADER_LEN, Header, Kind};
 use homing_route::{Endpoint, MIN_SHORT_LEN};
 
-use crate::allowance::Allowance;
 use crate::frame::{Datagram, Frame};
 use crate::layout::{Counters, Settings, worker_key};
 use crate::workers::Reach;
@@ -93,7 +92,7 @@ fn to_backend(
     let covered = &start[..COVERED_LEN];
     let mac = frame::by_now(header.mac(&settings.tunnel_key, covered, from_phone.len));
     let Some(owner) = set.owner(id, settings) else {
-        if settings.lacks_keys != 0 || Allowance::InvalidId.take(window(settings)) {
+        if allowance::take(window(settings)) {
             return None;
         }
         counters.invalid_id += 1;

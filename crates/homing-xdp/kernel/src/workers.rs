@@ -6,9 +6,8 @@
 use aya_ebpf::macros::map;
 use aya_ebpf::maps::{HashMap, PerCpuArray};
 
-use crate::allowance::Allowance;
 use crate::frame::{Datagram, Frame, Link};
-use crate::layout::{MAX_OVERDUE, MAX_WORKERS, NextHop, OVERDUE};
+use crate::layout::{MAX_WORKERS, NextHop};
 use crate::next_hop;
 
 /// The table is in shelves because an entry of a per-CPU map holds at most 32 kB.
@@ -16,7 +15,7 @@ const SHELVES: u32 = 16;
 const SHELF_LEN: u32 = 512;
 
 #[map]
-static WORKERS: HashMap<u64, NextHop> = HashMap::with_max_entries(MAX_WORKERS + MAX_OVERDUE, 0);
+static WORKERS: HashMap<u64, NextHop> = HashMap::with_max_entries(MAX_WORKERS, 0);
 #[map]
 static COPIES: PerCpuArray<[Copied; SHELF_LEN as usize]> =
     PerCpuArray::with_max_entries(SHELVES, 0);
@@ -51,14 +50,9 @@ pub fn reach(
     let copied = &mut shelf[(place % SHELF_LEN) as usize];
     if copied.worker != worker || copied.serial != serial || !serves(&copied.hop) {
         core::hint::cold_path();
-        let hop = WORKERS.get_ptr_mut(worker).or_else(|| {
-            // Once the allowance is spent, the copy serves for the rest of the window.
-            let overdue = WORKERS.get_ptr_mut(worker | OVERDUE);
-            overdue.filter(|_| !Allowance::OverdueWorker.take(window))
-        });
         // SAFETY: the entry stays in memory until this program ends. A race with another CPU can at
         // worst send frames to a mix of an old Ethernet address and a new one, for one window.
-        let hop = unsafe { &mut *hop? };
+        let hop = unsafe { &mut *WORKERS.get_ptr_mut(worker)? };
         if !serves(hop) {
             let Some(link) = next_hop::find(frame, datagram) else {
                 return Some(Reach::NoNextHop);

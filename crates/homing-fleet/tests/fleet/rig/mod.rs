@@ -35,6 +35,11 @@ pub fn balancer(index: usize) -> SocketAddr {
     address(Ipv4Addr::from_bits(0x0a01_0000 + index as u32), 7000)
 }
 
+/// A public address that only this balancer has.
+pub fn own_public(index: usize) -> SocketAddr {
+    address(Ipv4Addr::new(203, 0, 114, index as u8), 443)
+}
+
 pub fn worker(index: usize) -> SocketAddr {
     address(Ipv4Addr::from_bits(0x0a02_0000 + index as u32), 7100)
 }
@@ -74,6 +79,8 @@ pub struct Rig {
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
     /// Those for which this is true draw a report of a closed port.
     pub refuse: Box<dyn Fn(&Datagram) -> bool>,
+    /// How long each datagram inside the fleet waits.
+    pub queue: Duration,
     /// Set to `Some` to record what passes inside the fleet.
     pub tape: Option<Vec<Datagram>>,
     /// What the fleet sent to addresses that no phone has.
@@ -83,6 +90,7 @@ pub struct Rig {
     pub dropped: usize,
     pub rng: fastrand::Rng,
     inside: VecDeque<Datagram>,
+    queued: VecDeque<(Time, Datagram)>,
     /// On their way to and from phones, with their times of arrival.
     outside: VecDeque<(Time, Datagram)>,
 }
@@ -101,6 +109,8 @@ impl Rig {
             phones: Vec::new(),
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),
+            queue: Duration::ZERO,
+            queued: VecDeque::new(),
             tape: None,
             strays: Vec::new(),
             events: Vec::new(),
@@ -172,6 +182,9 @@ impl Rig {
 
     fn step(&mut self) {
         self.now += STEP;
+        while let Some((_, datagram)) = self.queued.pop_front_if(|(at, _)| *at <= self.now) {
+            self.deliver(datagram);
+        }
         while let Some((_, datagram)) = self.outside.pop_front_if(|(at, _)| *at <= self.now) {
             if datagram.to == PUBLIC {
                 self.route(datagram);
@@ -258,7 +271,11 @@ impl Rig {
                 if let Some(tape) = &mut self.tape {
                     tape.push(datagram.clone());
                 }
-                self.deliver(datagram);
+                if self.queue.is_zero() {
+                    self.deliver(datagram);
+                } else {
+                    self.queued.push_back((self.now + self.queue, datagram));
+                }
             }
         }
     }

@@ -89,6 +89,7 @@ impl Rig {
     pub fn start_balancer(&mut self, index: usize, disk: Disk) {
         let config = BalancerConfig {
             rotate_every: self.rotate_every,
+            publics: vec![super::own_public(index), super::PUBLIC],
             ..BalancerConfig::new(balancer(index), range(), seeds())
         };
         let seed = self.seed();
@@ -167,6 +168,7 @@ impl Rig {
                 if action == Action::Control {
                     node.core
                         .handle_datagram(self.now, datagram.from, &datagram.bytes);
+                    node.core.handle_timeout(self.now);
                     self.flush_balancer(index);
                 }
                 self.act(index, action, datagram.bytes);
@@ -206,19 +208,6 @@ impl Rig {
     fn flush_balancer(&mut self, index: usize) {
         let BalancerNode { shell, forwarder } = &mut self.balancers[index];
         forwarder.set_view(shell.core.view().clone());
-        while let Some(reset) = forwarder.poll_late_reset(self.now) {
-            let datagram = Datagram {
-                from: reset.public,
-                to: reset.client,
-                bytes: reset.bytes.into(),
-            };
-            self.outside
-                .push_back((self.now + super::RTT / 2, datagram));
-        }
-        let mut retried = Vec::new();
-        forwarder.retry_held(self.now, |action, bytes| {
-            retried.push((action, bytes.to_vec()))
-        });
         shell.files.extend(shell.core.take_stored());
         let from = balancer(index);
         self.events.extend(std::iter::from_fn(|| {
@@ -226,9 +215,6 @@ impl Rig {
         }));
         while let Some((to, bytes)) = shell.core.poll_transmit() {
             self.inside.push_back(Datagram { from, to, bytes });
-        }
-        for (action, bytes) in retried {
-            self.act(index, action, bytes);
         }
     }
 

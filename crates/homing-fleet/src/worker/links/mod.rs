@@ -1,34 +1,32 @@
 //! The balancers that a worker knows, and which one each reply goes through.
 
+mod publics;
+
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
 use homing_quic::{Route, Time};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::publics::{PublicSet, Publics};
+use crate::message::Beat;
 use crate::node::Contact;
-use crate::timing::{MEMORY, SUSPECT_AFTER, UNANSWERED};
+use crate::timing::{MEMORY, UNANSWERED, UNHEARD};
 use crate::{Report, SecretUse, State};
 
 const MAX_LINKS: usize = 1024;
 /// Anyone inside the network can replay a tunnel packet from another address.
 const MAX_HEARSAY: usize = 16;
-const MAX_PUBLIC_ADDRESSES: usize = 1 << 16;
 
-/// A [`Route::local`] is an index into `links` above an index into `publics`. Entries never move,
-/// and a forgotten link's place is reused, which is harmless since any balancer can carry a reply.
+/// A [`Route::local`] is an index into `links` above a number from `publics`. A forgotten link's
+/// place is reused, and a session that still names it is set right by its phone's next packet.
 #[derive(Default)]
 pub(super) struct Links {
     links: Vec<Link>,
     by_address: FxHashMap<SocketAddr, u16>,
-    publics: Vec<SocketAddr>,
-    by_public: FxHashMap<SocketAddr, u16>,
+    publics: Publics,
     /// The links that replies may take.
     usable: Vec<u16>,
-    /// The link that `next_in_turn` last gave.
-    turn: u16,
-    /// How many times it has been through them all.
-    rounds: usize,
 }
 
 pub(super) struct Link {
@@ -37,6 +35,12 @@ pub(super) struct Link {
     pub report: Option<Report>,
     /// When the first heartbeat that is still unanswered was sent.
     pub asked: Option<Time>,
+    /// The public addresses that it calls its own. One that names none is taken to have all.
+    declared: Option<Vec<u16>>,
+    /// Those, and the others that it has delivered packets for.
+    publics: PublicSet,
+    /// Whether it has delivered a packet since the last check, and between the two before.
+    delivered: [bool; 2],
     added: Time,
     /// Known only as the source of a tunnel packet.
     hearsay: bool,
@@ -47,6 +51,10 @@ pub(super) struct Link {
 impl Link {
     pub fn is_quiet(&self, now: Time) -> bool {
         self.asked.is_some_and(|asked| now - asked >= UNANSWERED)
+    }
+
+    fn can_send_from(&self, public: u16) -> bool {
+        self.declared.as_ref().is_none_or(Vec::is_empty) || self.publics.contains(public)
     }
 }
 
@@ -62,6 +70,9 @@ impl Links {
             contact: Contact::default(),
             report: None,
             asked: None,
+            declared: None,
+            publics: PublicSet::EMPTY,
+            delivered: [false; 2],
             added: now,
             hearsay: false,
             usable: false,
@@ -108,24 +119,14 @@ impl Links {
         self.known().map(|(index, _)| index).collect()
     }
 
-    /// Up to two balancers, from a place that `random` picks.
-    pub fn sample(&self, random: u32) -> Vec<SocketAddr> {
+    /// Up to two balancers that answer it, from a place that `random` picks.
+    pub fn sample(&self, now: Time, random: u32) -> Vec<SocketAddr> {
         let (before, after) = (self.links).split_at(random as usize % self.links.len().max(1));
-        let known = after.iter().chain(before).filter(|link| !link.forgotten);
-        known.take(2).map(|link| link.address).collect()
-    }
-
-    /// Each balancer that has ever answered, in turn, and with it another. Every pair comes up.
-    pub fn next_in_turn(&mut self) -> Option<(SocketAddr, Option<SocketAddr>)> {
-        let later = self.known().filter(|(index, _)| *index > self.turn);
-        let (index, link) = (later.chain(self.known())).find(|(_, link)| link.report.is_some())?;
-        let address = link.address;
-        self.rounds += usize::from(index <= self.turn);
-        self.turn = index;
-        let later = self.known().filter(|(other, _)| *other > index);
-        let mut others = later.chain(self.known().filter(|(other, _)| *other < index));
-        let other = others.nth(self.rounds % (self.by_address.len() - 1).max(1));
-        Some((address, other.map(|(_, link)| link.address)))
+        let heard = after
+            .iter()
+            .chain(before)
+            .filter(|it| it.contact.is_heard(now) && !it.is_quiet(now));
+        heard.take(2).map(|link| link.address).collect()
     }
 
     fn known(&self) -> impl Iterator<Item = (u16, &Link)> {
@@ -139,34 +140,76 @@ impl Links {
             Some(&index) => index,
             None => self.add_hearsay(now, balancer).unwrap_or(0),
         };
-        let public = match self.by_public.get(&public) {
-            Some(&index) => index,
-            None if self.publics.len() < MAX_PUBLIC_ADDRESSES => {
-                let index = self.publics.len() as u16;
-                self.publics.push(public);
-                self.by_public.insert(public, index);
-                index
-            }
-            None => return None,
-        };
+        let public = self.number(public)?;
+        let through = self.get_mut(link);
+        through.delivered[0] = true;
+        if through.address == balancer {
+            through.publics.insert(public);
+        }
         Some(u32::from(link) << 16 | u32::from(public))
     }
 
-    /// The balancer and the public address for a reply: those that it came by, unless that
-    /// balancer has gone quiet and another has not.
     #[inline]
-    pub fn way_out(&self, route: Route) -> (SocketAddr, SocketAddr) {
-        let mut link = &self.links[(route.local >> 16) as usize];
-        if !link.usable && !self.usable.is_empty() {
-            let pick = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len();
-            link = &self.links[usize::from(self.usable[pick])];
-        }
-        (link.address, self.publics[usize::from(route.local as u16)])
+    fn number(&mut self, public: SocketAddr) -> Option<u16> {
+        self.publics
+            .find(public)
+            .or_else(|| self.add_public(public))
     }
 
-    pub fn answered(&mut self, index: u16, report: Report) {
+    #[cold]
+    fn add_public(&mut self, public: SocketAddr) -> Option<u16> {
+        let declared = || {
+            self.links
+                .iter()
+                .flat_map(|it| it.declared.iter().flatten())
+        };
+        let number = (self.publics).add(public, |number| declared().any(|it| *it == number))?;
+        for link in &mut self.links {
+            link.publics.remove(number);
+        }
+        Some(number)
+    }
+
+    /// The balancer and the public address for a reply: those that it came by, unless that
+    /// balancer is quiet or leaving and a better one has the address.
+    #[inline]
+    pub fn way_out(&self, route: Route) -> (SocketAddr, SocketAddr) {
+        let (mut link, public) = (
+            &self.links[(route.local >> 16) as usize],
+            route.local as u16,
+        );
+        if !link.usable {
+            let first = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len().max(1);
+            let (before, after) = self.usable.split_at(first);
+            let mut others = after
+                .iter()
+                .chain(before)
+                .map(|&it| &self.links[usize::from(it)]);
+            link = others
+                .find(|other| other.can_send_from(public))
+                .unwrap_or(link);
+        }
+        (link.address, self.publics.address(public))
+    }
+
+    pub fn heard(&mut self, index: u16, contact: Contact) {
         let link = self.get_mut(index);
-        (link.report, link.asked) = (Some(report), None);
+        // A new process may listen on other addresses.
+        if std::mem::replace(&mut link.contact, contact).stamp.run != contact.stamp.run {
+            link.publics = PublicSet::EMPTY;
+        }
+    }
+
+    pub fn answered(&mut self, index: u16, beat: &Beat) {
+        let report = beat.report;
+        let declared: Option<Vec<_>> = (beat.extras.publics.as_ref())
+            .map(|publics| publics.iter().filter_map(|it| self.number(*it)).collect());
+        let link = self.get_mut(index);
+        declared
+            .iter()
+            .flatten()
+            .for_each(|it| link.publics.insert(*it));
+        (link.report, link.asked, link.declared) = (Some(report), None, declared);
         let usable = !matches!(
             report.state,
             State::Draining | State::Stopped | State::LacksSecret
@@ -181,31 +224,46 @@ impl Links {
         }
     }
 
-    /// Stops replying through quiet balancers. Forgets long-silent ones, if others are heard.
-    /// Gives those that have only now gone quiet.
+    /// When the next link will be quiet, unless it answers.
+    pub fn next_quiet(&self, now: Time) -> Time {
+        let due = self
+            .links
+            .iter()
+            .filter_map(|it| Some(it.asked? + UNANSWERED));
+        due.filter(|due| *due > now).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Stops replying through quiet balancers, and forgets long-silent ones if others are heard.
+    ///
+    /// Gives the links to send a heartbeat at once: those that have just stopped delivering, which
+    /// may be dead, and those that have just gone quiet, which most often lost one datagram.
     pub fn check(&mut self, now: Time, seeds: &[SocketAddr]) -> Vec<u16> {
-        let mut newly_quiet = Vec::new();
+        let mut to_ask = Vec::new();
         for index in self.indexes() {
             let link = self.get_mut(index);
+            let stopped = link.delivered == [false, true];
+            link.delivered = [false, link.delivered[0]];
             if !link.is_quiet(now) {
+                to_ask.extend((stopped && link.asked.is_none()).then_some(index));
                 continue;
             }
             let (address, last) = (link.address, link.contact.heard.unwrap_or(link.added));
-            newly_quiet.extend(link.usable.then_some(index));
+            to_ask.extend(link.usable.then_some(index));
             self.set_usable(index, false);
             if now - last > MEMORY && !self.usable.is_empty() && !seeds.contains(&address) {
-                self.get_mut(index).forgotten = true;
+                let link = self.get_mut(index);
+                (link.forgotten, link.declared) = (true, None);
                 self.by_address.remove(&address);
             }
         }
-        newly_quiet
+        to_ask
     }
 
     /// What each balancer that is heard, or is yet to answer, holds.
     pub fn secrets(&self, now: Time) -> impl Iterator<Item = Option<SecretUse>> {
         self.known()
             .filter(|(_, link)| !link.hearsay)
-            .filter(move |(_, link)| link.asked.is_none_or(|asked| now - asked < SUSPECT_AFTER))
+            .filter(move |(_, link)| link.asked.is_none_or(|asked| now - asked < UNHEARD))
             .map(|(_, link)| link.report.map(|report| report.secrets))
     }
 

@@ -1,0 +1,74 @@
+//! How much of the fleet a balancer hears, which decides what it may conclude from silence.
+
+use std::time::Duration;
+
+use homing_quic::Time;
+
+use super::Balancer;
+use crate::{Report, Role, State};
+
+/// A balancer's vote. A backend has the same, shared among its workers.
+const VOTE: u64 = 1 << 20;
+
+/// A longer gap between ticks is a pause, in which a worker's sign of life may have been lost.
+pub(super) const PAUSE: Duration = Duration::from_millis(800);
+
+/// As of the last tick. Only heartbeats count here: without them a balancer cannot learn whom the
+/// others hear.
+#[derive(Default)]
+pub(super) struct Footing {
+    /// Since when it has heard some node, and every balancer that is not known to have stopped.
+    pub whole_since: Option<Time>,
+    /// Since when it has heard either those or more than half of the fleet.
+    pub fit_since: Option<Time>,
+    /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
+    pub leads: bool,
+    /// The latest time at which something that it sent is known to have reached another node.
+    pub reached: Option<Time>,
+    /// When it last ran again after a pause.
+    pub woke: Time,
+}
+
+impl Balancer {
+    pub(super) fn find_footing(&mut self, now: Time) {
+        let (heard, all) = self.votes(now);
+        let informed = self.state() != State::Starting && !self.peers.any_out_of_earshot(now);
+        let whole = informed && heard > VOTE && self.peers.are_all_accounted_for(now);
+        let most = informed && 2 * heard > all;
+        let footing = &mut self.footing;
+        if now - self.last_tick > PAUSE {
+            (footing.whole_since, footing.fit_since, footing.woke) = (None, None, now);
+        }
+        footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
+        footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
+        footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
+        footing.reached = if self.peers.is_only_balancer(now) {
+            Some(now)
+        } else {
+            self.node.reached
+        };
+    }
+
+    /// The votes of the nodes that it hears, itself included, and of all.
+    fn votes(&self, now: Time) -> (u64, u64) {
+        let share = |report: Report| match report.role {
+            Role::Worker { workers, .. } => VOTE / u64::from(workers.max(1)),
+            Role::Balancer { .. } => VOTE,
+        };
+        let members = self.members.by_address.values();
+        let members = members.filter(|member| member.may_be_alive());
+        // Workers known only from phones' IDs count too, or a balancer that starts on the small
+        // side of a partition would take that side for the fleet.
+        let usual = members.clone().find_map(|it| it.report).map_or(VOTE, share);
+        let workers = members.map(|it| (it.report.map_or(usual, share), it.contact));
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left(now));
+        let (mut heard, mut all) = (VOTE, VOTE);
+        for (vote, contact) in workers.chain(peers.map(|(_, peer)| (VOTE, peer.contact))) {
+            heard += vote * u64::from(contact.is_heard(now));
+            all += vote;
+        }
+        // Shares are rounded down, which must not break a tie.
+        let tie = (2 * heard).abs_diff(all) < VOTE >> 10;
+        (heard, if tie { 2 * heard } else { all })
+    }
+}

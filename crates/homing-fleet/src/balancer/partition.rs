@@ -1,0 +1,66 @@
+//! How a balancer that is cut off with a backend learns that the rest of the fleet runs on.
+//!
+//! To such a balancer, the cut looks just like the death of all the others. Only phones still reach
+//! both sides, so they carry the news: the larger side rotates the key, and the new IDs turn up on
+//! the smaller. Nobody can make those up, and a dead fleet mints none, so a true survivor stays ready.
+
+use std::time::Duration;
+
+use homing_quic::Time;
+use homing_route::Owner;
+
+use super::Balancer;
+use super::members::Member;
+use crate::Event;
+
+/// The larger side rotates this often, and each new epoch keeps a balancer on the smaller side
+/// unready for this long. That balancer therefore serves again if the others die during the cut.
+const ROUND: Duration = Duration::from_secs(100);
+
+/// A balancer that is merely late to hear of a rotation has heard after this long.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// The latest epoch that this balancer has seen only in phones' IDs.
+#[derive(Default)]
+pub(super) struct Outrun {
+    epoch: u32,
+    seen: Time,
+    logged: bool,
+}
+
+impl Balancer {
+    /// Runs every tick, on the side that leads.
+    pub(super) fn signal_across_cut(&mut self, now: Time) {
+        if let Some(silence) = self.peers.lost_with_a_backend(now)
+            && self.footing.leads
+            && self.node.epoch.age(now) >= silence.min(ROUND)
+            && self.key_in_use(now).is_none()
+        {
+            self.raise_epoch(now);
+        }
+    }
+
+    /// A phone used an ID of `epoch`, whose owner this balancer does not hear.
+    pub(super) fn note_id_epoch(&mut self, now: Time, owner: Owner, epoch: u32) {
+        // Junk passes for an ID once in 2^40 tries, but does not guess an incarnation as well.
+        let known = self.members.by_address.get(&owner.worker);
+        if known.and_then(Member::incarnation) == Some(owner.incarnation)
+            && epoch > self.outrun.epoch.max(self.node.epoch.number())
+        {
+            self.outrun = Outrun {
+                epoch,
+                seen: now,
+                logged: false,
+            };
+        }
+    }
+
+    pub(super) fn is_cut_off(&mut self, now: Time) -> bool {
+        let Outrun { epoch, seen, .. } = self.outrun;
+        let cut_off = epoch > self.node.epoch.number() && (GRACE..ROUND).contains(&(now - seen));
+        if cut_off && !std::mem::replace(&mut self.outrun.logged, true) {
+            self.node.emit(Event::CutOff { epoch });
+        }
+        cut_off
+    }
+}
