@@ -52,7 +52,7 @@ pub(super) struct Session {
     /// When one of its packets last met a failed balancer, or none.
     pub last_failed_balancer: Option<Duration>,
     /// Since its first packet of any kind to a dead owner, and since the first that asks a failed
-    /// owner for an answer. A loss that excuses the one may not excuse the other.
+    /// owner for an answer. The first is only measured, and P2 limits the second.
     orphaned: [Option<Box<Orphaned>>; 2],
     last_answer: Option<Duration>,
     reach: Reach,
@@ -353,15 +353,14 @@ impl Session {
                 text
             });
         }
-        let waits = orphaned.iter().zip([false, true]);
-        let binding = waits.filter_map(|(wait, asked)| {
-            let (wait, limit) = ((*wait)?, self.close_limit((*wait)?, asked, faults)?);
+        let binding = asked.and_then(|wait| {
+            let limit = self.close_limit(wait, faults)?;
             let deadline = at.min(wait.since + limit);
             let excused = wait.first_loss.is_some_and(|lost| lost <= deadline)
                 || wait.met_failed_balancer(faults, deadline);
             (!excused).then_some((wait.since, limit))
         });
-        if let Some((since, limit)) = binding.min_by_key(|(since, limit)| *since + *limit)
+        if let Some((since, limit)) = binding
             && (closed || at > since + limit)
         {
             results.check(Promise::P2, at, at <= since + limit, || {
@@ -378,9 +377,8 @@ impl Session {
         })
     }
 
-    /// How long P2 lets this wait last, if it sets a limit. Only a phone that has `asked` for an
-    /// answer is one that is sending.
-    fn close_limit(&self, wait: &Orphaned, asked: bool, faults: &FaultLog) -> Option<Duration> {
+    /// How long P2 lets a wait for an answer last, if it sets a limit.
+    fn close_limit(&self, wait: &Orphaned, faults: &FaultLog) -> Option<Duration> {
         let (owner, since) = (Node::Backend(self.owner?), wait.since);
         let after_death = wait.longest_rtt.max(self.rtt()) + CLOSE_AFTER_DEATH;
         let dead = faults
@@ -402,7 +400,7 @@ impl Session {
             now.any(|span| matches!(span.fault, Fault::Paused | Fault::Cut) && span.until >= until);
         let quorum = faults.most_ran(from, until)
             || (faults.two_ran(from, until) && !faults.hit_a_balancer(from, until));
-        (asked && (dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
+        ((dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
     }
 }
 

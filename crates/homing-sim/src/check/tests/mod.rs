@@ -45,7 +45,7 @@ fn p2_catches_a_late_or_missing_close() {
 }
 
 #[test]
-fn p2_counts_from_a_bare_acknowledgement_to_a_dead_owner() {
+fn p2_counts_from_the_first_packet_that_asks_for_an_answer() {
     let close = |fault, after| {
         let mut run = Run::new();
         run.reply(HOME, ACK)
@@ -55,8 +55,8 @@ fn p2_counts_from_a_bare_acknowledgement_to_a_dead_owner() {
             .send(PING);
         run.wait(after).end(Ending::Reset).broken()
     };
-    assert_eq!(close(Fault::Dead, 480), []);
-    assert_eq!(close(Fault::Dead, 481), [Promise::P2]);
+    assert_eq!(close(Fault::Dead, 1020), []);
+    assert_eq!(close(Fault::Dead, 1021), [Promise::P2]);
     assert_eq!(close(Fault::Cut, 14_900), []);
     let mut run = Run::new();
     let ack = run.begin(OWNER, Fault::Dead).packet(ACK);
@@ -66,24 +66,11 @@ fn p2_counts_from_a_bare_acknowledgement_to_a_dead_owner() {
 }
 
 #[test]
-fn p2_counts_from_a_bare_acknowledgement_only_once_a_late_death_is_certain() {
-    let unanswered = |frames, after| {
-        let mut run = Run::new();
-        run.judge.expect_late_faults(Duration::from_secs(2));
-        run.begin(OWNER, Fault::Dead).wait(after).send(frames);
-        run.wait(5000).broken()
-    };
-    assert_eq!(unanswered(ACK, 1999), []);
-    assert_eq!(unanswered(ACK, 2000), [Promise::P2]);
-    assert_eq!(unanswered(PING, 0), [Promise::P2]);
-}
-
-#[test]
 fn p2_is_excused_only_by_a_balancer_that_took_a_packet_before_the_deadline() {
-    // Balancer 0 takes the acknowledgement. The phone's next packet goes to balancer 1, and is reset.
+    // Balancer 0 takes the first ping. The phone's next packet goes to balancer 1, and is reset.
     let close = |killed, killed_after: u64| {
         let mut run = Run::new();
-        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(ACK);
+        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(PING);
         run.wait(killed_after)
             .begin(Node::Balancer(killed), Fault::Dead);
         run.balancer = 1;
@@ -127,7 +114,7 @@ fn p2_takes_a_reset_that_met_a_lost_address_for_any_session_that_was_there() {
     // The last packet from `at` is of another session, which has ended.
     let unclosed = |at, why| {
         let (mut run, other) = (Run::new(), SessionId { serial: 1, ..PHONE });
-        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(ACK).id = 9;
+        run.reply(HOME, ACK).begin(OWNER, Fault::Dead).send(PING).id = 9;
         let last = run.packet(ACK);
         let note = run.judge.phone_sent(run.now, other, &Clear, 0, &last);
         run.judge
