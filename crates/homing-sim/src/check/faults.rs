@@ -7,6 +7,10 @@ use super::{Fault, Node};
 
 /// P3: no session ends because its owner was paused or cut off for this long.
 const SILENCE_SURVIVED: Duration = Duration::from_secs(8);
+/// P3: silences under this far apart count as one.
+const SILENCES_APART: Duration = Duration::from_secs(1);
+/// P3: an owner whose heartbeats reach no balancer for this long counts as cut off.
+const UNHEARD_SURVIVED: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Span {
@@ -128,7 +132,9 @@ impl FaultLog {
                 Fault::Dead | Fault::Stopping => true,
                 Fault::Paused | Fault::Cut => {
                     let (began, ended) = match silence {
-                        Some((began, ended)) if span.from <= ended => {
+                        Some((began, ended))
+                            if span.from.saturating_sub(ended) < SILENCES_APART =>
+                        {
                             (began, ended.max(span.until))
                         }
                         _ => (span.from, span.until),
@@ -136,8 +142,12 @@ impl FaultLog {
                     silence = Some((began, ended));
                     ended.min(until).saturating_sub(began) > SILENCE_SURVIVED
                 }
-                Fault::CutFromBalancer(_) => self.out_of_reach(backend, span, until),
-                Fault::CutFromConfig | Fault::Degraded => false,
+                Fault::CutFromBalancer(_) => {
+                    self.out_of_reach(backend, span, until, false)
+                        || self.out_of_reach(backend, span, until, true)
+                }
+                Fault::CutFromConfig => self.out_of_reach(backend, span, until, true),
+                Fault::Degraded => false,
             })
     }
 
@@ -165,32 +175,39 @@ impl FaultLog {
         (0..self.balancers.len() as u32).any(|number| self.hit(Node::Balancer(number), from, until))
     }
 
-    /// Whether, from some time in a cut from one balancer, none could reach the backend for longer
-    /// than P3 covers. The backend's own silence may make up a part of that time.
-    fn out_of_reach(&self, backend: u32, cut: &Span, until: Duration) -> bool {
+    /// Whether, from some time in a partial cut, the backend's traffic or just its `heartbeats`
+    /// reached no balancer for longer than P3 covers. Its own silence may make up part of that time.
+    fn out_of_reach(&self, backend: u32, cut: &Span, until: Duration, heartbeats: bool) -> bool {
+        let survived = if heartbeats {
+            UNHEARD_SURVIVED
+        } else {
+            SILENCE_SURVIVED
+        };
         let Some((balancers, _)) = self.size else {
             return false;
         };
         let obstacles = |number: u32| {
-            let own = [Fault::CutFromBalancer(number), Fault::Cut, Fault::Paused];
+            let blocks = move |span: &&Span| match span.fault {
+                Fault::CutFromBalancer(other) => other == number,
+                Fault::CutFromConfig => heartbeats,
+                Fault::Degraded => false,
+                _ => true,
+            };
             let cuts = self.during(Node::Backend(backend), cut.from, until);
-            let cuts = cuts.filter(move |span| own.contains(&span.fault));
             let outages = self.during(Node::Balancer(number), cut.from, until);
-            let blocks =
-                |span: &&Span| !matches!(span.fault, Fault::CutFromConfig | Fault::Degraded);
-            cuts.chain(outages.filter(blocks))
+            cuts.chain(outages).filter(blocks)
         };
         let blocked = |number, from: Duration| {
             let mut spans: Vec<_> = obstacles(number).collect();
             spans.sort_by_key(|span| span.from);
             let end = spans.iter().fold(from, |end, span| {
-                if span.from <= end {
+                if span.from <= end || end > from && span.from - end < SILENCES_APART {
                     end.max(span.until)
                 } else {
                     end
                 }
             });
-            end.min(until).saturating_sub(from) > SILENCE_SURVIVED
+            end.min(until).saturating_sub(from) > survived
         };
         let mut starts = (0..balancers).flat_map(obstacles).map(|span| span.from);
         starts.any(|from| from <= cut.until && (0..balancers).all(|number| blocked(number, from)))

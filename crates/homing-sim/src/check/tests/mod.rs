@@ -298,6 +298,34 @@ fn p3_excuses_a_cut_from_one_balancer_only_if_no_other_is_left() {
 }
 
 #[test]
+fn p3_counts_silences_under_a_second_apart_as_one() {
+    let twice = |gap| {
+        let mut run = Run::new();
+        run.begin(OWNER, Fault::Cut).wait(7000);
+        run.judge.fault_ended(run.now, OWNER, Fault::Cut);
+        run.wait(gap).begin(OWNER, Fault::Paused).wait(7000);
+        run.end(Ending::Reset).broken()
+    };
+    assert_eq!(twice(999), []);
+    assert_eq!(twice(1000), [Promise::P3]);
+}
+
+#[test]
+fn p3_counts_an_owner_as_cut_off_once_its_heartbeats_reach_no_balancer_for_20_s() {
+    let unheard = |balancers, millis| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(balancers, 5);
+        run.begin(Node::Balancer(1), Fault::CutFromConfig)
+            .wait(5000);
+        run.begin(OWNER, Fault::CutFromBalancer(0)).wait(millis);
+        run.end(Ending::Reset).broken()
+    };
+    assert_eq!(unheard(2, 20_001), []);
+    assert_eq!(unheard(2, 20_000), [Promise::P3]);
+    assert_eq!(unheard(3, 60_000), [Promise::P3]);
+}
+
+#[test]
 fn p4_catches_a_balancer_that_swallows_a_live_session() {
     let ask = |run: &mut Run, answered: bool| {
         for _ in 0..5 {
