@@ -13,6 +13,7 @@ mod partition;
 mod peers;
 mod placement;
 mod retired;
+mod retiring;
 mod rotation;
 mod verdict;
 mod view;
