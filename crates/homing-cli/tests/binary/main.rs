@@ -1,5 +1,6 @@
 //! Tests that run the `homing` binary as its users do: real processes, sockets and signals.
 
+mod courier;
 mod dispatch;
 mod files;
 mod interop;

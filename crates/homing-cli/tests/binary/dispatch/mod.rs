@@ -1,7 +1,7 @@
 //! Dispatch through real NATS servers. `.ci/steps/dispatch` installs one and runs these.
 
 mod faults;
-mod rig;
+pub mod rig;
 
 use std::collections::BTreeSet;
 use std::fs;
