@@ -70,7 +70,7 @@ impl Run {
         let text = text.replace("\\n", "\n");
         let report = fs::read(self.path("report.json")).expect(&text);
         let report: Value = serde_json::from_slice(&report).unwrap();
-        for promise in ["P1", "P3", "P4", "P5", "P6", "P7", "P9"] {
+        for promise in ["P1", "P3", "P4", "P5", "P6", "P7", "P9", "P10"] {
             assert_eq!(report["violations"][promise], 0, "{promise}: {text}");
         }
         assert_eq!(report["sessions"]["broken"], 0, "{text}");
@@ -85,7 +85,7 @@ impl Run {
                 "{count}: {text}"
             );
         }
-        assert!(text.contains(" 0 are not whole on disk"), "{text}");
+        assert_eq!(report["checks"]["P10"], report["photos"]["confirmed"]);
         assert!(!text.contains("crashed"), "{text}");
     }
 }
@@ -115,6 +115,47 @@ fn one_machine_plays_a_fleet_that_churns() {
     assert_eq!(processes_in(&run.path("work")), 0);
 }
 
+#[test]
+fn a_store_on_a_disk_that_is_lost_breaks_p10() {
+    for disk in ["empty", "old"] {
+        let kill = format!(
+            "{{ at = '4s', do = 'kill', target = 'backend', disk = '{disk}', for = '0s' }}"
+        );
+        let run = Run::new(&format!("events = [{kill}]"));
+        let sim = run.start(&format!(
+            "sim scenario.toml --report report.json --dir work --store-photos --set courier.photos={}",
+            run.path("work/backend-0/disk/photos").display()
+        ));
+        let output = sim.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let report: Value =
+            serde_json::from_slice(&fs::read(run.path("report.json")).unwrap()).unwrap();
+        assert!(report["violations"]["P10"].as_u64() > Some(0), "{output:?}");
+    }
+}
+
+#[test]
+fn output_that_cannot_be_written_or_would_replace_the_scenario_is_an_error() {
+    let run = Run::new("");
+    let scenario = fs::read(run.path("scenario.toml")).unwrap();
+    for command in ["sim", "sim seeds"] {
+        let sim = run.start(&format!("{command} scenario.toml --report ./scenario.toml"));
+        let output = sim.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("would overwrite"));
+    }
+    assert_eq!(fs::read(run.path("scenario.toml")).unwrap(), scenario);
+
+    let mut show = Command::new(env!("CARGO_BIN_EXE_homing"));
+    show.args(["sim", "seeds", "--seed", "1", "--show"]);
+    let output = show
+        .stdout(fs::File::create("/dev/full").unwrap())
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write to standard output"));
+}
+
 /// One test, because runs across hosts use fixed ports.
 #[test]
 fn hosts_play_their_shares_and_merge_them() {
@@ -138,7 +179,8 @@ fn play_and_merge(count: u32, roles: &str) {
     let hosts = (1..=count).map(|host| {
         run.start(&format!(
             "sim play scenario.toml {roles} --host 127.0.9.{host} --start {start} --shards 2 \
-             --fleet fleet --results {host}.results --store-photos"
+             --fleet fleet --results {host}.results --store-photos --set courier.photos={}",
+            run.path("photos").display()
         ))
     });
     for host in hosts.collect::<Vec<_>>() {

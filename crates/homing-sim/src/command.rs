@@ -1,8 +1,10 @@
 //! `homing sim` and `homing demo`.
 
 use std::fs;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -74,7 +76,7 @@ struct Rig {
     /// Forwarding threads of each balancer [default: by the load and the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     balancer_threads: Option<u32>,
-    /// Store photos, and check at the end that each with a receipt is whole on disk
+    /// Store photos, and read back each that has a receipt. Machines share the store that `--set` names
     #[arg(long)]
     store_photos: bool,
     /// Have backends reply straight from the public address
@@ -145,7 +147,7 @@ pub fn sim(args: SimArgs) -> ExitCode {
         Some(SimCommand::Seeds(args)) => deterministic::run(args),
         None => {
             let file = args.file.expect("clap requires a file or a subcommand");
-            let scenario = Scenario::load(&file).map_err(anyhow::Error::from);
+            let scenario = args.output.load(&file, &[]);
             scenario.and_then(|scenario| run(&title(&file), scenario, args.rig, &args.output))
         }
     })
@@ -233,7 +235,7 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
 }
 
 fn merge(args: &MergeArgs) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&args.file)?;
+    let scenario = args.output.load(&args.file, &args.results)?;
     let shares = args.results.iter().map(|path| Share::load(path));
     let shares = shares.collect::<anyhow::Result<_>>()?;
     args.output
@@ -277,9 +279,34 @@ impl Rig {
     }
 }
 
+/// Writes to standard output, where `print!` would panic on a full disk.
+pub(crate) fn print(text: std::fmt::Arguments<'_>) -> anyhow::Result<()> {
+    let mut out = io::stdout().lock();
+    match out.write_fmt(text).and_then(|()| out.flush()) {
+        // A reader such as `head` has had all that it wants.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write to standard output"),
+    }
+}
+
 impl Output {
+    /// Reads a scenario, and refuses to go on if a report would replace it or another input.
+    pub(crate) fn load(&self, file: &Path, other_inputs: &[PathBuf]) -> anyhow::Result<Scenario> {
+        let identity = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        let inputs = other_inputs.iter().map(PathBuf::as_path).chain([file]);
+        let inputs: Vec<_> = inputs.filter_map(identity).collect();
+        for output in self.report.iter().chain(&self.html) {
+            ensure!(
+                identity(output).is_none_or(|it| !inputs.contains(&it)),
+                "the report would overwrite {}, which is an input",
+                output.display()
+            );
+        }
+        Ok(Scenario::load(file)?)
+    }
+
     pub(crate) fn write(&self, Verdict { report, exit_code }: Verdict) -> anyhow::Result<ExitCode> {
-        println!("{report}");
+        print(format_args!("{report}\n"))?;
         let write = |path: &Path, text| {
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
         };

@@ -1,7 +1,7 @@
 //! Phones, networks, attackers, faults and the checkers that judge them.
 
 // Unlike the standard ones, these do not panic when their reader has gone, as after `| head`.
-#[macro_use(print, println, eprint, eprintln)]
+#[macro_use(eprintln)]
 extern crate anstream;
 
 pub mod check;

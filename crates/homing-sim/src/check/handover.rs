@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::faults::FaultLog;
 use super::holes::Holes;
-use super::results::{Class, SLOW_HANDOVER};
+use super::results::{Class, Late, SLOW_HANDOVER};
 use super::session::Session;
 use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
 use crate::scenario::{GroupId, MoveKind};
@@ -36,6 +36,8 @@ pub(super) struct Handover {
     began: Duration,
     /// The addresses of the new path's ports that the fleet has heard from.
     addresses: SmallVec<[SocketAddrV4; 1]>,
+    /// The balancers that the router has given the session's packets to.
+    balancers: SmallVec<[u32; 2]>,
     /// When the phone first used the new path.
     first_sent: Option<Duration>,
     first_heard: Option<Leg>,
@@ -91,6 +93,7 @@ impl Handover {
             path,
             began: at,
             addresses: SmallVec::new(),
+            balancers: SmallVec::new(),
             first_sent: None,
             first_heard: None,
             challenge_sent: None,
@@ -156,6 +159,11 @@ impl Handover {
         if note.proves.iter().any(|&proved| self.is_at(proved)) {
             self.proof.get_or_insert(leg);
         }
+    }
+
+    pub fn took_way(&mut self, balancer: Option<u32>) {
+        let new = balancer.filter(|it| !self.balancers.contains(it));
+        self.balancers.extend(new);
     }
 
     pub fn left_fleet(&mut self, at: Duration, to: SocketAddrV4) {
@@ -280,9 +288,17 @@ impl Handover {
                 class.excused_by_loss_in_fleet += u64::from(fault.is_some());
                 return;
             }
-            results.check(Promise::P8, self.began, fault.is_none(), || {
-                format!("{}: {}", fault.unwrap_or_default(), describe())
-            });
+            let Some(fault) = fault else {
+                return results.check(Promise::P8, self.began, true, String::new);
+            };
+            let mut late = Late {
+                ended: at,
+                balancers: self.balancers.to_vec(),
+                owner: session.owner,
+                ..Late::default()
+            };
+            late.case.at = self.began;
+            results.handover_was_late(late, || format!("{fault}: {}", describe()));
         }
     }
 

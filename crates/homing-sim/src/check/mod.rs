@@ -14,6 +14,7 @@ mod holes;
 mod ids;
 mod photos;
 mod pings;
+mod receipts;
 pub mod results;
 mod session;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use smallvec::SmallVec;
 
 pub use distribution::Distribution;
 pub use facts::*;
+pub use receipts::Receipt;
 pub use results::{Promise, Results};
 pub use wire::{Decrypt, Keys};
 

@@ -31,10 +31,11 @@ pub enum Promise {
     P7,
     P8,
     P9,
+    P10,
 }
 
 impl Promise {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -44,6 +45,7 @@ impl Promise {
         Self::P7,
         Self::P8,
         Self::P9,
+        Self::P10,
     ];
 
     pub fn title(self) -> &'static str {
@@ -57,6 +59,7 @@ impl Promise {
             Self::P7 => "Challenge first",
             Self::P8 => "Handover",
             Self::P9 => "One ID, one path",
+            Self::P10 => "A receipt is for good",
         }
     }
 }
@@ -65,7 +68,7 @@ impl Promise {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Results {
     /// Indexed by `Promise as usize`.
-    pub verdicts: [Verdict; 9],
+    pub verdicts: [Verdict; Promise::ALL.len()],
     pub sessions: Sessions,
     pub photos: Photos,
     pub handovers: BTreeMap<Class, Handovers>,
@@ -76,6 +79,8 @@ pub struct Results {
     pub every_excess: Distribution,
     pub slowest_handovers: Slowest,
     pub slowest_interrupted: Slowest,
+    /// The handovers that broke P8.
+    pub late: Vec<Late>,
     /// From a ping's writing until the phone knows that a backend has it.
     pub ping: Distribution,
     pub ping_met_fault: Distribution,
@@ -117,10 +122,21 @@ pub struct Verdict {
 }
 
 /// One thing that happened, in words.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Case {
     pub at: Duration,
     pub what: String,
+}
+
+/// A handover that broke P8, and the way that it took.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Late {
+    /// When it began. Only the first of a run's violations have words.
+    pub case: Case,
+    pub ended: Duration,
+    /// The balancers that its packets were given to.
+    pub balancers: Vec<u32>,
+    pub owner: Option<u32>,
 }
 
 /// The few longest waits of some kind, longest first.
@@ -254,6 +270,7 @@ impl Results {
         self.every_excess.merge(&other.every_excess);
         self.slowest_handovers.merge(other.slowest_handovers);
         self.slowest_interrupted.merge(other.slowest_interrupted);
+        self.late.extend(other.late);
         self.ping.merge(&other.ping);
         self.ping_met_fault.merge(&other.ping_met_fault);
         self.fresh_update.merge(&other.fresh_update);
@@ -302,13 +319,8 @@ impl Results {
 
     /// Sessions open when these results were taken.
     pub fn sessions(&self) -> u64 {
-        let Sessions {
-            started,
-            ended_with_owner,
-            broken,
-            ..
-        } = self.sessions;
-        started - ended_with_owner - broken
+        let changes = self.timeline.iter().map(|step| step.sessions_change);
+        changes.sum::<i64>().unsigned_abs()
     }
 
     /// Handovers finished.
@@ -342,6 +354,15 @@ impl Results {
         if !kept {
             self.violate(promise, at, what);
         }
+    }
+
+    /// Counts a handover that broke P8.
+    pub(super) fn handover_was_late(&mut self, mut late: Late, what: impl FnOnce() -> String) {
+        if self.late.len() < VIOLATIONS_KEPT {
+            late.case.what = what();
+        }
+        self.check(Promise::P8, late.case.at, false, || late.case.what.clone());
+        self.late.push(late);
     }
 
     pub(super) fn violate(

@@ -184,6 +184,7 @@ impl Judge {
         }
         if let Some(handover) = handover {
             handover.reached_fleet(at, (!forged).then_some(from), &note);
+            handover.took_way(balancer.filter(|_| !forged));
         }
         if forged {
             return;

@@ -11,6 +11,7 @@ use homing_quic::{IdIssuer, SERVER_ID_LEN};
 use homing_route::tunnel::HEADER_LEN;
 use rand::rngs::SmallRng;
 
+use super::depot::Depot;
 use super::drops::Drops;
 use super::machine::{Arrival, Installation, Machine, PUBLIC, address, is_message, node_at};
 use super::network::Network;
@@ -45,6 +46,7 @@ pub(super) struct Fleet {
     pub traffic: Traffic,
     pub network: Network,
     pub drops: Drops,
+    pub depot: Depot,
     installed: Installation,
     random: SmallRng,
     balancers: Vec<Machine>,
@@ -67,6 +69,7 @@ impl Fleet {
             traffic: Traffic::default(),
             network: Network::new(installed.fleet.links),
             drops: Drops::default(),
+            depot: Depot::default(),
             installed,
             random,
             balancers: Vec::new(),
@@ -231,6 +234,7 @@ impl Fleet {
                 self.effects.push(Effect::ApplicationSaw(address))
             }
             Output::Stored(contents) => machine.disk = Some(contents),
+            Output::Photo(photo) => _ = self.depot.entry(photo.key).or_insert(photo.len),
             Output::Logged(event) => self.effects.push(Effect::Logged(node, event)),
             Output::Retried(action, buffer) => {
                 if let (Action::ToFleet { .. }, Some(id)) =

@@ -116,7 +116,7 @@ impl Machine {
                 let load = Some(Load {
                     backend,
                     hot_factor,
-                    discard_photos: true,
+                    discard_photos: false,
                 });
                 let courier = Config {
                     load,

@@ -1,5 +1,6 @@
 //! The production cores on a virtual clock in one thread, replayable from a seed.
 
+mod depot;
 mod drops;
 mod fleet;
 mod machine;
@@ -25,7 +26,7 @@ pub use self::random::{DEGRADED, scenario_text};
 pub use self::seeds::{Sweep, failure, sweep};
 pub use self::simulation::{Settings, Simulation};
 use crate::check::Promise;
-use crate::command::Output;
+use crate::command::{Output, print};
 use crate::real::Verdict;
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -84,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let (title, scenario) = match (&args.file, args.seed) {
         (Some(file), seed) => {
-            let scenario = Scenario::load(file)?;
+            let scenario = args.output.load(file, &[])?;
             let seed = seed.unwrap_or(scenario.seed);
             (
                 format!("{}, on a virtual clock", file.display()),
@@ -92,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             )
         }
         (None, Some(seed)) if args.show => {
-            print!("{}", scenario_text(seed, args.dense));
+            print(format_args!("{}", scenario_text(seed, args.dense)))?;
             return Ok(ExitCode::SUCCESS);
         }
         (None, Some(seed)) => (
@@ -146,20 +147,24 @@ fn run_many(args: &Args, settings: &Settings) -> anyhow::Result<ExitCode> {
         args.threads.map_or(cores, usize::from),
         settings,
         |seed, why| {
-            println!("FAILED  {}  # {why}", replay_command(seed, settings));
+            // An output that fails is reported when the totals are written.
+            let _ = print(format_args!(
+                "FAILED  {}  # {why}\n",
+                replay_command(seed, settings)
+            ));
         },
     );
     let checks =
         Promise::ALL.map(|promise| format!("{promise:?} {}", sweep.checks[promise as usize]));
-    println!("Checks: {}", checks.join(", "));
-    println!(
-        "{} of {} seeds failed, in {:.1?}, with {} sessions and {} handovers.",
+    print(format_args!(
+        "Checks: {}\n{} of {} seeds failed, in {:.1?}, with {} sessions and {} handovers.\n",
+        checks.join(", "),
         sweep.failures.len(),
         args.count,
         started.elapsed(),
         sweep.sessions,
         sweep.handovers,
-    );
+    ))?;
     Ok(ExitCode::from(u8::from(!sweep.failures.is_empty())))
 }
 

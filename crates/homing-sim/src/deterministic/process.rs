@@ -10,6 +10,8 @@ use homing_quic::{Connection, SessionId, Time};
 use homing_route::tunnel::HEADER_LEN;
 use rustc_hash::FxHashMap;
 
+use super::depot::{Photo, Tray};
+
 /// What a process does to the outside.
 pub(super) enum Output {
     ToNode(SocketAddr, Vec<u8>),
@@ -17,6 +19,8 @@ pub(super) enum Output {
     /// The application was told of a session at this address.
     Saw(SocketAddr),
     Stored(Vec<u8>),
+    /// A photo was written to the fleet's store.
+    Photo(Photo),
     Logged(Event),
     /// A balancer decided again on a packet that it had dropped. This is the packet as it leaves.
     Retried(Action, Vec<u8>),
@@ -41,6 +45,7 @@ pub(super) struct BackendProcess {
 
 struct Courier {
     session: BackendSession,
+    tray: Tray,
     deadline_us: Option<u64>,
 }
 
@@ -151,7 +156,7 @@ impl BackendProcess {
             && due_us <= now.as_micros()
         {
             self.timers.pop_first();
-            self.serve(now, id, |session, connection, _| {
+            self.serve(now, id, |Courier { session, .. }, connection, _| {
                 session.handle_timeout(connection, now.as_micros())
             });
         }
@@ -193,13 +198,24 @@ impl BackendProcess {
                 id,
                 Courier {
                     session,
+                    tray: Tray::default(),
                     deadline_us: None,
                 },
             );
         }
-        self.serve(now, id, |session, connection, config| {
-            session.handle_event(connection, &mut (), config, event, now.as_micros())
-        });
+        self.serve(
+            now,
+            id,
+            |Courier { session, tray, .. }, connection, config| {
+                let outcome =
+                    session.handle_event(connection, tray, config, event, now.as_micros());
+                for photo in tray.whole.drain(..) {
+                    session.photo_stored(connection, photo.stream, Ok(()));
+                    out.push(Output::Photo(photo));
+                }
+                outcome
+            },
+        );
         if event == Closed {
             if let Some(Courier {
                 deadline_us: Some(due_us),
@@ -216,7 +232,7 @@ impl BackendProcess {
         &mut self,
         now: Time,
         id: SessionId,
-        act: impl FnOnce(&mut BackendSession, &mut Connection, &Config) -> Result<(), Fault>,
+        act: impl FnOnce(&mut Courier, &mut Connection, &Config) -> Result<(), Fault>,
     ) {
         let (Some(courier), Some(connection)) = (
             self.sessions.get_mut(&id),
@@ -227,7 +243,7 @@ impl BackendProcess {
         if let Some(due_us) = courier.deadline_us.take() {
             self.timers.remove(&(due_us, id));
         }
-        match act(&mut courier.session, connection, &self.config) {
+        match act(courier, connection, &self.config) {
             Ok(()) => courier.deadline_us = courier.session.deadline_us(),
             Err(fault) => connection.close(now, fault.code(), &fault.to_string()),
         }

@@ -18,7 +18,7 @@ pub struct Sweep {
     pub sessions: u64,
     pub handovers: u64,
     /// How many things were judged, indexed by `Promise as usize`.
-    pub checks: [u64; 9],
+    pub checks: [u64; Promise::ALL.len()],
 }
 
 /// Runs every seed of a range, and calls `on_failure` as each failure is found.

@@ -9,6 +9,7 @@ use homing_quic::{ClientConfig, ServerConfig, TransportConfig};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::depot::Depot;
 use super::fleet::{Effect, Fleet, Traffic};
 use super::machine::{Installation, PUBLIC, TOKEN_KEY};
 use super::operator::Operator;
@@ -86,6 +87,7 @@ impl Simulation {
             client,
             token_key: TOKEN_KEY.to_vec(),
         })?;
+        world.keep_receipts();
         world.judge().expect_id_pool(settings.transport.id_pool);
         if is_lossy {
             world.judge().expect_loss_in_fleet();
@@ -139,6 +141,11 @@ impl Simulation {
         Some(at.saturating_sub(self.zero))
     }
 
+    /// The fleet's photo store.
+    pub fn depot(&mut self) -> &mut Depot {
+        &mut self.fleet.depot
+    }
+
     /// The sessions that each running backend holds.
     pub fn placement(&mut self) -> Vec<u64> {
         let sessions = self
@@ -156,12 +163,18 @@ impl Simulation {
         self.run_until(Duration::MAX)?;
         let (now, notes) = (self.now(), self.describe_fleet());
         self.judge_drops(Duration::MAX);
+        let receipts = self.world.receipts();
+        let mut results = self.world.finish(now);
+        for receipt in receipts {
+            let stored = self.fleet.depot.get(&receipt.key());
+            results.check_receipt(now, &receipt, stored.map(|len| *len == receipt.size));
+        }
         let fleet = FleetResults {
             notes,
             rotations: self.operator.rotations,
             ..FleetResults::default()
         };
-        Ok((self.world.finish(now), fleet))
+        Ok((results, fleet))
     }
 
     fn describe_fleet(&mut self) -> Vec<String> {

@@ -1,11 +1,13 @@
 //! Phones' datagrams between machines: many in one, each with its virtual IP.
 //!
-//! An entry is the IP (4 bytes), the shard (2), the balancer (2), the length (2) and the datagram.
+//! A bundle starts with a [`Stamp`]. An entry is the IP (4 bytes), the shard (2), the balancer (2), the length (2) and the datagram.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use homing_udp::{Envelope, SendBatch};
+
+use super::weather::Stamp;
 
 /// How long a datagram waits for company. Links between machines are short of packets, not bytes.
 const WAIT: Duration = Duration::from_millis(2);
@@ -34,41 +36,46 @@ pub struct Bundle {
     to: Envelope,
     limit: usize,
     bytes: Vec<u8>,
-    opened: Instant,
+    /// It gives the time of the first entry.
+    stamp: Stamp,
 }
 
 impl Bundle {
     /// `mtu` is the largest IP packet that reaches `to`.
     pub fn new(to: SocketAddrV4, mtu: u16) -> Self {
-        let (to, limit) = (Envelope::to(to.into()), usize::from(mtu) - 28);
+        let (to, limit) = (Envelope::to(to.into()), usize::from(mtu) - 28 - Stamp::LEN);
         Self {
             to,
             limit,
             bytes: Vec::new(),
-            opened: Instant::now(),
+            stamp: Stamp {
+                number: 0,
+                sent: Duration::ZERO,
+            },
         }
     }
 
-    pub fn push(&mut self, entry: Entry, out: &mut SendBatch) {
+    pub fn push(&mut self, now: Duration, entry: Entry, out: &mut SendBatch) {
         if self.bytes.len() + ENTRY_HEADER_LEN + entry.datagram.len() > self.limit {
             self.close(out);
         }
         if self.bytes.is_empty() {
-            self.opened = Instant::now();
+            self.stamp.sent = now;
         }
         entry.append_to(&mut self.bytes);
     }
 
     /// Hands over the bundle if its first entry has waited long enough.
-    pub fn close_if_due(&mut self, now: Instant, out: &mut SendBatch) {
-        if now >= self.opened + WAIT {
+    pub fn close_if_due(&mut self, now: Duration, out: &mut SendBatch) {
+        if now >= self.stamp.sent + WAIT {
             self.close(out);
         }
     }
 
     fn close(&mut self, out: &mut SendBatch) {
         if !self.bytes.is_empty() {
-            out.push(self.to, &[&self.bytes]);
+            out.push(self.to, &[&self.stamp.to_bytes(), &self.bytes]);
+            self.stamp.number += 1;
             self.bytes.clear();
         }
     }

@@ -5,7 +5,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use homing_udp::{RecvBatch, SendBatch, Socket};
 use mio::unix::SourceFd;
@@ -16,6 +16,7 @@ use super::bundle::{self, Bundle, Entry};
 use super::clock::{Clock, TICK};
 use super::layout::{EDGE_THREADS, Layout};
 use super::link::{self, BATCH, Traffic};
+use super::weather::{Trouble, Watch};
 use crate::check::Node;
 use crate::world::FIRST_VIRTUAL_IP;
 
@@ -34,6 +35,7 @@ pub struct Edge {
     to_shards: SendBatch,
     to_balancers: SendBatch,
     traffic: Traffic,
+    watch: Watch,
 }
 
 struct Lane {
@@ -75,20 +77,21 @@ impl Edge {
             to_shards: SendBatch::new(),
             to_balancers: SendBatch::new(),
             traffic: Traffic::default(),
+            watch: Watch::new(host),
         })
     }
 
     /// Carries datagrams until the run stops.
-    pub fn run(mut self, clock: &Clock) -> Traffic {
+    pub fn run(mut self, clock: &Clock) -> (Traffic, Vec<Trouble>) {
         let mut events = Events::with_capacity(self.lanes.len().max(1));
         while !clock.is_stopped() {
-            let more = self.unwrap_batch();
+            let more = self.unwrap_batch(clock);
             // An interrupted poll reports nothing, and the next reports it all.
             let _ = self.poll.poll(&mut events, Some(Duration::ZERO));
             for event in &events {
-                while self.wrap_batch(event.token().0 as u16) {}
+                while self.wrap_batch(clock.now(), event.token().0 as u16) {}
             }
-            let now = Instant::now();
+            let now = clock.now();
             for (_, replies) in &mut self.trunks {
                 replies.close_if_due(now, &mut self.to_shards);
             }
@@ -106,11 +109,11 @@ impl Edge {
             .flat_map(Socket::kernel_drops)
             .map(u64::from)
             .sum::<u64>();
-        self.traffic
+        (self.traffic, self.watch.finish())
     }
 
     /// Takes bundles only from the run's machines, and only for this machine's balancers.
-    fn unwrap_batch(&mut self) -> bool {
+    fn unwrap_batch(&mut self, clock: &Clock) -> bool {
         if self.socket.recv(&mut self.incoming).is_err() {
             return false;
         }
@@ -118,7 +121,8 @@ impl Edge {
             if self.trunks.iter().all(|(trunk, _)| *trunk != bundle.from) {
                 continue;
             }
-            let mut entries = bundle::entries(bundle.bytes).peekable();
+            let entries = self.watch.time(clock.now(), bundle.from, bundle.bytes);
+            let mut entries = bundle::entries(entries).peekable();
             while let Some(entry) = entries.next() {
                 let Some(lane) = self.lanes.get(&entry.shard) else {
                     continue;
@@ -139,7 +143,7 @@ impl Edge {
         self.incoming.is_full()
     }
 
-    fn wrap_batch(&mut self, shard: u16) -> bool {
+    fn wrap_batch(&mut self, now: Duration, shard: u16) -> bool {
         let lane = &self.lanes[&shard];
         if lane.socket.recv(&mut self.incoming).is_err() {
             return false;
@@ -156,7 +160,9 @@ impl Edge {
                     balancer: 0,
                     datagram: reply.bytes,
                 };
-                self.trunks[lane.trunk].1.push(entry, &mut self.to_shards);
+                self.trunks[lane.trunk]
+                    .1
+                    .push(now, entry, &mut self.to_shards);
             }
         }
         self.incoming.is_full()

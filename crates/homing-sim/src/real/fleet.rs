@@ -71,9 +71,6 @@ impl<'a> Fleet<'a> {
             notices: Vec::new(),
             crashes: Vec::new(),
         };
-        if plan.store_photos {
-            homing_courier::PhotoStore::open(&plan.dir.join("photos"))?;
-        }
         let additions = schedule::additions(&plan.scenario);
         let mut hits = schedule::hits(&plan.scenario);
         hits.retain(|hit| plan.runs(hit.node) && plan.faults == Faults::Ours);
@@ -293,7 +290,6 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
                 format!("courier.load.backend={number}"),
                 format!("courier.load.hot_factor={hot_factor:?}"),
                 format!("courier.discard={}", !plan.store_photos),
-                format!("courier.photos={}", plan.dir.join("photos").display()),
             ]);
             if plan.direct_return {
                 let publics = (0..layout.balancers).map(|n| layout.public(n).to_string());
@@ -313,8 +309,8 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
     }
     command.args(["--tunnel", &layout.tunnel(node).to_string()]);
     command.args(["--admin", &layout.admin(node).to_string()]);
-    for setting in settings.iter().chain(&plan.settings) {
-        command.args(["--set", setting]);
+    for setting in settings.into_iter().chain(plan.all_settings()) {
+        command.args(["--set", &setting]);
     }
     command
 }

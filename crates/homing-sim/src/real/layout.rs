@@ -5,6 +5,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 
 use crate::check::Node;
 use crate::scenario::{EventKind, Role, Scenario};
@@ -14,6 +15,7 @@ use crate::world::MAX_SHARDS;
 pub const EDGE_THREADS: usize = 4;
 
 const TRUNK_PORT: u16 = 4000;
+const SOUNDER_PORT: u16 = 4001;
 const EDGE_PORT: u16 = 4300;
 const BALANCER_TUNNEL_PORT: u16 = 4434;
 const BALANCER_PUBLIC_PORT: u16 = 4700;
@@ -31,7 +33,7 @@ const BLOCKS: u32 = 192;
 const BLOCK_BALANCERS: u32 = 256;
 
 /// The machines of each role. Nodes and shards are dealt to them in turn.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
     pub balancer_hosts: Vec<Ipv4Addr>,
     pub backend_hosts: Vec<Ipv4Addr>,
@@ -147,6 +149,11 @@ impl Layout {
     /// Where a machine of phones exchanges bundles with the edges.
     pub fn trunk(&self, phone_host: usize) -> SocketAddrV4 {
         SocketAddrV4::new(self.phone_hosts[phone_host], TRUNK_PORT)
+    }
+
+    /// Where a machine takes the soundings of its links.
+    pub fn sounder(host: Ipv4Addr) -> SocketAddrV4 {
+        SocketAddrV4::new(host, SOUNDER_PORT)
     }
 
     /// The edge thread that serves a machine of phones on a balancer's host.

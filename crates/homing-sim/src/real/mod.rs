@@ -4,6 +4,7 @@
 //! another: all they have in common is the command line, the fleet's files and the start time.
 
 mod alias;
+mod blame;
 mod bundle;
 mod clock;
 mod conductor;
@@ -25,9 +26,11 @@ mod rotate;
 pub(crate) mod schedule;
 mod senders;
 mod share;
+mod sounder;
 #[cfg(test)]
 mod tests;
 mod trunk;
+mod weather;
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -55,6 +58,7 @@ use self::link::Link;
 use self::phones::Phones;
 use self::process::Group;
 use self::schedule::Notice;
+use self::sounder::Sounder;
 use self::trunk::Trunk;
 use crate::check::Node;
 use crate::scenario::Scenario;
@@ -105,6 +109,12 @@ pub enum Faults {
 }
 
 impl Plan {
+    /// The settings of every node. The store is outside all their disks, unless `--set` moves it.
+    fn all_settings(&self) -> impl Iterator<Item = String> {
+        let store = format!("courier.photos={}", self.dir.join("photos").display());
+        [store].into_iter().chain(self.settings.iter().cloned())
+    }
+
     fn runs(&self, node: Node) -> bool {
         self.is_here(|| *self.layout.tunnel(node).ip())
     }
@@ -181,6 +191,10 @@ impl Plan {
         Share {
             run: format!("{:?}{machines}", self.scenario),
             host,
+            place: match self.part {
+                Part::Whole => None,
+                Part::Host { host, .. } => Some((host, self.layout.clone())),
+            },
             shards: self.shards(),
             all_shards: self.layout.shards,
             lossy_fleet: self.lossy_fleet,
@@ -198,12 +212,18 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let scenario = &*plan.scenario;
     let (files, balancers) = (plan.fleet_files.as_deref(), scenario.fleet.balancers);
     let install = Install::new(plan.dir.join("fleet"), files, &plan.layout, balancers)?;
+    if plan.store_photos && plan.runs(Node::Backend(0)) {
+        receipts::create_store(plan, &install)?;
+    }
     let group = Group::new()?;
     let fleet = Fleet::start(plan, &install, &group, firewall)?;
     let edges = plan.edges()?;
-    let mut trunk = match plan.part {
-        Part::Whole => None,
-        Part::Host { host, mtu, .. } => Trunk::open(&plan.layout, host, mtu)?,
+    let (mut trunk, sounder) = match plan.part {
+        Part::Whole => (None, None),
+        Part::Host { host, mtu, .. } => (
+            Trunk::open(&plan.layout, host, mtu)?,
+            Some(Sounder::open(&plan.layout, host)?),
+        ),
     };
     let mut share = plan.empty_share();
     let shards = share
@@ -214,6 +234,8 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let progress: Vec<_> = phones.iter().map(|_| Mutex::default()).collect();
     let (clock, service) = (&Clock::default(), &Service::new(plan.layout.balancers));
     let stocked = &Barrier::new(phones.len() + 1);
+
+    let mut receipts = Vec::new();
 
     thread::scope(|scope| {
         let watched = if phones.is_empty() {
@@ -228,6 +250,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         let start_edge = |edge: Edge| spawn(scope, "edge", move || edge.run(clock));
         let edges: Vec<_> = edges.into_iter().map(start_edge).collect();
         let trunk = trunk.map(|trunk| spawn(scope, "trunk", move || trunk.run(clock)));
+        let sounder = sounder.map(|it| spawn(scope, "sounder", move || it.run(clock)));
         let shards = phones.into_iter().zip(&progress);
         let shards = shards.map(|(mut phones, progress)| {
             spawn(scope, "phones", move || {
@@ -264,18 +287,23 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
             let played = join(shard)?;
             share.results.merge(played.results);
             share.at_phones += played.traffic;
-            share.receipts.extend(played.receipts);
+            receipts.extend(played.receipts);
         }
-        share.at_phones.dropped += trunk.map(join).transpose()?.unwrap_or(0);
+        share.troubles = sounder.map(join).transpose()?.unwrap_or_default();
+        if let Some((dropped, troubles)) = trunk.map(join).transpose()? {
+            share.at_phones.dropped += dropped;
+            share.troubles.extend(troubles);
+        }
         for edge in edges {
-            share.at_edge += join(edge)?;
+            let (traffic, troubles) = join(edge)?;
+            share.at_edge += traffic;
+            share.troubles.extend(troubles);
         }
         share.rotations = operator.map(join).transpose()?.unwrap_or_default();
         anyhow::Ok(())
     })?;
-    if plan.store_photos {
-        share.stored = receipts::stored(&plan.dir)?;
-    }
+    let read_back = receipts::read_back(plan, &install, scenario.duration, &receipts)?;
+    share.results.merge(read_back);
     Ok(share)
 }
 

@@ -11,9 +11,8 @@ use super::clock::{Clock, TICK};
 use super::health::Service;
 use super::link::{Link, Traffic};
 use super::progress::Progress;
-use super::receipts::{self, Digest};
 use super::schedule::Notice;
-use crate::check::Results;
+use crate::check::{Receipt, Results};
 use crate::router;
 use crate::world::Shard;
 
@@ -33,7 +32,7 @@ pub struct Phones {
 pub struct Played {
     pub results: Results,
     pub traffic: Traffic,
-    pub receipts: Vec<Digest>,
+    pub receipts: Vec<Receipt>,
 }
 
 /// One batch of datagrams from the fleet.
@@ -72,7 +71,7 @@ impl Phones {
         }
         let now = clock.now();
         Played {
-            receipts: receipts::of_shard(&self.shard),
+            receipts: self.shard.receipts(),
             results: self.shard.finish(now),
             traffic: self.link.finish(),
         }

@@ -52,14 +52,16 @@ pub struct Process {
 }
 
 impl Process {
-    /// `dir` takes the node's state and its log.
+    /// `dir` takes the node's log, and its whole disk, which is the folder that it runs in.
     pub fn new(mut command: Command, dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let log = File::options()
             .create(true)
             .append(true)
             .open(dir.join("log"))?;
-        command.arg("--state").arg(dir.join("state"));
+        let disk = dir.join("disk");
+        command.current_dir(&disk).env("TMPDIR", &disk);
+        command.arg("--state").arg(disk.join("state"));
         command.stdout(log.try_clone()?).stderr(log);
         Ok(Self {
             command,
@@ -69,6 +71,7 @@ impl Process {
     }
 
     pub fn start(&mut self) -> io::Result<()> {
+        fs::create_dir_all(self.dir.join("disk"))?;
         self.child = Some(self.command.spawn()?);
         Ok(())
     }
@@ -94,19 +97,19 @@ impl Process {
 
     /// Remembers the disk as it is now, for [`Disk::Old`].
     pub fn snapshot(&self) -> anyhow::Result<()> {
-        let (state, old) = (self.dir.join("state"), self.dir.join("old"));
-        fs::create_dir_all(&state)?;
-        copy_dir(&state, &old)
+        let disk = self.dir.join("disk");
+        fs::create_dir_all(&disk)?;
+        copy_dir(&disk, &self.dir.join("old"))
     }
 
     /// Sets what the node will find when it starts.
     pub fn swap_disk(&self, disk: Disk) -> anyhow::Result<()> {
-        let (state, old) = (self.dir.join("state"), self.dir.join("old"));
-        if disk != Disk::Kept && state.exists() {
-            fs::remove_dir_all(&state)?;
+        let (present, old) = (self.dir.join("disk"), self.dir.join("old"));
+        if disk != Disk::Kept && present.exists() {
+            fs::remove_dir_all(&present)?;
         }
         if disk == Disk::Old && old.exists() {
-            copy_dir(&old, &state)?;
+            copy_dir(&old, &present)?;
         }
         Ok(())
     }

@@ -1,56 +1,56 @@
-//! The check that every photo with a receipt is whole on some backend's disk.
+//! The run's photo store, as an operator uses it: made before the run, and read back after it.
 
-use std::collections::HashSet;
-use std::fs;
-use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
-use aws_lc_rs::digest::{SHA256, digest};
+use anyhow::Context;
 use homing_courier::protocol::test_photo;
-use walkdir::WalkDir;
 
-use super::Share;
-use crate::world::Shard;
+use super::Plan;
+use super::install::{self, Install};
+use crate::check::{Receipt, Results};
 
-pub type Digest = [u8; 32];
+/// Photos that are read at once.
+const READERS: usize = 8;
 
-/// The photos that a shard's phones hold receipts for.
-pub fn of_shard(shard: &Shard) -> Vec<Digest> {
-    let photos = shard
-        .receipts()
-        .map(|(driver, delivery, size)| test_photo(&driver, delivery, size as usize));
-    photos.map(|photo| sha256(&photo)).collect()
+pub fn create_store(plan: &Plan, install: &Install) -> anyhow::Result<()> {
+    install::finish(&mut photos(plan, install, &["create"]))
 }
 
-/// The files in the photo store under `dir`.
-pub fn stored(dir: &Path) -> anyhow::Result<Vec<Digest>> {
-    let mut digests = Vec::new();
-    for entry in WalkDir::new(dir.join("photos/v1/photos")) {
-        let entry = entry?;
-        if entry.file_type().is_file() {
-            digests.push(sha256(&fs::read(entry.path())?));
+/// Judges P10 by reading back each photo that a phone of this machine has a receipt for.
+pub fn read_back(
+    plan: &Plan,
+    install: &Install,
+    at: Duration,
+    receipts: &[Receipt],
+) -> anyhow::Result<Results> {
+    let check = |receipts: &[Receipt]| {
+        let mut results = Results::default();
+        for receipt in receipts {
+            let (driver, delivery) = (&receipt.driver, &receipt.delivery);
+            let mut read = photos(plan, install, &["read", driver.as_str(), delivery.as_str()]);
+            let read = read.output().context("cannot run `homing photos`")?;
+            let is_whole = || read.stdout == test_photo(driver, delivery, receipt.size as usize);
+            results.check_receipt(at, receipt, read.status.success().then(is_whole));
         }
-    }
-    Ok(digests)
+        anyhow::Ok(results)
+    };
+    std::thread::scope(|scope| {
+        let parts = receipts.chunks(receipts.len().div_ceil(READERS).max(1));
+        let readers: Vec<_> = parts.map(|part| scope.spawn(move || check(part))).collect();
+        let mut results = Results::default();
+        for reader in readers {
+            results.merge(super::join(reader)??);
+        }
+        Ok(results)
+    })
 }
 
-/// Notes the outcome, and returns whether no photo is missing.
-pub fn check(shares: &[Share], notes: &mut Vec<String>) -> bool {
-    let stored: HashSet<_> = shares.iter().flat_map(|share| &share.stored).collect();
-    let receipts = || shares.iter().flat_map(|share| &share.receipts);
-    let missing = receipts()
-        .filter(|digest| !stored.contains(*digest))
-        .count();
-    if let count @ 1.. = receipts().count() {
-        notes.push(format!(
-            "Of {count} photos with a receipt, {missing} are not whole on disk."
-        ));
+fn photos(plan: &Plan, install: &Install, words: &[&str]) -> Command {
+    let mut command = install.command(["photos"]);
+    for setting in plan.all_settings() {
+        command.args(["--set", &setting]);
     }
-    missing == 0
-}
-
-fn sha256(bytes: &[u8]) -> Digest {
-    digest(&SHA256, bytes)
-        .as_ref()
-        .try_into()
-        .expect("SHA-256 gives 32 bytes")
+    command.args(words);
+    command
 }

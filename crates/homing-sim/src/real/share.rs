@@ -2,25 +2,32 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::blame::Blame;
 use super::cost::{RoleUsage, Usage};
+use super::layout::Layout;
 use super::link::Traffic;
-use super::receipts::{self, Digest};
+use super::weather::Trouble;
 use crate::check::Results;
-use crate::report::{Cost, FleetResults, Report, Rotation};
+use crate::report::{Cost, FleetResults, LateHandovers, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 2\n";
+const FORMAT: &[u8] = b"homing results 3\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
     /// The scenario, hosts and start time that every share of one run has in common.
     pub run: String,
     pub host: String,
+    /// In a run on many machines, this one and all the others.
+    pub place: Option<(Ipv4Addr, Layout)>,
+    /// What went wrong on the links that end here.
+    pub troubles: Vec<Trouble>,
     /// The shards that this machine played, and how many the run has.
     pub shards: Vec<u32>,
     pub all_shards: u32,
@@ -32,10 +39,6 @@ pub struct Share {
     pub at_edge: Traffic,
     pub rotations: Vec<Rotation>,
     pub crashes: Vec<String>,
-    /// The SHA-256 of each photo that a phone had a receipt for, and of each file in the photo
-    /// stores at the end. Both are empty unless photos were stored.
-    pub receipts: Vec<Digest>,
-    pub stored: Vec<Digest>,
 }
 
 /// A whole run's report, and its exit code.
@@ -109,8 +112,9 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
         cost: Some(cost),
         rotations: Vec::new(),
         notes: notes(&shares),
+        late_handovers: late_handovers(scenario, &shares),
     };
-    let mut failed = !receipts::check(&shares, &mut fleet.notes);
+    let mut failed = false;
     let mut results = Results::default();
     for share in shares.drain(..) {
         failed |= !share.crashes.is_empty();
@@ -123,6 +127,16 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
         exit_code: report.exit_code().max(failed.into()),
         report,
     })
+}
+
+fn late_handovers(scenario: &Scenario, shares: &[Share]) -> Option<LateHandovers> {
+    let (_, layout) = shares.first()?.place.as_ref()?;
+    let mut blame = Blame::new(layout, shares.iter().flat_map(|share| &share.troubles));
+    for share in shares {
+        let (host, _) = share.place.as_ref()?;
+        (share.results.late.iter()).for_each(|late| blame.add(*host, late));
+    }
+    Some(blame.finish(scenario.duration))
 }
 
 fn total(shares: &[Share], role: fn(&Usage) -> RoleUsage) -> RoleUsage {

@@ -108,6 +108,7 @@ fn a_bundle_closes_before_it_outgrows_the_link() {
     let mut out = SendBatch::new();
     let mut push = |datagram: &[u8]| {
         bundle.push(
+            Duration::ZERO,
             Entry {
                 ip: Ipv4Addr::LOCALHOST,
                 shard: 0,
@@ -118,7 +119,7 @@ fn a_bundle_closes_before_it_outgrows_the_link() {
         );
         out.len()
     };
-    assert_eq!([push(&[0; 726]), push(&[0; 726]), push(&[0])], [0, 0, 1]);
+    assert_eq!([push(&[0; 720]), push(&[0; 720]), push(&[0])], [0, 0, 1]);
 }
 
 #[test]
@@ -169,23 +170,4 @@ fn a_late_simulator_says_that_it_proves_nothing() {
     assert!(summary(19).ends_with("No promise was broken.\n"));
     assert!(summary(21).contains("P8 Handover                unproven"));
     assert!(summary(21).contains("This run proves nothing about P2 and P8"));
-}
-
-#[test]
-fn a_receipt_without_its_photo_fails_the_run() {
-    let scenario = scenario("", "");
-    let exit_code = |stored| {
-        let phones = Share {
-            receipts: vec![[1; 32]],
-            ..share(&scenario, "a", 0)
-        };
-        let backends = Share {
-            stored: vec![stored],
-            ..share(&scenario, "b", 1)
-        };
-        merge("ours", &scenario, vec![phones, backends])
-            .unwrap()
-            .exit_code
-    };
-    assert_eq!([exit_code([1; 32]), exit_code([2; 32])], [0, 1]);
 }

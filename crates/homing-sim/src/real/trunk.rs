@@ -4,7 +4,7 @@
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Instant;
+use std::time::Duration;
 
 use homing_udp::{RecvBatch, SendBatch, Socket};
 use rustc_hash::FxHashMap;
@@ -13,6 +13,7 @@ use super::bundle::{self, Bundle};
 use super::clock::{Clock, TICK};
 use super::layout::Layout;
 use super::link::{self, BATCH};
+use super::weather::{Trouble, Watch};
 
 /// A shard that is this far behind, or is done, is sent no more.
 const MAILBOX_BYTES: usize = 64 << 20;
@@ -45,6 +46,7 @@ pub struct Trunk {
     up: Arc<Mailbox>,
     /// By shard, its mailbox and the entries that are about to be posted there.
     down: FxHashMap<u16, (Arc<Mailbox>, Vec<u8>)>,
+    watch: Watch,
 }
 
 impl Trunk {
@@ -59,6 +61,7 @@ impl Trunk {
             bundles: layout.balancer_hosts.iter().map(bundle).collect(),
             up: Arc::default(),
             down: FxHashMap::default(),
+            watch: Watch::new(host),
         }))
     }
 
@@ -70,35 +73,37 @@ impl Trunk {
         )
     }
 
-    /// Carries datagrams until the run stops. Returns how many bundles the kernel dropped.
-    pub fn run(mut self, clock: &Clock) -> u64 {
+    /// Carries datagrams until the run stops. Returns how many bundles the kernel dropped, and
+    /// the trouble that the others met.
+    pub fn run(mut self, clock: &Clock) -> (u64, Vec<Trouble>) {
         let (mut incoming, mut outgoing) = (RecvBatch::new(BATCH), SendBatch::new());
         let (mut entries, mut refused) = (Vec::new(), 0);
         while !clock.is_stopped() {
             self.up.collect(&mut entries);
+            let now = clock.now();
             for entry in bundle::entries(&entries) {
                 let host = usize::from(entry.balancer) % self.bundles.len();
-                self.bundles[host].push(entry, &mut outgoing);
+                self.bundles[host].push(now, entry, &mut outgoing);
             }
-            let now = Instant::now();
             for bundle in &mut self.bundles {
                 bundle.close_if_due(now, &mut outgoing);
             }
             refused += self.socket.send(&mut outgoing).failed;
             if self.socket.recv(&mut incoming).is_ok() {
-                self.deliver(&mut incoming);
+                self.deliver(clock.now(), &mut incoming);
             }
             if !incoming.is_full() {
                 thread::sleep(TICK / 2);
             }
         }
-        refused + u64::from(self.socket.kernel_drops().unwrap_or(0))
+        let dropped = refused + u64::from(self.socket.kernel_drops().unwrap_or(0));
+        (dropped, self.watch.finish())
     }
 
-    fn deliver(&mut self, incoming: &mut RecvBatch) {
+    fn deliver(&mut self, now: Duration, incoming: &mut RecvBatch) {
         for entry in incoming
             .iter_mut()
-            .flat_map(|bundle| bundle::entries(bundle.bytes))
+            .flat_map(|bundle| bundle::entries(self.watch.time(now, bundle.from, bundle.bytes)))
         {
             if let Some((_, entries)) = self.down.get_mut(&entry.shard) {
                 entry.append_to(entries);

@@ -28,6 +28,23 @@ pub struct FleetResults {
     pub rotations: Vec<Rotation>,
     /// Anything that a reader should know, such as packets that the kernel dropped.
     pub notes: Vec<String>,
+    /// `None` unless the run was on many machines.
+    pub late_handovers: Option<LateHandovers>,
+}
+
+/// What the handovers that broke P8 met, in a run on many machines.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LateHandovers {
+    /// No trouble on their way, so the product made them late.
+    pub product: u64,
+    /// A slow or lossy link, or a stalled machine, that the way through another balancer avoids.
+    pub avoidable_link: u64,
+    /// One that was on every way, or on most.
+    pub unavoidable_link: u64,
+    /// The share of all times and ways at which a handover of 400 ms would have met trouble. About
+    /// this share of the product's own late handovers is put down to links by chance.
+    pub chance_of_trouble: f64,
+    pub first_of_product: Vec<Incident>,
 }
 
 /// CPU seconds a second after ramp-up, and resident memory at the peak less that at time 0.
@@ -61,6 +78,7 @@ pub struct Report {
     pub sessions: SessionFigures,
     pub photos: PhotoFigures,
     pub handover: HandoverFigures,
+    pub late_handovers: Option<LateHandovers>,
     pub ping_ms: PingFigures,
     pub update_delay_ms: Percentiles,
     pub close_ms: Percentiles,
@@ -80,7 +98,7 @@ pub struct Report {
     plots: html::Plots,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Incident {
     pub at_s: f64,
     pub what: String,
@@ -233,6 +251,7 @@ impl Report {
                 unfinished: results.photos.unfinished(),
             },
             handover: HandoverFigures::new(scenario, &results),
+            late_handovers: fleet.late_handovers,
             ping_ms: PingFigures {
                 all: (&results.ping).into(),
                 met_fault: (&results.ping_met_fault).into(),

@@ -143,6 +143,16 @@ impl Report {
             let fact = format!("{met} handovers met it; {late} were late, and P8 excuses them");
             facts.push(("Loss in the fleet", fact));
         }
+        facts.extend(self.late_handovers.iter().map(|late| {
+            let fact = format!(
+                "{} the product's; {} met a link that another port avoids; {} one that none does. Links were in trouble {:.1}% of the time",
+                grouped(late.product),
+                grouped(late.avoidable_link),
+                grouped(late.unavoidable_link),
+                late.chance_of_trouble * 100.0
+            );
+            ("Late handovers", fact)
+        }));
         if attack.sent > 0 {
             let ratio = attack.bytes_out as f64 / attack.bytes_in.max(1) as f64;
             facts.push((
@@ -247,8 +257,8 @@ impl fmt::Display for Report {
             let (word, evidence) = self.verdict(promise);
             writeln!(
                 f,
-                "{promise:?} {:<23} {word:<9} {evidence}",
-                promise.title()
+                "{:<26} {word:<9} {evidence}",
+                format!("{promise:?} {}", promise.title())
             )?;
         }
         writeln!(f, "\n{}", self.headline())

@@ -32,7 +32,7 @@ pub use self::address::{FIRST_VIRTUAL_IP, MAX_SHARDS, shard_of, usual_port};
 use self::newcomers::Newcomers;
 use self::phone::Phone;
 use self::stage::{Packet, Stage, Task};
-use crate::check::{Judge, Keys, Loss, Origin, Results, SessionId};
+use crate::check::{Judge, Keys, Loss, Origin, Receipt, Results, SessionId};
 use crate::scenario::{EventKind, Scenario};
 
 /// What one call of [`Shard::advance`] may do, in units of about one packet's work.
@@ -98,11 +98,14 @@ impl Shard {
         self.stage.receipts.get_or_insert_default();
     }
 
-    /// The driver, delivery and size of each photo confirmed since `keep_receipts`.
-    pub fn receipts(&self) -> impl Iterator<Item = (Name, &Name, u64)> {
-        let receipts = self.stage.receipts.iter().flatten();
-        receipts
-            .map(|(phone, delivery, size)| (self.phones[*phone as usize].driver(), delivery, *size))
+    /// The photos that were confirmed since `keep_receipts`.
+    pub fn receipts(&self) -> Vec<Receipt> {
+        let receipt = |(phone, delivery, size): &(u32, Name, u64)| Receipt {
+            driver: self.phones[*phone as usize].driver(),
+            delivery: delivery.clone(),
+            size: *size,
+        };
+        self.stage.receipts.iter().flatten().map(receipt).collect()
     }
 
     /// Makes the `receive` of datagrams for these addresses cheaper, and changes nothing.
