@@ -8,14 +8,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 
-use homing_quic::prefetch::prefetch;
 use homing_quic::{Connection, Event, StreamId, Time};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use crate::clock::Clock;
-use crate::waiters::{Task, Waiters};
+use crate::waiters::Waiters;
 
 /// Past this many unread events, repeats and path events are left out, which bounds the queue by
 /// the number of streams.
@@ -105,16 +103,6 @@ impl<C: Core + ?Sized> State<C> {
     pub fn entry(&mut self, key: u32) -> &mut Entry {
         let entry = self.entries.get_mut(&key);
         entry.expect("a handle keeps its session listed")
-    }
-
-    /// The tasks that data for these sessions would wake.
-    pub fn readers(&self, keys: impl Iterator<Item = u32>) -> SmallVec<[Task; 64]> {
-        let entries = keys.filter_map(|key| self.entries.get(&key));
-        let entries: SmallVec<[_; 64]> = entries.inspect(|&entry| prefetch(entry)).collect();
-        entries
-            .iter()
-            .flat_map(|entry| entry.waiters.readers())
-            .collect()
     }
 
     pub fn deliver(&mut self, now: Time, key: u32, event: Event, woken: &mut Vec<Waker>) {

@@ -46,20 +46,6 @@ impl Ticket {
     pub const POLL: Self = Self(0);
 }
 
-/// Where a task lies. A tokio waker points there, and the future's state comes first.
-pub(crate) struct Task(*const u8);
-
-impl Task {
-    /// Only its first line. A loop over many lets the CPU look their pages up together.
-    pub fn prefetch_page(&self) {
-        homing_quic::prefetch::prefetch_bytes(self.0, 1);
-    }
-
-    pub fn prefetch(&self) {
-        homing_quic::prefetch::prefetch_bytes(self.0, 640);
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Waiters {
     list: SmallVec<[(Topic, Ticket, Waker); 2]>,
@@ -95,13 +81,6 @@ impl Waiters {
                 index += 1;
             }
         }
-    }
-
-    pub fn readers(&self) -> impl Iterator<Item = Task> {
-        let waiters = self.list.iter().take(4);
-        waiters
-            .filter(|(topic, ..)| matches!(topic, Topic::Read(_) | Topic::AnyEvent))
-            .map(|(.., waker)| Task(waker.data().cast()))
     }
 
     fn position(&self, topic: Topic, ticket: Ticket) -> Option<usize> {

@@ -170,7 +170,12 @@ impl Worker {
         match beat {
             Some(beat) => {
                 if !beat.urgent {
-                    self.time_answer(now, link, Time::from_micros(message.echo.micros));
+                    self.time_answer(
+                        now,
+                        link,
+                        Time::from_micros(message.echo.micros),
+                        beat.extras.shedding,
+                    );
                 }
                 self.hear_beat(now, link, beat);
             }

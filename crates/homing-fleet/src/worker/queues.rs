@@ -14,6 +14,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// An extra heartbeat goes by the link of every so many datagrams, so a quiet worker sends none.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
+/// A balancer that sheds packets keeps its queue short, so it counts as having this one.
+const SHEDDING_DELAY: Duration = Duration::from_millis(12);
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -63,14 +65,16 @@ impl Worker {
     }
 
     /// A balancer has answered the heartbeat that was sent at `sent`.
-    pub(super) fn time_answer(&mut self, now: Time, link: u16, sent: Time) {
+    pub(super) fn time_answer(&mut self, now: Time, link: u16, sent: Time, is_shedding: bool) {
         let bases = &mut self.queues.bases;
         bases.resize(bases.len().max(usize::from(link) + 1), Base::default());
         let base = &mut bases[usize::from(link)];
         // A balancer that speaks unasked echoes a heartbeat that it has answered already.
         if sent > base.last_timed {
             base.last_timed = sent;
-            (self.listener).on_queue_delay(now, link, base.excess(now, now - sent));
+            let least = SHEDDING_DELAY * u32::from(is_shedding);
+            let delay = base.excess(now, now - sent).max(least);
+            self.listener.on_queue_delay(now, link, delay);
         }
     }
 }

@@ -175,6 +175,9 @@ impl Fleet {
 
     fn run(&mut self, node: Node, arrival: Option<Arrival>) {
         let clock = self.clock;
+        let is_mid_batch = matches!(node, Node::Backend(_))
+            && arrival.is_some()
+            && self.network.has_more_for(node, clock);
         let Some(machine) = self.machine(node) else {
             return;
         };
@@ -205,6 +208,9 @@ impl Fleet {
             }
             (Some(Arrival::PortClosed(address)), _) => process.port_closed(now, address),
             (Some(Arrival::FromPhone(..)) | None, _) => {}
+        }
+        if is_mid_batch {
+            return;
         }
         let wake = process.run(now, &mut outputs);
         let wake = machine.clock(wake).max(clock);

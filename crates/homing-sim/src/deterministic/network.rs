@@ -80,6 +80,12 @@ impl Network {
             .map_or(Duration::MAX, |(&(at, _), _)| at)
     }
 
+    /// Whether the next arrival is due, and is for this node.
+    pub fn has_more_for(&self, node: Node, now: Duration) -> bool {
+        let next = self.in_flight.first_key_value();
+        next.is_some_and(|(&(at, _), &(to, _))| at <= now && to == node)
+    }
+
     pub fn pop_arrival(&mut self, now: Duration) -> Option<(Node, Arrival)> {
         let first = self.in_flight.first_entry()?;
         (first.key().0 <= now).then(|| first.remove())

@@ -38,6 +38,8 @@ pub(super) struct BalancerProcess {
 
 pub(super) struct BackendProcess {
     pub worker: Worker,
+    /// The datagrams that have come since it last ran. They make one batch.
+    inbox: Vec<(SocketAddr, Vec<u8>)>,
     config: Config,
     sessions: FxHashMap<SessionId, Courier>,
     timers: BTreeSet<(u64, SessionId)>,
@@ -59,7 +61,7 @@ impl Process {
         out: &mut Vec<Output>,
     ) {
         match self {
-            Self::Backend(backend) => backend.worker.receive(now, from, &mut datagram),
+            Self::Backend(backend) => backend.inbox.push((from, datagram)),
             Self::Balancer(balancer) => {
                 match balancer.forwarder.fleet_packet(now, from, &mut datagram) {
                     Action::Control => balancer.control.handle_datagram(now, from, &datagram),
@@ -143,6 +145,7 @@ impl BackendProcess {
         worker.listener_mut().put_sessions_first();
         Self {
             worker,
+            inbox: Vec::new(),
             config,
             sessions: FxHashMap::default(),
             timers: BTreeSet::new(),
@@ -150,6 +153,9 @@ impl BackendProcess {
     }
 
     fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
+        let batch = self.inbox.iter_mut();
+        (self.worker).receive_batch(now, batch.map(|(from, bytes)| (*from, &mut bytes[..])));
+        self.inbox.clear();
         while self.worker.listener_mut().admit_waiting(now, true) {}
         self.worker.handle_timeout(now);
         while let Some(&(due_us, id)) = self.timers.first()

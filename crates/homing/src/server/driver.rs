@@ -192,10 +192,6 @@ impl Driver {
     }
 
     fn dispatch(&mut self, state: &mut hub::State<Backend>, now: Time) {
-        for task in state.readers(std::iter::empty()) {
-            task.prefetch_page();
-            task.prefetch();
-        }
         while let Some((id, event)) = state.core.engine.listener_mut().poll_event() {
             match event {
                 Event::Connected => {
