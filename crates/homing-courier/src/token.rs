@@ -7,6 +7,9 @@ use zeroize::Zeroizing;
 
 use crate::Name;
 
+/// A token with the longest name has 154 bytes. A much longer one would not fit in a hello.
+const MAX_TOKEN_BYTES: usize = 500;
+
 /// Signs and verifies driver tokens. The company's login service and the backends share it.
 #[derive(Clone, Debug)]
 pub struct TokenKey(hmac::Key);
@@ -59,7 +62,8 @@ impl TokenKey {
 
 /// The driver and the expiry that a token names, whoever signed it.
 pub(crate) fn claim(token: &str) -> Option<(Name, u64)> {
-    parse_claim(token.rsplit_once('.')?.0)
+    let (claim, _) = token.rsplit_once('.')?;
+    parse_claim(claim).filter(|_| token.len() <= MAX_TOKEN_BYTES)
 }
 
 fn parse_claim(claim: &str) -> Option<(Name, u64)> {

@@ -151,7 +151,7 @@ impl Driver {
             }
             (Ok(_), None) => {}
             (Err(reason), _) => {
-                if is_tls_failure(&reason) {
+                if reason.is_tls_failure() {
                     self.fail_waiting(&ClientError::Handshake(reason));
                 }
                 self.dial(FAILURE_PAUSE);
@@ -310,9 +310,4 @@ async fn when<F: Future>(future: Option<F>) -> F::Output {
         Some(future) => future.await,
         None => pending().await,
     }
-}
-
-fn is_tls_failure(reason: &CloseReason) -> bool {
-    // RFC 9001 §4.8.
-    matches!(reason, CloseReason::Transport(error) | CloseReason::PeerTransport(error) if error.code.0 >> 8 == 1)
 }

@@ -1,4 +1,24 @@
 //! What a simulated phone asks of a backend under load.
+//!
+//! The phone puts a plan after the token in its hello, which may then be 65,536 bytes long. A backend
+//! accepts one only if its config has `[courier.load]`. A phone that sends no plan is served as usual
+//! even then, and its photos are never discarded.
+//!
+//! A plan is a `u32` session number, a `u64` seed and a `u8` flag. If the flag is 1, a flow of updates
+//! follows: `u64` mean gap, `u32` least size, `u32` greatest size, `u64` duration. The rest is a list
+//! of extra updates, each a `u64` time and a `u32` size. Times are in microseconds.
+//!
+//! The welcome then holds a `u32` backend number, its hot factor as an `f64`, and a `u64` of its
+//! clock. In each echo, that clock replaces the last 8 bytes. A test photo with a wrong byte is
+//! refused with code 0x15. The contents of test messages are those of [`super::pattern`].
+//!
+//! | Kind | Name | Way | Body |
+//! |---|---|---|---|
+//! | 0x10 | Test ping | Up | Test contents, of any length |
+//! | 0x11 | Test update | Down | Test contents, of any length |
+//! | 0x12 | Stamp | Down | `u64`: when the next test update was due, on the backend's clock |
+//! | 0x13 | Updates ended | Down | Empty |
+//! | 0x14 | Wrong byte | Down, at most once | `u8` flow (0 pings, 2 probes), `u64` offset |
 
 use bytes::{Buf, BufMut};
 

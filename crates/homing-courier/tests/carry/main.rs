@@ -133,11 +133,12 @@ fn a_backlog_gets_its_receipts_one_by_one_as_fast_as_one_large_photo_would_go() 
         let began = world.now;
         world.run(15_000);
         let outcomes = world.outcomes();
+        let times: Vec<_> = outcomes.iter().map(|it| it.2 - began).collect();
+        println!("{count} photos of {size} bytes had their receipts after {times:?}");
         assert!(outcomes.iter().map(|it| it.0).eq(0..count));
-        outcomes.iter().map(|it| it.2 - began).collect::<Vec<_>>()
+        times
     };
     let (backlog, whole) = (finish(20, 250_000), finish(1, 5_000_000)[0]);
-    println!("receipts after {backlog:?}; one photo of their size after {whole:?}");
     assert!(backlog[19] < whole.mul_f64(1.02));
     for (count, took) in (1..).zip(backlog) {
         assert!(took < whole * count / 20 + 12 * ONE_WAY, "photo {count}");
@@ -153,8 +154,8 @@ fn a_drain_on_a_slow_link_restarts_only_the_photo_that_it_cuts_off() {
         world.run(10_000);
         world.drain(0, Duration::from_secs(grace_s));
         world.run(100_000);
-        assert!(world.outcomes().iter().map(|it| it.0).eq(0..20));
         assert_eq!(world.count(is_start), starts);
+        assert!(world.outcomes().iter().map(|it| it.0).eq(0..20));
     }
 }
 

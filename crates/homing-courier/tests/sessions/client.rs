@@ -148,6 +148,7 @@ async fn a_bad_token_stores_nothing_until_it_is_replaced() {
         (token(1), Fault::ExpiredToken),
         (foreign, Fault::InvalidToken),
         ("junk".into(), Fault::InvalidToken),
+        (token(u64::MAX) + &"A".repeat(70_000), Fault::InvalidToken),
     ] {
         courier.set_token(&bad).await.unwrap();
         assert_eq!(

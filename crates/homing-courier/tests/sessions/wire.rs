@@ -1,15 +1,18 @@
 //! A client written from the manual, with none of the crate's own encoding.
 
 use homing::{CloseReason, RecvStream, SendStream, Session, StreamError};
-use homing_courier::{Config, Load};
+use homing_courier::{ActivityKind, Config, Load, Mark, UpdateOutcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::depot::{Depot, config, soon, token};
+use crate::depot::{Depot, config, driver, soon, token};
+use crate::dispatch::{id, next, observe};
 
 const HEADER: &[u8] = b"\x017\0\0\0\0\0\0\0\x06";
 
 /// `printf '\3ann\0017\0\0\0\0\0\0\0\6' | sha256sum`
 const RECEIPT: &str = "6d404c076164a3495d8caf099a96cb8ed408c4d9887e900729e3bc4f178c1e7a";
+
+const ANSWER_READ: &[u8] = &[8, 0, 0, 0, 1, 0];
 
 type Stream = (SendStream, RecvStream);
 
@@ -96,10 +99,13 @@ async fn a_photo_that_is_short_long_unnamed_or_reset_is_not_stored() {
 async fn a_bad_start_closes_the_session_with_its_code() {
     let (depot, _server) = Depot::start(config()).await;
     let (ping_first, too_long) = (vec![3, 0, 0, 0, 0], vec![1, 0, 1, 0, 1]);
+    let too_long_for_a_stranger = vec![1, 0, 0, 2, 1];
     for (bytes, expected) in [
         (hello(2), 2),
         (ping_first, 1),
         (too_long, 1),
+        (too_long_for_a_stranger, 1),
+        ([&hello(1)[..], ANSWER_READ].concat(), 1),
         (hello(1).repeat(2), 1),
     ] {
         let (session, mut control, _probes) = open(&depot).await;
@@ -110,4 +116,47 @@ async fn a_bad_start_closes_the_session_with_its_code() {
             "{reason}"
         );
     }
+}
+
+async fn expect(stream: &mut RecvStream, expected: &[u8]) {
+    let mut read = vec![0; expected.len()];
+    soon(stream.read_exact(&mut read)).await.unwrap();
+    assert_eq!(read, expected);
+}
+
+#[tokio::test]
+async fn only_a_phone_that_gives_its_origin_marks_pings_and_answers_updates() {
+    const UPDATE: &[u8] = b"\x04\0\0\0\x01u";
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let send = || (depot.courier.send_numbered_update(&driver(), id(9), b"u")).unwrap();
+    let ping = |mark| ActivityKind::Ping {
+        ping: b"p"[..].into(),
+        mark,
+    };
+    let (_session, (mut up, mut down), _probes) = open(&depot).await;
+
+    up.write_all(&hello(1)).await.unwrap();
+    up.write_all(b"\x03\0\0\0\x01p").await.unwrap();
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    assert_eq!(next(&mut activities).await, ping(None));
+    assert_eq!(soon(send()).await, UpdateOutcome::Unknown);
+    expect(&mut down, &[&[2, 0, 0, 0, 0], UPDATE].concat()).await;
+
+    let origin = [5, 0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 1];
+    let number = [6, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0, 40];
+    let messages = [&origin, &number[..], &b"\x03\0\0\0\x01p".repeat(2)];
+    up.write_all(&messages.concat()).await.unwrap();
+    for sequence in [40, 41] {
+        let mark = Mark {
+            instance: 7,
+            sequence,
+        };
+        assert_eq!(next(&mut activities).await, ping(Some(mark)));
+    }
+    let pending = send();
+    let numbered = [&[7, 0, 0, 0, 16], &9_u128.to_be_bytes()[..], UPDATE];
+    expect(&mut down, &numbered.concat()).await;
+    up.write_all(ANSWER_READ).await.unwrap();
+    assert_eq!(soon(pending).await, UpdateOutcome::Read);
 }
