@@ -1,0 +1,76 @@
+//! Real phones, the stock binary and three NATS servers, at Pelican's rates. After a steady period
+//! one server is killed. The exit code is 1 if any message was wrong, repeated or out of order, or
+//! if one was lost that dispatch promises not to lose.
+
+mod dispatcher;
+mod phones;
+mod processes;
+mod record;
+mod report;
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+
+use processes::Cluster;
+use record::Record;
+
+/// Long enough for the last update to be retried and answered.
+const SETTLE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Parser)]
+struct Args {
+    #[arg(long, default_value = "target/release/homing")]
+    homing: PathBuf,
+    #[arg(long, default_value_t = 20_000)]
+    phones: usize,
+    /// Each has one worker thread
+    #[arg(long, default_value_t = 8)]
+    backends: usize,
+    /// The length of the steady period, and of the one after the kill
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=200))]
+    seconds: u64,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let threads = args.phones.div_ceil(42_000);
+    let mut cluster = Cluster::start(&args.homing, args.backends, threads.div_ceil(2))?;
+    let record: &Record = Box::leak(Box::new(Record::new(args.phones)));
+    for first in 0..threads {
+        let crowd = phones::Crowd::new(&cluster, record, first, threads)?;
+        spawn(move || crowd.run());
+    }
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while record.welcomed.load(Relaxed) < args.phones {
+        ensure!(Instant::now() < deadline, "the phones did not all connect");
+        sleep(Duration::from_millis(100));
+    }
+    let dispatchers = threads.next_multiple_of(3);
+    for first in 0..dispatchers {
+        let mut servers = cluster.nats_urls.clone();
+        servers.rotate_left(first % 3);
+        spawn(move || dispatcher::run(servers, record, first, dispatchers));
+    }
+    sleep(Duration::from_secs(3));
+
+    let period = Duration::from_secs(args.seconds);
+    record.next_phase();
+    let before = cluster.usage()?;
+    sleep(period);
+    let after = cluster.usage()?;
+    // What is in flight at the kill belongs to the second period.
+    record.next_phase();
+    sleep(Duration::from_secs(1));
+    cluster.kill_one_nats_server()?;
+    sleep(period);
+    record.next_phase();
+    sleep(SETTLE);
+
+    report::usage(&args, &before, &after);
+    report::traffic(record)
+}

@@ -1,0 +1,145 @@
+//! Three NATS servers and a local fleet, and what they use.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use homing::rustls::pki_types::CertificateDer;
+use homing::rustls::pki_types::pem::PemObject;
+use homing_courier::TokenKey;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub struct Cluster {
+    pub nats_urls: Vec<String>,
+    nats: Vec<Child>,
+    _fleet: Child,
+    manifest: Value,
+    dir: TempDir,
+}
+
+/// CPU seconds so far, and resident megabytes.
+pub struct Usage {
+    pub at: Instant,
+    pub nats: Vec<(f64, f64)>,
+    pub backends: Vec<(f64, f64)>,
+    pub dispatch_threads_s: f64,
+}
+
+fn spawn(command: &mut Command) -> Result<Child> {
+    // SAFETY: prctl is async-signal-safe, and the closure touches no memory.
+    unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+    command
+        .spawn()
+        .with_context(|| format!("cannot run {command:?}"))
+}
+
+impl Cluster {
+    pub fn start(homing: &Path, backends: usize, balancers: usize) -> Result<Self> {
+        let listeners = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").expect("a port is free"));
+        let ports = listeners.map(|it| it.local_addr().expect("it is bound").port());
+        let urls = ports.map(|port| format!("nats://127.0.0.1:{port}"));
+        let (nats_urls, routes) = urls.split_at(3);
+        let nats = (0..3).map(|server| {
+            spawn(
+                Command::new("nats-server")
+                    .args([
+                        "-c",
+                        concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
+                    ])
+                    .args(["-a", "127.0.0.1", "-p", &ports[server].to_string()])
+                    .args(["--cluster_name", "bench", "--cluster", &routes[server]])
+                    .args(["--routes", &routes.join(",")])
+                    .stderr(Stdio::null()),
+            )
+        });
+        let nats = nats.collect::<Result<_>>()?;
+        std::thread::sleep(Duration::from_secs(1));
+
+        let dir = TempDir::new()?;
+        let mut fleet = spawn(
+            Command::new(homing)
+                .args(["up", "--threads=1", "--set=log.level=error", "--dir"])
+                .arg(dir.path())
+                .arg(format!("--backends={backends}"))
+                .arg(format!("--balancers={balancers}"))
+                .arg(format!("--nats={}", nats_urls.join(","))),
+        )?;
+        let manifest = dir.path().join("fleet.json");
+        while !manifest.exists() {
+            ensure!(fleet.try_wait()?.is_none(), "the fleet did not start");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(Self {
+            nats_urls: nats_urls.to_vec(),
+            nats,
+            _fleet: fleet,
+            manifest: serde_json::from_slice(&fs::read(manifest)?)?,
+            dir,
+        })
+    }
+
+    pub fn client_config(&self) -> Result<homing::quic::ClientConfig> {
+        let root = CertificateDer::from_pem_file(self.dir.path().join("ca.pem"))?;
+        let public = self.manifest["public"]
+            .as_str()
+            .context("no address")?
+            .parse()?;
+        Ok(homing::tls::client_config(
+            public,
+            "localhost",
+            [root],
+            homing_courier::ALPN,
+        )?)
+    }
+
+    pub fn token_key(&self) -> Result<TokenKey> {
+        let keys = TokenKey::parse_all(&fs::read(self.dir.path().join("token.key"))?);
+        Ok(keys.context("no token key")?.remove(0))
+    }
+
+    pub fn kill_one_nats_server(&mut self) -> Result<()> {
+        Ok(self.nats[0].kill()?)
+    }
+
+    pub fn usage(&self) -> Result<Usage> {
+        let nodes = self.manifest["nodes"]
+            .as_array()
+            .context("no nodes")?
+            .iter();
+        let backends = nodes.filter(|node| node["role"] == "backend");
+        let backends = Vec::from_iter(backends.map(|node| format!("/proc/{}", node["pid"])));
+        let mut dispatch_threads_s = 0.0;
+        for backend in &backends {
+            for thread in fs::read_dir(format!("{backend}/task"))? {
+                let thread = thread?.path();
+                if fs::read(thread.join("comm")).is_ok_and(|name| name == b"dispatch\n") {
+                    dispatch_threads_s += stat(thread)?.0;
+                }
+            }
+        }
+        let nats = self
+            .nats
+            .iter()
+            .map(|server| format!("/proc/{}", server.id()));
+        Ok(Usage {
+            at: Instant::now(),
+            nats: nats.map(stat).collect::<Result<_>>()?,
+            backends: backends.iter().map(stat).collect::<Result<_>>()?,
+            dispatch_threads_s,
+        })
+    }
+}
+
+/// The fields are those of proc_pid_stat(5), with ticks of 10 ms and pages of 4 KiB.
+fn stat(folder: impl AsRef<Path>) -> Result<(f64, f64)> {
+    let text = fs::read_to_string(folder.as_ref().join("stat"))?;
+    let fields = Vec::from_iter(text.rsplit(") ").next().unwrap_or_default().split(' '));
+    let field = |number: usize| fields[number - 3].parse::<f64>();
+    Ok(((field(14)? + field(15)?) / 100.0, field(24)? * 4096.0 / 1e6))
+}
