@@ -13,7 +13,6 @@ mod partition;
 mod peers;
 mod placement;
 mod retired;
-mod retiring;
 mod rotation;
 mod verdict;
 mod view;

@@ -12,7 +12,6 @@ use homing_route::tunnel::HEADER_LEN;
 use rand::rngs::SmallRng;
 
 use super::depot::Depot;
-use super::drops::Drops;
 use super::machine::{Arrival, Installation, Machine, PUBLIC, address, is_message, node_at};
 use super::network::Network;
 use super::process::{Output, Process, carry_out};
@@ -45,7 +44,6 @@ pub(super) struct Fleet {
     pub effects: Vec<Effect>,
     pub traffic: Traffic,
     pub network: Network,
-    pub drops: Drops,
     pub depot: Depot,
     installed: Installation,
     random: SmallRng,
@@ -68,7 +66,6 @@ impl Fleet {
             effects: Vec::new(),
             traffic: Traffic::default(),
             network: Network::new(installed.fleet.links),
-            drops: Drops::default(),
             depot: Depot::default(),
             installed,
             random,
@@ -198,9 +195,7 @@ impl Fleet {
                     .phone_packet(now, client, PUBLIC, 0, &mut buffer);
                 // Until the router fails over, it may send to one that has not said that it is ready.
                 let started = balancer.control.state() != State::Starting;
-                let dropped = matches!(action, Action::Drop(_));
-                let packet = dropped.then(|| buffer[HEADER_LEN..].to_vec());
-                decision = id.filter(|_| started).map(|id| (id, action, packet));
+                decision = id.filter(|_| started).map(|id| (id, action));
                 outputs.extend(carry_out(action, buffer));
             }
             (Some(Arrival::FromNode(from, datagram)), _) => {
@@ -218,8 +213,8 @@ impl Fleet {
             machine.wake = wake;
             self.wakes.push(Reverse((wake, node)));
         }
-        if let Some((id, action, dropped)) = decision {
-            self.judge_routing(node, &id, action, dropped);
+        if let Some((id, action)) = decision {
+            self.judge_routing(node, &id, action);
         }
         outputs
             .into_iter()
@@ -242,17 +237,6 @@ impl Fleet {
             Output::Stored(contents) => machine.disk = Some(contents),
             Output::Photo(photo) => _ = self.depot.entry(photo.key).or_insert(photo.len),
             Output::Logged(event) => self.effects.push(Effect::Logged(node, event)),
-            Output::Retried(action, buffer) => {
-                if let (Action::ToFleet { .. }, Some(id)) =
-                    (action, short_header_id(&buffer[HEADER_LEN..]))
-                {
-                    self.drops.redeem(self.clock, node, &buffer[HEADER_LEN..]);
-                    self.judge_routing(node, &id, action, None);
-                }
-                if let Some(output) = carry_out(action, buffer) {
-                    self.emit(node, output);
-                }
-            }
             Output::ToPhone(..) | Output::Saw(_) => {}
         }
     }
@@ -294,13 +278,7 @@ impl Fleet {
     }
 
     /// P4, exactly: the owner of an ID is the running worker that minted it, under a key still in use.
-    fn judge_routing(
-        &mut self,
-        balancer: Node,
-        id: &[u8; SERVER_ID_LEN],
-        action: Action,
-        dropped: Option<Vec<u8>>,
-    ) {
+    fn judge_routing(&mut self, balancer: Node, id: &[u8; SERVER_ID_LEN], action: Action) {
         let owns = |machine: &Machine| match &machine.process {
             Some(Process::Backend(backend)) => {
                 let listener = backend.worker.listener();
@@ -325,10 +303,7 @@ impl Fleet {
             self.effects.push(Effect::Routed(Ok(())));
         } else if let Some(owner) = self.backends.iter().find(|machine| owns(machine)) {
             let fault = format!("{balancer} decided {action:?} for an ID of {}", owner.node);
-            match dropped {
-                Some(packet) => self.drops.note(self.clock, balancer, packet, fault),
-                None => self.effects.push(Effect::Routed(Err(fault))),
-            }
+            self.effects.push(Effect::Routed(Err(fault)));
         }
     }
 

@@ -1,7 +1,6 @@
 //! The production cores on a virtual clock in one thread, replayable from a seed.
 
 mod depot;
-mod drops;
 mod fleet;
 mod machine;
 mod network;

@@ -22,8 +22,6 @@ pub(super) enum Output {
     /// A photo was written to the fleet's store.
     Photo(Photo),
     Logged(Event),
-    /// A balancer decided again on a packet that it had dropped. This is the packet as it leaves.
-    Retried(Action, Vec<u8>),
 }
 
 pub(super) enum Process {
@@ -124,12 +122,6 @@ impl BalancerProcess {
         }
         if !Arc::ptr_eq(control.view(), forwarder.view()) {
             forwarder.set_view(control.view().clone());
-            while let Some(reset) = forwarder.poll_late_reset(now) {
-                out.push(Output::ToPhone(reset.client, reset.bytes.into()));
-            }
-            forwarder.retry_held(now, |action, buffer| {
-                out.push(Output::Retried(action, buffer.to_vec()))
-            });
         }
         while let Some((to, datagram)) = control.poll_transmit() {
             out.push(Output::ToNode(to, datagram));

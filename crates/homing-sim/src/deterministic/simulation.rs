@@ -162,7 +162,6 @@ impl Simulation {
     pub fn run(mut self) -> anyhow::Result<(Results, FleetResults)> {
         self.run_until(Duration::MAX)?;
         let (now, notes) = (self.now(), self.describe_fleet());
-        self.judge_drops(Duration::MAX);
         let receipts = self.world.receipts();
         let mut results = self.world.finish(now);
         for receipt in receipts {
@@ -213,7 +212,6 @@ impl Simulation {
             });
         }
         self.fleet.advance();
-        self.judge_drops(self.fleet.clock);
         self.operator
             .watch(now, &mut self.fleet, self.world.judge());
         for effect in std::mem::take(&mut self.fleet.effects) {
@@ -227,13 +225,6 @@ impl Simulation {
                 }
                 Effect::Logged(node, event) => self.note(now, format_args!("{node}: {event}")),
             }
-        }
-    }
-
-    fn judge_drops(&mut self, clock: Duration) {
-        let now = self.now();
-        for fault in self.fleet.drops.overdue(clock) {
-            self.world.judge().check(Promise::P4, now, false, || fault);
         }
     }
 
