@@ -42,6 +42,7 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="b",reason="tunnel_queue_full"}', values: 0+9000x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="wrong_mac"}', values: 0+1x1700}
       - {series: 'homing_load{instance="b"}', values: 1x1700}
+      - {series: 'homing_dropped_packets_total{instance="b",reason="retired_secret"}', values: 0+1x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 1x1700}
@@ -59,6 +60,7 @@ tests:
           - {labels: '{alertname="HomingHandoversSlow"}', value: 1}
           - {labels: '{alertname="HomingKernelDrops"}', value: 1}
           - {labels: '{alertname="HomingWrongSecret"}', value: 1}
+          - {labels: '{alertname="HomingRetiredSecret"}', value: 1}
           - {labels: '{alertname="HomingEpochBehind"}', value: 1}
           - {labels: '{alertname="HomingRotationOverdue"}', value: 1}
           - {labels: '{alertname="HomingSecretChangeUnfinished"}', value: 1}

@@ -61,6 +61,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} gets tunnel packets that it cannot authenticate"}
 
+      - alert: HomingRetiredSecret
+        expr: rate(homing_dropped_packets_total{reason="retired_secret"}[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} hears from a node that holds only a retired fleet secret"}
+
       - alert: HomingEpochBehind
         expr: homing_key_epoch < scalar(max(homing_key_epoch))
         for: 5m

@@ -245,7 +245,7 @@ impl Drop for Balancer {
 
 /// The addresses that a socket on `listen` can send from.
 fn public_addresses(listen: SocketAddr) -> io::Result<Vec<SocketAddr>> {
-    let ips = homing_xdp::public_ips(listen.ip())?;
+    let ips = homing_host::public_ips(listen.ip())?;
     Ok(ips
         .into_iter()
         .map(|ip| (ip.to_canonical(), listen.port()).into())

@@ -467,3 +467,36 @@ fn where_it_cannot_run_the_error_says_why() {
     drop(other);
     network.start(Some("arm")).unwrap();
 }
+
+/// A receiver merges only datagrams that have a checksum, and drops those whose checksum is wrong.
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn tunnel_packets_have_a_checksum_whether_or_not_the_phones_was_finished() {
+    use rustix::net::{AddressFamily, RecvFlags, SocketType, ipproto, recv, socket};
+    for offload in ["on", "off"] {
+        let network = Network::new("10.1.0.");
+        network
+            .outside
+            .shell(&format!("ethtool -K wire tx {offload}"));
+        let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(8));
+        let keys = support::keys(support::secrets(), network.range);
+        let (worker, open_tap) = (&rig.workers[0], || {
+            socket(AddressFamily::INET, SocketType::RAW, Some(ipproto::UDP)).unwrap()
+        });
+        let id = mint(&keys, 0, worker.owner, 1);
+        let before = rig.counter("xdp_to_backend_packets");
+        for len in 200..400 {
+            let (header, sent) = (random_header(&mut rng), packet(&id, len, &mut rng));
+            let tap = network.outside.enter(open_tap);
+            rig.send_from_phone(&header, &sent);
+            assert!(worker.next_packet().ends_with(&sent));
+            let mut seen = [0; 2048];
+            while !{
+                let (len, _) = recv(&tap, &mut seen[..], RecvFlags::DONTWAIT).unwrap();
+                seen[..len].ends_with(&sent)
+            } {}
+            assert_ne!(seen[26..28], [0, 0]);
+        }
+        assert!(rig.counter("xdp_to_backend_packets") > before + 100);
+    }
+}

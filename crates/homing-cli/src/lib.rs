@@ -53,7 +53,7 @@ enum Command {
     Backend(node::backend::BackendArgs),
     /// Carry a local TCP port over one roaming session
     Connect(connect::ConnectArgs),
-    /// Show each node's state, load and key epoch
+    /// Show each node's state, load and key epoch. Exits with 1 if a balancer is missing.
     Status(operator::status::StatusArgs),
     /// Rotate the ID key, or replace the fleet secret
     Keys(operator::keys::KeysArgs),
@@ -80,7 +80,7 @@ fn run_command() -> ExitCode {
         Command::Balancer(args) => block_on(node::balancer::run(args)),
         Command::Backend(args) => block_on(node::backend::run(args)),
         Command::Connect(args) => block_on(connect::run(args)),
-        Command::Status(args) => block_on(operator::status::run(args)).and_then(print),
+        Command::Status(args) => block_on(operator::status::run(args)),
         Command::Keys(args) => block_on(operator::keys::run(args)).and_then(print),
         Command::Drain(args) => block_on(operator::drain::run(args)).and_then(print),
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),

@@ -39,6 +39,14 @@ pub const MAX_DATAGRAM: usize = homing_route::tunnel::HEADER_LEN + homing_quic::
 pub enum AddressError {
     #[error("{0} is not an address that other nodes can send to: name one IP address and port")]
     Unspecified(std::net::SocketAddr),
-    #[error("the worker's address {0} is outside the backend range ({1})")]
+    #[error("the worker's address {0} is outside the backend range ({1}){hint}", hint = wide_hint(.1))]
     OutOfRange(std::net::SocketAddr, BackendRange),
+}
+
+fn wide_hint(range: &BackendRange) -> &'static str {
+    if range.network().is_ipv6() && range.prefix_len() < 96 {
+        "; in so wide a network, only the 16 bits after the prefix and the last 16 may differ"
+    } else {
+        ""
+    }
 }

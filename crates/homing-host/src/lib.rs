@@ -1,9 +1,11 @@
 //! What every node asks of its machine. All of it may block, so keep it off the packet threads.
 
+mod addresses;
 mod file;
 mod memory;
 mod seeds;
 
+pub use addresses::public_ips;
 pub use file::{read_state, replace_file, write_state};
 pub use memory::{advise_huge_pages, return_free_memory};
 pub use seeds::{LookupError, SeedNames};

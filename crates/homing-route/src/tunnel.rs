@@ -33,12 +33,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 4] = [
-        Self::ToBackend,
-        Self::ToPhone,
-        Self::Relayed,
-        Self::Control,
-    ];
+    pub const ALL: [Self; 4] = [Self::ToBackend, Self::ToPhone, Self::Relayed, Self::Control];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

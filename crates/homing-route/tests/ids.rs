@@ -133,10 +133,29 @@ fn an_ipv6_fleet_completes_its_prefix() {
 }
 
 #[test]
+fn a_wide_ipv6_network_holds_numbered_subnets_of_numbered_hosts() {
+    let network: std::net::Ipv6Addr = "fd00:1234:5678:9abc:def0:1234::".parse().unwrap();
+    for prefix_len in 32..=96u8 {
+        let range = BackendRange::new(network.into(), prefix_len, 5000..=5255).unwrap();
+        assert_eq!((range.prefix_len(), range.size()), (prefix_len, 1 << 40));
+        let prefix = network.to_bits() & u128::MAX << (128 - prefix_len);
+        let at = |bits: u128| SocketAddr::from((bits.to_be_bytes(), 5001));
+        let worker = prefix | 0xabcd << (112 - prefix_len) | 0x8001;
+        let short = SocketAddrV4::new(Ipv4Addr::from_bits(0xabcd_8001), 5001);
+        assert_eq!(range.compress(at(worker)), Some(short));
+        assert_eq!(range.expand(short), at(worker));
+        for bit in 0..128 {
+            let in_id = bit < 16 || (112 - prefix_len..128 - prefix_len).contains(&bit);
+            assert_eq!(range.compress(at(worker ^ 1 << bit)).is_some(), in_id);
+        }
+    }
+}
+
+#[test]
 fn impossible_ranges_are_refused() {
     let new = |network: &str, len, ports| BackendRange::new(network.parse().unwrap(), len, ports);
     assert_eq!(new("10.0.0.0", 33, 1..=2), Err(RangeError::PrefixLength));
-    assert_eq!(new("fd00::", 64, 1..=2), Err(RangeError::PrefixLength));
+    assert_eq!(new("fd00::", 31, 1..=2), Err(RangeError::PrefixLength));
     assert_eq!(new("10.0.0.0", 8, 0..=2), Err(RangeError::Ports));
 }
 

@@ -19,7 +19,7 @@ pub enum Cause {
     NotBuilt,
     #[error("there is no such interface")]
     NoInterface,
-    #[error("the kernel looks up routes only where it forwards; run `sysctl -w {0}=1`")]
+    #[error("the kernel looks up routes only where it forwards; run `sysctl -w {0}`")]
     NotForwarding(String),
     #[error("the process needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON")]
     NotPermitted,

@@ -4,10 +4,11 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::{fs, io};
 
+use homing_host::public_ips;
 use rustix::thread::{CapabilitySet, capabilities};
 use rustix::time::{ClockId, clock_getres};
 
-use crate::{Cause, public_ips};
+use crate::Cause;
 
 /// Without `CAP_PERFMON` the kernel would blame the program's pointer arithmetic.
 pub(crate) fn check_privileges() -> Result<(), Cause> {
@@ -44,7 +45,13 @@ pub(crate) fn check_interface(
         let family = if ip.is_ipv4() { "ipv4" } else { "ipv6" };
         let setting = format!("net/{family}/conf/{interface}/forwarding");
         match fs::read_to_string(Path::new("/proc/sys").join(&setting)) {
-            Ok(value) if value.trim() == "0" => return Err(Cause::NotForwarding(setting)),
+            Ok(value) if value.trim() == "0" => {
+                // Forwarding would otherwise delete a default route that came from a router's
+                // advertisements.
+                let keep_route = format!("net/ipv6/conf/{interface}/accept_ra=2 ");
+                let first = if ip.is_ipv4() { "" } else { &keep_route };
+                return Err(Cause::NotForwarding(format!("{first}{setting}=1")));
+            }
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(Cause::NoInterface);

@@ -3,7 +3,6 @@
 //! The program is in `kernel/`. Only `./build` compiles it in, so that an ordinary build needs
 //! nothing but stable Rust. `docs/xdp.md` is the manual.
 
-mod addresses;
 mod ciphers;
 mod error;
 mod host;
@@ -17,9 +16,9 @@ use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray, Queue};
 use aya::programs::XdpMode;
 use aya::{Ebpf, Pod};
 use homing_fleet::View;
+use homing_host::public_ips;
 use homing_route::{ATTEMPTS, Endpoint, LABELS};
 
-pub use crate::addresses::public_ips;
 use crate::ciphers::{Ciphers, ID_KEYS};
 pub use crate::error::{Cause, Error};
 pub use crate::layout::Counters;

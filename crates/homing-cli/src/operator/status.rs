@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use anyhow::Result;
-use homing_fleet::admin::NodeStatus;
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use homing_fleet::admin::{NodeStatus, Request};
 use homing_fleet::{Role, State};
 use serde::Serialize;
 
-use super::link::Link;
+use super::NotYet;
+use super::link::{Link, ask};
 use crate::config::ConfigArgs;
 use crate::node;
+
+/// The state of a balancer that should be running and is not heard.
+const MISSING: &str = "missing";
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -44,20 +49,58 @@ struct Process {
     silent_ms: u32,
 }
 
-pub async fn run(args: StatusArgs) -> Result<String> {
-    let link = Link::open(&args.config.load()?).await?;
-    let nodes = processes(&link.nodes().await?);
+/// Fails, after printing, if a balancer is missing.
+pub async fn run(args: StatusArgs) -> Result<()> {
+    let config = args.config.load()?;
+    let link = Link::open(&config).await?;
+    let mut nodes = processes(&link.nodes().await?);
+    nodes.extend(absent_seeds(&link, config.seeds().await?, &nodes).await);
+    nodes.sort_by_key(|process| (process.role, process.address));
     let status = FleetStatus {
         seen_by: link.balancer.address,
         epoch: link.balancer.report.epoch,
         sessions: nodes.iter().map(|node| node.sessions).sum(),
         nodes,
     };
-    Ok(if args.json {
+    crate::print(if args.json {
         serde_json::to_string_pretty(&status)?
     } else {
         status.table()
-    })
+    })?;
+    let missing = status.nodes.iter().filter(|node| node.state == MISSING);
+    let missing: Vec<_> = missing.map(|node| node.address.to_string()).collect();
+    ensure!(
+        missing.is_empty(),
+        NotYet(format!("missing balancers: {}", missing.join(", ")))
+    );
+    Ok(())
+}
+
+/// The balancers of `fleet.balancers` that the fleet does not know, and that do not answer.
+async fn absent_seeds(link: &Link, mut seeds: Vec<SocketAddr>, known: &[Process]) -> Vec<Process> {
+    // A name may have addresses of both families, and a fleet uses one.
+    seeds.retain(|seed| {
+        seed.is_ipv4() == link.balancer.address.is_ipv4()
+            && known.iter().all(|node| node.address != *seed)
+    });
+    let answers = join_all(
+        seeds
+            .iter()
+            .map(|&it| ask(&link.secrets, it, Request::Status)),
+    )
+    .await;
+    let absent = seeds.into_iter().zip(answers).filter(|it| it.1.is_err());
+    let process = |(address, _)| Process {
+        role: node::Role::Balancer,
+        address,
+        state: MISSING,
+        sessions: 0,
+        workers: 0,
+        epoch: 0,
+        secret: "-".into(),
+        silent_ms: 0,
+    };
+    absent.map(process).collect()
 }
 
 fn processes(nodes: &[NodeStatus]) -> Vec<Process> {
@@ -72,12 +115,10 @@ fn processes(nodes: &[NodeStatus]) -> Vec<Process> {
             .or_default()
             .push(node);
     }
-    let mut processes: Vec<_> = groups
+    groups
         .iter()
         .map(|((role, ..), parts)| Process::new(*role, parts))
-        .collect();
-    processes.sort_by_key(|process| (process.role, process.address));
-    processes
+        .collect()
 }
 
 impl Process {
@@ -96,7 +137,11 @@ impl Process {
         Self {
             role,
             address: first.address,
-            state: if silent { "silent" } else { state.name() },
+            state: match role {
+                _ if !silent => state.name(),
+                node::Role::Balancer => MISSING,
+                node::Role::Backend => "silent",
+            },
             sessions: reports().map(|report| u64::from(report.sessions)).sum(),
             workers: match first.report.role {
                 Role::Balancer { workers } => workers,

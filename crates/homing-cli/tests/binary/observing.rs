@@ -47,6 +47,61 @@ async fn status_and_a_decoded_id_agree_on_a_sessions_owner() {
 }
 
 #[tokio::test]
+async fn a_killed_balancer_is_shown_as_missing_and_named_in_the_log() {
+    let mut fleet = Fleet::echoing(&["--balancers", "2", "--backends", "1"]).await;
+    let lost = fleet.nodes(Role::Balancer).remove(1);
+    let address = lost.option("--tunnel");
+    until("both balancers", async || {
+        let status = fleet.homing(&["status"]).await;
+        status.status.success() && String::from_utf8_lossy(&status.stdout).contains(address)
+    })
+    .await;
+    fleet.kill(&lost).await;
+    let line = format!("balancer {address} is missing");
+    until("the log line", async || fleet.log().contains(&line)).await;
+    let output = fleet.homing(&["status", "--json"]).await;
+    assert_eq!(output.status.code(), Some(1));
+    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut nodes = status["nodes"].as_array().unwrap().iter();
+    assert!(nodes.any(|node| node["address"] == address && node["state"] == "missing"));
+
+    fleet.start_again(&lost).await;
+    until("a clean status", async || {
+        fleet.homing(&["status"]).await.status.success()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_balancer_with_a_retired_secret_takes_no_traffic_and_is_counted() {
+    let mut fleet = Fleet::echoing(&["--balancers", "2", "--backends", "1"]).await;
+    let [present, mut stale] = fleet.nodes(Role::Balancer).try_into().ok().unwrap();
+    let old = fleet.dir().join("old.secret");
+    fs::copy(fleet.dir().join("fleet.secret"), &old).unwrap();
+    for step in ["new-secret", "retire-secret"] {
+        until(step, async || {
+            fleet.homing(&["keys", step]).await.status.success()
+        })
+        .await;
+        fleet.reload("reloaded").await;
+    }
+    fleet.kill(&stale).await;
+    stale
+        .argv
+        .push(format!("--set=fleet.secret={}", old.display()));
+    fleet.spawn(&stale);
+    for line in [
+        "the fleet has retired secret",
+        "holds only the retired fleet secret",
+    ] {
+        until(line, async || fleet.log().contains(line)).await;
+    }
+    let counter = "homing_dropped_packets_total{reason=\"retired_secret\"";
+    assert!(present.metric(counter).await > 0.0);
+    assert!(present.is_ready().await && !stale.is_ready().await);
+}
+
+#[tokio::test]
 async fn metrics_count_sessions_handovers_and_drops() {
     let fleet = Fleet::echoing(ONE_OF_EACH).await;
     let [balancer, backend] = &fleet.manifest.nodes[..] else {

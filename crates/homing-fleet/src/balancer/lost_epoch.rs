@@ -19,9 +19,11 @@ const WIDEST_RANGE: u64 = 1 << 32;
 
 /// How many searches a balancer may make after it starts.
 pub(super) fn searches_allowed(range: &BackendRange) -> u8 {
-    let bits = if range.network().is_ipv6() { 128 } else { 32 };
-    let workers = (range.ports().len() as u64) << (bits - range.prefix_len());
-    if workers <= WIDEST_RANGE { SEARCHES } else { 0 }
+    if range.size() <= WIDEST_RANGE {
+        SEARCHES
+    } else {
+        0
+    }
 }
 
 impl Balancer {

@@ -35,6 +35,20 @@ impl Datagram {
         self.headers_len() - ETHERNET_LEN + self.len
     }
 
+    /// The 0xffff in a mapped address is a zero to this sum, so it serves both families.
+    #[inline(always)]
+    fn pseudo_header_sum(&self) -> u64 {
+        let (from, to) = (self.from.ip, self.to.ip);
+        let numbers = u64::from(UDP) + (UDP_LEN + self.len) as u64;
+        halves(from[0]) + halves(from[1]) + halves(to[0]) + halves(to[1]) + (numbers << 8)
+    }
+
+    /// Of the UDP header, without its checksum.
+    #[inline(always)]
+    fn header_sum(&self) -> u64 {
+        ((UDP_LEN + self.len) as u64 + u64::from(self.from.port) + u64::from(self.to.port)) << 8
+    }
+
     #[inline(always)]
     fn headers_len(&self) -> usize {
         if self.to.v4().is_some() {
@@ -131,10 +145,10 @@ impl Frame {
     }
 
     /// Replaces everything before `keep_from` with the headers of `datagram`, followed by
-    /// `inserted` bytes for `fill` to write. `None` means that the frame is untouched, and
+    /// `inserted` bytes for `fill` to write. That gives the new payload's sum, if it knows it. `None` means that the frame is untouched, and
     /// `Some(false)` that it is spoilt.
     ///
-    /// IPv4 may go without a UDP checksum, unless `always_checksum`.
+    /// Even IPv4 gets a UDP checksum, since a receiver merges no datagrams that lack one.
     #[inline(always)]
     pub fn replace_headers(
         &self,
@@ -142,8 +156,7 @@ impl Frame {
         inserted: usize,
         datagram: &Datagram,
         link: &Link,
-        always_checksum: bool,
-        fill: impl FnOnce(usize) -> Option<()>,
+        fill: impl FnOnce(usize) -> Option<Option<u64>>,
     ) -> Option<bool> {
         let payload_at = datagram.headers_len();
         let shift = keep_from as i32 - (payload_at + inserted) as i32;
@@ -151,15 +164,26 @@ impl Frame {
         if unsafe { bpf_xdp_adjust_head(self.context(), shift) } != 0 {
             return None;
         }
-        let written = fill(payload_at).and_then(|()| self.write_headers(datagram, link));
-        if payload_at == V4_HEADERS_LEN && !always_checksum {
-            return Some(written.is_some());
-        }
-        Some(
-            written
-                .and_then(|()| self.write_checksum(datagram, payload_at))
-                .is_some(),
-        )
+        let written = fill(payload_at).and_then(|sum| {
+            self.write_headers(datagram, link)?;
+            let sum = sum.unwrap_or_else(|| sum_to_end(self.context(), payload_at));
+            let sum = fold(datagram.pseudo_header_sum() + datagram.header_sum() + sum);
+            *self.bytes(payload_at - 2)? = if sum == 0xffff { sum } else { !sum }.to_le_bytes();
+            Some(())
+        });
+        Some(written.is_some())
+    }
+
+    /// The sum of an incoming datagram's payload, worked out from its checksum without reading it.
+    ///
+    /// IPv4 may come with no checksum. A frame from a virtual device may never have been given one
+    /// either, and then holds the sum of its pseudo-header.
+    #[inline(always)]
+    pub fn payload_sum(&self, datagram: &Datagram, payload_at: usize) -> Option<u64> {
+        let checksum = u16::from_le_bytes(*self.bytes(payload_at - 2)?);
+        let pseudo_header = datagram.pseudo_header_sum();
+        let rest = fold(pseudo_header + datagram.header_sum() + u64::from(checksum));
+        (checksum != 0 && checksum != fold(pseudo_header)).then_some(u64::from(!rest))
     }
 
     #[inline(always)]
@@ -211,22 +235,6 @@ impl Frame {
         }
         Some(())
     }
-
-    /// Sums the whole payload. Adjusting the old checksum would be cheaper, but a frame from a
-    /// virtual device may never have been given one.
-    #[inline(always)]
-    fn write_checksum(&self, datagram: &Datagram, payload_at: usize) -> Option<()> {
-        let Datagram { from, to, len, .. } = *datagram;
-        // The 0xffff in a mapped address is a zero to this sum, so one pseudo-header serves both families.
-        let addresses =
-            halves(from.ip[0]) + halves(from.ip[1]) + halves(to.ip[0]) + halves(to.ip[1]);
-        let numbers =
-            u64::from(UDP) + 2 * (UDP_LEN + len) as u64 + u64::from(from.port) + u64::from(to.port);
-        let field = self.bytes::<2>(payload_at - 2)?;
-        let sum = fold(addresses + (numbers << 8) + sum_to_end(self.context(), payload_at));
-        *field = if sum == 0xffff { sum } else { !sum }.to_le_bytes();
-        Some(())
-    }
 }
 
 /// Whether the kernel would take this for a phone's address. It drops loopback, multicast and the
@@ -237,6 +245,19 @@ pub fn is_ordinary_source(source: &Endpoint) -> bool {
         Some(ip) => !matches!(ip as u8, 0 | 127 | 224..),
         None => (source.ip[0] as u8) < 0xfe,
     }
+}
+
+/// `bytes` has an even length.
+#[inline(always)]
+pub fn sum_words(bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks();
+    let words = words
+        .iter()
+        .map(|word| u64::from(u32::from_le_bytes(*word)));
+    words.sum::<u64>()
+        + rest
+            .first_chunk()
+            .map_or(0, |it| u16::from_le_bytes(*it).into())
 }
 
 #[inline(always)]
@@ -253,24 +274,16 @@ fn sum_to_end(context: *mut xdp_md, from: usize) -> u64 {
         }
         fits
     };
-    let words: fn(&[u8]) -> u64 = |bytes| {
-        bytes
-            .as_chunks()
-            .0
-            .iter()
-            .map(|word| u64::from(u32::from_le_bytes(*word)))
-            .sum()
-    };
     for _ in 0..=MAX_PAYLOAD_LEN / 64 {
-        if !take(64, words) {
+        if !take(64, sum_words) {
             break;
         }
     }
-    take(32, words);
-    take(16, words);
-    take(8, words);
-    take(4, words);
-    take(2, |bytes| u16::from_le_bytes([bytes[0], bytes[1]]).into());
+    take(32, sum_words);
+    take(16, sum_words);
+    take(8, sum_words);
+    take(4, sum_words);
+    take(2, sum_words);
     take(1, |bytes| bytes[0].into());
     sum
 }

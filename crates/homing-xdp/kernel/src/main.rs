@@ -113,9 +113,11 @@ fn to_backend(
         counters.no_next_hop += 1;
         return Some(XDP_PASS);
     };
-    let sent = frame.replace_headers(payload_at, HEADER_LEN, &tunnelled, &link, false, |at| {
-        header.write(mac, frame.bytes(at)?);
-        Some(())
+    let packet_sum = frame.payload_sum(from_phone, payload_at);
+    let sent = frame.replace_headers(payload_at, HEADER_LEN, &tunnelled, &link, |at| {
+        let bytes = frame.bytes(at)?;
+        header.write(mac, bytes);
+        Some(packet_sum.map(|sum| sum + frame::sum_words(bytes)))
     })?;
     counters.to_backend_packets += 1;
     counters.to_backend_bytes += tunnelled.len as u64;
@@ -155,8 +157,7 @@ fn to_phone(
         counters.no_next_hop += 1;
         return Some(XDP_PASS);
     };
-    let sent =
-        frame.replace_headers(header_at + HEADER_LEN, 0, &reply, &link, true, |_| Some(()))?;
+    let sent = frame.replace_headers(header_at + HEADER_LEN, 0, &reply, &link, |_| Some(None))?;
     counters.to_phone_packets += 1;
     counters.to_phone_bytes += len as u64;
     Some(if sent { XDP_TX } else { XDP_DROP })
