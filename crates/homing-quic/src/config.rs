@@ -48,7 +48,7 @@ impl Default for TransportConfig {
             send_buffer: 64 << 10,
             max_bidi_streams: 100,
             max_uni_streams: 16,
-            id_pool: 24,
+            id_pool: 28,
             max_datagram: 1400,
             move_copies: 2,
             extensions: true,

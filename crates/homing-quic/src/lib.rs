@@ -41,7 +41,7 @@ pub use event::*;
 pub use id::*;
 #[cfg(feature = "server")]
 pub use listener::*;
-pub use paths::{LATE_RESET_LEN, Path, SMALL_DATAGRAM, path_of};
+pub use paths::{Path, path_of};
 pub use streams::{Dir, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};

@@ -2,11 +2,10 @@
 
 use crate::recovery::{SentLog, SentPacket};
 use crate::time::micros;
-use crate::{SMALL_DATAGRAM, Time, TransportConfig};
+use crate::{Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
-/// If a client has sent no bare one between these two times after an unacknowledged one, it sends
-/// one. A probe does not count: balancers keep only small packets for a verdict that comes later.
+/// If a client has sent none between these two times after an unacknowledged one, it sends one.
 const RESET_WINDOW: (u64, u64) = (650_000, 900_000);
 /// A silence longer than this is an outage, and is left to the probe timeouts.
 pub(super) const OUTAGE: u64 = 2_000_000;
@@ -19,8 +18,8 @@ pub(super) struct Idle {
     sent_since_receive: bool,
     is_client: bool,
     last_sent: Time,
-    /// When it last sent a packet that asks for no answer.
-    last_bare: Time,
+    /// When it last sent from any other port than the active one.
+    pub last_probe: Time,
     /// When a download that has stopped short is asked after.
     stall_check: Time,
 }
@@ -41,7 +40,7 @@ impl Idle {
             sent_since_receive: false,
             is_client,
             last_sent: now,
-            last_bare: now,
+            last_probe: now,
             stall_check: Time::NEVER,
         }
     }
@@ -78,8 +77,6 @@ impl Idle {
         self.last_sent = now;
         if eliciting {
             self.stall_check = Time::NEVER;
-        } else {
-            self.last_bare = now;
         }
         if eliciting && !std::mem::replace(&mut self.sent_since_receive, true) {
             self.since = now;
@@ -104,14 +101,11 @@ impl Idle {
         if !self.is_client {
             return Time::NEVER;
         }
-        let followed_up = |packet: &SentPacket| packet.time.after(RESET_WINDOW.0) <= self.last_bare;
-        // In an outage only the last probe counts, and only if no balancer would have kept it.
-        let unkept =
-            |last: &&SentPacket| usize::from(last.size) > SMALL_DATAGRAM && !followed_up(last);
+        let followed_up = |packet: &SentPacket| {
+            packet.time.after(RESET_WINDOW.0) <= self.last_sent.max(self.last_probe)
+        };
         log.packets
             .get(log.packets.partition_point(followed_up))
-            .filter(|packet| packet.time <= self.since.after(OUTAGE))
-            .or(log.packets.last().filter(unkept))
             .map_or(Time::NEVER, |packet| packet.time.after(RESET_WINDOW.1))
     }
 }

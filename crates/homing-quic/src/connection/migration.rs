@@ -6,7 +6,7 @@ use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::Fate;
 use crate::time::micros;
-use crate::{CloseReason, Load, Path, Space, Time};
+use crate::{CloseReason, Path, Space, Time};
 
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
@@ -56,7 +56,7 @@ impl Connection {
         now: Time,
         call: impl FnOnce(&mut Paths, &mut Context<'_>) -> T,
     ) -> T {
-        let crowded = self.fleet_load(now) == Load::Full;
+        let crowded = self.is_crowded(now);
         let mut context = Context {
             now,
             key: self.key,
@@ -85,7 +85,6 @@ impl Connection {
                 .on_new_path(change.rtt.map(micros), self.paths.is_server());
         } else if let Some(rtt) = change.rtt {
             self.recovery.on_path_timed(micros(rtt));
-            self.gate.cancel_last_chances();
         }
         if change.switched || change.challenged {
             // A server moves only on a non-probing packet.

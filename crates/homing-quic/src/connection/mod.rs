@@ -13,6 +13,7 @@ mod long_packets;
 mod migration;
 mod packet_writer;
 mod receive;
+mod repeats;
 mod silence;
 #[cfg(feature = "server")]
 mod streak;

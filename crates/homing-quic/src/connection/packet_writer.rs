@@ -200,6 +200,8 @@ impl Connection {
             if on_active {
                 log.newest = Some((number, now));
                 self.idle.on_sent(now, contents.tracked);
+            } else {
+                self.idle.last_probe = now;
             }
             if contents.tracked {
                 let (size, frames) = (packet.len() as u16, contents.frames);

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
-use crate::paths::{Arrival, ClientPaths, ProbeData, Repeat, less_late_reset};
+use crate::paths::{Arrival, ClientPaths, ProbeData, Repeat};
 use crate::protection::Opened;
 use crate::recovery::{Fate, Novelty, SentFrame, Settled};
-use crate::wire::header::{Header, LONG_FORM, MIN_DATAGRAM};
+use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
     CloseReason, Direction, DropReason, Ecn, ErrorCode, Plaintext, ResetToken, Route, Space, Time,
     TransportError,
@@ -75,11 +75,7 @@ impl Connection {
         id: u64,
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
-        let credited = match datagram.first() {
-            Some(first) if first & LONG_FORM == 0 => less_late_reset(datagram.len()),
-            _ => datagram.len(),
-        };
-        if !self.paths.admit(route, credited, self.confirmed) {
+        if !self.paths.admit(route, datagram.len(), self.confirmed) {
             return Err(DropReason::WrongPath);
         }
         let envelope = Envelope {
@@ -212,6 +208,9 @@ impl Connection {
 
     #[inline]
     pub(super) fn on_arrival(&mut self, now: Time, arrival: &Arrival) {
+        if let Some(data) = arrival.challenges.iter().last() {
+            self.read_load_in_challenge(now, data);
+        }
         let change = self.with_paths(now, |paths, context| paths.on_arrival(arrival, context));
         self.apply(now, change);
     }
@@ -284,6 +283,7 @@ impl Connection {
                     self.with_client_paths(now, |paths, context| paths.on_progress(local, context));
                 }
                 if space == Space::Data {
+                    self.settle_copies(&ack);
                     self.on_receipt(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
                 }
             }

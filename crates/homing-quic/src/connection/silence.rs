@@ -1,9 +1,9 @@
 //! What a client's session tells its dialer about silence, and what the dialer may ask of it.
 
 use super::Connection;
-use crate::paths::ClientPaths;
+use crate::paths::{ClientPaths, FLEET_IS_FULL};
 use crate::recovery::{Fate, SentFrame, Settled};
-use crate::{Path, Time};
+use crate::{Load, Path, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
 const FULL_FRAME: u16 = 1100;
@@ -46,6 +46,21 @@ impl Connection {
     pub(crate) fn supersede(&mut self) {
         if let Some(paths) = self.paths.client() {
             paths.supersede();
+        }
+    }
+
+    /// The fleet is full, so this end sends less: a late answer probably waits in a queue.
+    pub(crate) fn is_crowded(&self, now: Time) -> bool {
+        self.fleet_load(now) == Load::Full
+    }
+
+    pub(super) fn read_load_in_challenge(&mut self, now: Time, data: u64) {
+        if self.load.is_understood && !self.paths.is_server() {
+            let load = match data & FLEET_IS_FULL {
+                0 => self.fleet_load(now).min(Load::Busy),
+                _ => Load::Full,
+            };
+            self.load.set(now, load);
         }
     }
 

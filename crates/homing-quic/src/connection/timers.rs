@@ -1,10 +1,56 @@
 //! Every deadline of a session, and what happens when it passes.
 
+use std::time::Duration;
+
 use super::Connection;
 use super::idle::OUTAGE;
 use crate::paths::ClientPaths;
 use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
+
+/// While the fleet is full, a probe waits this long at least. The packet is probably in a queue.
+const CROWDED_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The timers of an open session.
+#[derive(Clone, Copy, Debug)]
+enum Timer {
+    /// The handshake has taken too long, or its ticket has not come.
+    Handshake,
+    Idle,
+    /// The peer has not taken up its new IDs.
+    IdRenewal,
+    /// The notice of a drain runs out.
+    Drain,
+    /// A challenge or a round of a search is due, or a candidate address expires.
+    Paths,
+    /// A client keeps its NAT binding, or asks after a download that has stopped.
+    Ping,
+    /// A packet counts as lost, or a probe is due.
+    Recovery,
+    /// The copy of a packet that a move waits on is due.
+    Copy,
+    Ack,
+    Pacing,
+    /// A client gives a dead backend's reset a packet to answer.
+    FollowUp,
+}
+
+impl Timer {
+    /// In the order in which they fire.
+    const ALL: [Self; 11] = [
+        Self::Handshake,
+        Self::Idle,
+        Self::IdRenewal,
+        Self::Drain,
+        Self::Paths,
+        Self::Ping,
+        Self::Recovery,
+        Self::Copy,
+        Self::Ack,
+        Self::Pacing,
+        Self::FollowUp,
+    ];
+}
 
 impl Connection {
     /// Right only after `poll_transmit` has given `None`.
@@ -12,26 +58,10 @@ impl Connection {
         if let Some(closing) = &self.closing {
             return (!closing.drained).then_some(closing.until);
         }
-        let mut next = self
-            .idle_deadline()
-            .min(self.paths.deadline())
-            .min(self.gate.deadline())
-            .min(self.drain.deadline())
-            .min(self.issued_ids.deadline());
-        if let Some(handshake) = &self.handshake {
-            next = next.min(handshake.deadline);
-        }
-        // Nothing can be done about these without a path, and an ID to send under there.
-        let active = self.paths.active();
-        if active.is_some_and(|active| self.peer_ids.get(active.id).is_some()) {
-            next = next
-                .min(self.recovery_deadline().0)
-                .min(self.data.received.ack_due())
-                .min(self.recovery.paced_until)
-                .min(self.ping_at())
-                .min(self.follow_up_at());
-        }
-        (next != Time::NEVER).then_some(next)
+        let can_send = self.can_send();
+        let deadlines = Timer::ALL.map(|timer| self.deadline(timer, can_send));
+        let next = deadlines.into_iter().min();
+        next.filter(|&next| next != Time::NEVER)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -40,41 +70,67 @@ impl Connection {
             closing.owed &= !closing.drained;
             return;
         }
-        if self
-            .handshake
-            .as_ref()
-            .is_some_and(|handshake| handshake.deadline <= now)
-        {
-            if !self.confirmed {
-                return self.abandon(now, CloseReason::HandshakeTimeout);
+        for timer in Timer::ALL {
+            if self.closing.is_none() && self.deadline(timer, self.can_send()) <= now {
+                self.fire(now, timer);
             }
+        }
+    }
+
+    /// Whether there is a path, and an ID to send under there.
+    fn can_send(&self) -> bool {
+        let active = self.paths.active();
+        active.is_some_and(|active| self.peer_ids.get(active.id).is_some())
+    }
+
+    #[inline(always)]
+    fn deadline(&self, timer: Timer, can_send: bool) -> Time {
+        match timer {
+            Timer::Handshake => self
+                .handshake
+                .as_ref()
+                .map_or(Time::NEVER, |it| it.deadline),
+            Timer::Idle => self.idle_deadline(),
+            Timer::IdRenewal => self.issued_ids.deadline(),
+            Timer::Drain => self.drain.deadline(),
+            Timer::Paths => self.paths.deadline(),
+            Timer::Copy => self.gate.deadline(),
+            // The rest only send a packet on the active path.
+            _ if !can_send => Time::NEVER,
+            Timer::Ping => self.ping_at(),
+            Timer::Recovery => self.recovery_deadline().0,
+            Timer::Ack => self.data.received.ack_due(),
+            Timer::Pacing => self.recovery.paced_until,
+            Timer::FollowUp => self.follow_up_at(),
+        }
+    }
+
+    fn fire(&mut self, now: Time, timer: Timer) {
+        match timer {
             // Only the ticket was left, and the session can do without one.
-            self.handshake = None;
-        }
-        if self.idle_deadline() <= now {
-            return self.abandon(now, CloseReason::IdleTimeout);
-        }
-        if let Err(error) = self.issued_ids.check_deadline(now) {
-            return self.fail(now, error);
-        }
-        if self.drain.deadline() <= now {
-            self.on_asked_to_move();
-        }
-        if self.paths.deadline() <= now {
-            self.review_paths(now);
-        }
-        if self.ping_at() <= now {
-            self.ping_owed = true;
-        }
-        let (deadline, space) = self.recovery_deadline();
-        if deadline <= now && self.paths.active().is_some() {
-            self.on_recovery_timeout(now, space);
+            Timer::Handshake if self.confirmed => self.handshake = None,
+            Timer::Handshake => self.abandon(now, CloseReason::HandshakeTimeout),
+            Timer::Idle => self.abandon(now, CloseReason::IdleTimeout),
+            Timer::IdRenewal => {
+                if let Err(error) = self.issued_ids.check_deadline(now) {
+                    self.fail(now, error);
+                }
+            }
+            Timer::Drain => self.on_asked_to_move(),
+            Timer::Paths => self.review_paths(now),
+            Timer::Ping => self.ping_owed = true,
+            Timer::Recovery => self.on_recovery_timeout(now, self.recovery_deadline().1),
+            // `poll_transmit` looks at these for itself.
+            Timer::Copy | Timer::Ack | Timer::Pacing | Timer::FollowUp => {}
         }
     }
 
     /// A fresh packet has come by the active path. After an outage, what it has not acknowledged is
     /// lost, and may be filling the window.
     pub(super) fn on_peer_heard(&mut self, now: Time, silence: u64) {
+        if self.is_crowded(now) {
+            return;
+        }
         if silence >= OUTAGE && self.recovery.is_backing_off() && !self.data.sent.packets.is_empty()
         {
             self.owe_probes(now, Space::Data, 1);
@@ -95,8 +151,9 @@ impl Connection {
     }
 
     pub(super) fn follow_up_at(&self) -> Time {
-        if self.confirmed {
-            self.idle.follow_up_at(&self.data.sent)
+        let log = &self.data.sent;
+        if self.confirmed && !self.is_crowded(log.last_eliciting) {
+            self.idle.follow_up_at(log)
         } else {
             Time::NEVER
         }
@@ -105,14 +162,7 @@ impl Connection {
     /// RFC 9002 §6.2.1 and §6.2.2.1.
     fn recovery_deadline(&self) -> (Time, Space) {
         let Some(handshake) = self.handshake.as_ref().filter(|_| !self.confirmed) else {
-            // Until a new path answers, its challenges are the probes, and carry the small messages.
-            if !self.paths.is_answered() {
-                return (Time::NEVER, Space::Data);
-            }
-            return (
-                self.recovery.deadline(Space::Data, &self.data.sent),
-                Space::Data,
-            );
+            return (self.data_recovery_deadline(), Space::Data);
         };
         let spaces = [Space::Initial, Space::Handshake]
             .into_iter()
@@ -129,6 +179,25 @@ impl Connection {
             })
         });
         deadlines.min().unwrap_or((Time::NEVER, Space::Data))
+    }
+
+    fn data_recovery_deadline(&self) -> Time {
+        let log = &self.data.sent;
+        // Until a new path answers, its challenges are the probes, and carry the small messages.
+        if !self.paths.is_answered() {
+            return Time::NEVER;
+        }
+        let deadline = self.recovery.deadline(Space::Data, log);
+        let paths = self.paths.as_client();
+        if log.loss_time.is_some() {
+            deadline
+        } else if paths.is_some_and(ClientPaths::is_trying_ports) {
+            Time::NEVER
+        } else if self.is_crowded(log.last_eliciting) {
+            deadline.max(log.last_eliciting + CROWDED_PROBE_TIMEOUT)
+        } else {
+            deadline
+        }
     }
 
     fn on_recovery_timeout(&mut self, now: Time, space: Space) {
@@ -151,7 +220,8 @@ impl Connection {
         self.recovery.on_probe_timeout();
         if space == Space::Data {
             self.with_client_paths(now, ClientPaths::on_probe_timeout);
-            return self.owe_probes(now, space, if is_bare { 0 } else { 2 });
+            let count = if self.is_crowded(now) { 1 } else { 2 };
+            return self.owe_probes(now, space, if is_bare { 0 } else { count });
         }
         // A handshake's flight is short, so all of it goes again.
         self.owe_probes(now, Space::Initial, usize::MAX);
@@ -181,7 +251,7 @@ impl Connection {
         log.probes_owed = if count == 0 {
             1
         } else {
-            laden.clamp(1, 2) as u8
+            laden.clamp(1, count.min(2)) as u8
         };
         // Also when the probe is held by the budget, or the timer would fire without end.
         log.last_eliciting = now;

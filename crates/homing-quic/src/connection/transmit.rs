@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Destination, Paths, Probe, Repeat, Schedule};
+use crate::paths::{Cargo, Destination, Paths, Probe, Repeat};
 use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -158,7 +158,7 @@ impl Connection {
         // A bare acknowledgement must not use up the copy that a greeting's repeat may need.
         let is_awaited = !self.confirmed || plan.small || plan.bulk || plan.ping;
         probe.repeated |= is_awaited && self.gate.take_urgent();
-        let repeat = self.repeat_last(repeated || probe.repeated, &probe);
+        let repeat = self.repeat_last(now, repeated || probe.repeated, &probe);
         self.gate.pass(
             now,
             &mut self.paths,
@@ -166,27 +166,6 @@ impl Connection {
             &buffer[..len],
             repeat,
         )
-    }
-
-    /// For the 1-RTT packet that was just sealed.
-    fn repeat_last(&self, repeated: bool, probe: &Probe) -> Repeat {
-        let copies = self.config.move_copies.saturating_sub(1);
-        if !repeated || copies == 0 {
-            return Repeat::default();
-        }
-        let schedule = if self.paths.is_server() && !probe.repeated {
-            let (rtt, ack_wait) = (self.recovery.rtt(), self.recovery.ack_wait());
-            Schedule::first_messages(copies, rtt, ack_wait, self.homing)
-        } else if probe.challenge.is_some() && !self.paths.is_answered() {
-            Schedule::opening(copies)
-        } else {
-            Schedule::prompt(copies)
-        };
-        Repeat {
-            schedule,
-            number: self.data.sent.next_number.saturating_sub(1),
-            challenge: probe.challenge,
-        }
     }
 
     fn plan(&mut self, now: Time, route: Route, probe: &Probe) -> Plan {
@@ -346,7 +325,8 @@ impl Connection {
                 None => {}
             }
             if probe.with_copies {
-                session.streams.write_copies(out);
+                let frames = session.streams.write_copies(out);
+                session.note_copies(frames);
             }
             Contents::default()
         });
@@ -356,7 +336,7 @@ impl Connection {
         } else {
             Cargo::Probes
         };
-        let repeat = self.repeat_last(probe.repeated, probe);
+        let repeat = self.repeat_last(now, probe.repeated, probe);
         self.gate.pass(
             now,
             &mut self.paths,

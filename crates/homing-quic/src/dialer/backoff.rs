@@ -37,6 +37,7 @@ pub(super) struct Backoff {
     /// The session that has just ended did so at a moment of this phone's own.
     ended_alone: bool,
     was_reset: bool,
+    has_failed: bool,
     failures: u8,
     timeouts: u8,
 }
@@ -50,6 +51,7 @@ impl Backoff {
             woke: Time::ZERO,
             ended_alone: false,
             was_reset: false,
+            has_failed: false,
             failures: 0,
             timeouts: 0,
         }
@@ -61,6 +63,11 @@ impl Backoff {
         generator.fill_bytes(&mut self.seed);
         generator.fill_bytes(&mut bytes);
         bytes
+    }
+
+    /// Whether the last race failed.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     pub fn timeouts(&self) -> u8 {
@@ -80,12 +87,12 @@ impl Backoff {
 
     pub fn connected(&mut self, now: Time) {
         self.connected_at = now;
-        self.timeouts = 0;
+        (self.timeouts, self.has_failed) = (0, false);
     }
 
     pub fn forgive(&mut self) {
         self.failures = 0;
-        self.timeouts = 0;
+        (self.timeouts, self.has_failed) = (0, false);
     }
 
     pub fn on_sent(&mut self, now: Time) {
@@ -116,6 +123,7 @@ impl Backoff {
     }
 
     pub fn pause_after_failure(&mut self, timed_out: bool) -> Duration {
+        self.has_failed = true;
         // 255 wraps to 2, which keeps both the patience and the turns of the paths.
         self.timeouts = self.timeouts.checked_add(timed_out.into()).unwrap_or(2);
         let half = self.next_pause() / 2;

@@ -153,15 +153,24 @@ impl Dialer {
             vigil: None,
         });
         race.racers += 1;
-        let stagger = self.backoff.stagger(race.racers).filter(|_| path.has_ports);
+        // A full fleet is slow to answer every handshake, and a second would only join the queue.
+        let crowded = self
+            .slots
+            .iter()
+            .any(|slot| slot.connection.is_crowded(now));
+        let stagger = self
+            .backoff
+            .stagger(race.racers)
+            .filter(|_| path.has_ports && !crowded);
         race.next_racer_at = stagger.map_or(Time::NEVER, |stagger| now + stagger);
         self.goal = Goal::Racing(race);
     }
 
-    /// The port that is known to work, or else the path's first. After silence, a new one.
+    /// The port that is known to work, or else the path's first. After silence or a failure, a
+    /// new one, which the driver may also point at another of the fleet's addresses.
     fn port_for_dial(&self, path: Path, race: Race) -> u32 {
-        let met_silence = race.racers > 0 || self.backoff.timeouts() > 0;
-        if path.has_ports && (met_silence || self.silent_since.is_some()) {
+        let has_failed = race.racers > 0 || self.backoff.has_failed();
+        if path.has_ports && (has_failed || self.silent_since.is_some()) {
             return path.port(self.next_number);
         }
         let current = self.current().and_then(|number| self.session(number));

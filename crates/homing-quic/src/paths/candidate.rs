@@ -1,19 +1,21 @@
 //! An address, other than the active one, that a server has heard a session from.
 
+use std::time::Duration;
+
 use super::challenge::Purpose;
 use super::gate::Budget;
-use super::{Arrival, ProbeData};
+use super::repeats::back_off;
+use super::{Arrival, Context, ProbeData};
 use crate::{Route, Time};
 
 /// However many packets come from an address, it is challenged at most this often.
-pub(super) const CHALLENGE_INTERVAL: u64 = 50_000;
+pub(super) const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
 const TIMED_REPEATS: u8 = 2;
-const FIRST_REPEAT: u64 = 100_000;
-const UNANSWERED_LIFETIME: u64 = 3_000_000;
+const UNANSWERED_LIFETIME: Duration = Duration::from_secs(3);
 /// A standby path lapses after this long without a new answer.
-const PROOF_LIFETIME: u64 = 25_000_000;
+const PROOF_LIFETIME: Duration = Duration::from_secs(25);
 /// A probe from an address whose proof is older than this is a request to refresh it.
-const PROOF_REFRESH: u64 = 1_000_000;
+const PROOF_REFRESH: Duration = Duration::from_secs(1);
 
 /// A non-probing packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +102,7 @@ impl Candidate {
         }
         let is_check = |data| Purpose::of(data) == Purpose::Check;
         self.only_checks = homing && arrival.challenges.iter().any(is_check);
-        self.budget.earn(super::less_late_reset(arrival.len));
+        self.budget.earn(arrival.len);
         self.original |= arrival.fresh;
         if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {
             if self.claim.is_none() {
@@ -142,17 +144,16 @@ impl Candidate {
     /// The claim and its proof, if the session may move here.
     pub fn standing(&self, now: Time) -> Option<(Claim, Proof)> {
         let (claim, proof) = self.claim.zip(self.proof)?;
-        (claim.id == proof.id && now < proof.answered.after(PROOF_LIFETIME))
-            .then_some((claim, proof))
+        (claim.id == proof.id && now < proof.answered + PROOF_LIFETIME).then_some((claim, proof))
     }
 
     /// Decides whether a packet that did not move the session draws a challenge.
     pub fn consider_challenge(&mut self, now: Time, arrival: &Arrival) -> bool {
         let proof = self.proof.filter(|proof| proof.id == arrival.id);
-        let proven = proof.is_some_and(|proof| now < proof.answered.after(PROOF_REFRESH));
+        let proven = proof.is_some_and(|proof| now < proof.answered + PROOF_REFRESH);
         let earliest = self
             .last_challenge
-            .map_or(now, |last| last.after(CHALLENGE_INTERVAL).max(now));
+            .map_or(now, |last| (last + CHALLENGE_INTERVAL).max(now));
         // What comes too soon waits its turn, unless a proof or a coming challenge will serve it.
         // A move cannot wait for one that was timed for a standby path, by another's round trip.
         let begins_move = self.original && self.claim.is_some() && !self.hurried;
@@ -173,15 +174,17 @@ impl Candidate {
     }
 
     /// If a challenge is due: whether a packet drew it.
-    pub fn take_challenge(&mut self, now: Time, rtt: u64) -> Option<bool> {
+    pub fn take_challenge(&mut self, context: &Context<'_>) -> Option<bool> {
+        let now = context.now;
         if self.challenge_at > now {
             return None;
         }
         self.last_challenge = Some(now);
         self.challenge_at = Time::NEVER;
-        if self.repeats_left > 0 {
-            let wait = (2 * rtt).max(FIRST_REPEAT) << (TIMED_REPEATS - self.repeats_left);
-            self.challenge_at = now.after(wait);
+        // A full fleet leaves it to the client to ask again.
+        if self.repeats_left > 0 && !context.crowded {
+            let wait = back_off(TIMED_REPEATS - self.repeats_left, context.rtt, false);
+            self.challenge_at = now + wait;
             self.repeats_left -= 1;
         }
         Some(std::mem::take(&mut self.drawn))
@@ -189,14 +192,14 @@ impl Candidate {
 
     /// Whether the probe that is leaving is the one that a move waits on. If so, the challenge is
     /// repeated after `last_chance`, which makes up for a lost response too.
-    pub fn take_hurry(&mut self, now: Time, last_chance: Option<u64>) -> bool {
+    pub fn take_hurry(&mut self, now: Time, last_chance: Option<Duration>) -> bool {
         if self.mere_replay || self.only_checks || std::mem::replace(&mut self.hurried, true) {
             return false;
         }
         if let Some(wait) = last_chance.filter(|_| self.original && self.claim.is_some())
-            && now.after(wait) < self.challenge_at
+            && now + wait < self.challenge_at
         {
-            self.challenge_at = now.after(wait);
+            self.challenge_at = now + wait;
             self.repeats_left = TIMED_REPEATS;
         }
         true
@@ -209,8 +212,8 @@ impl Candidate {
     pub fn expiry(&self) -> Time {
         let proven_until = self
             .proof
-            .map_or(Time::ZERO, |proof| proof.answered.after(PROOF_LIFETIME));
-        self.last_heard.after(UNANSWERED_LIFETIME).max(proven_until)
+            .map_or(Time::ZERO, |proof| proof.answered + PROOF_LIFETIME);
+        (self.last_heard + UNANSWERED_LIFETIME).max(proven_until)
     }
 
     pub fn deadline(&self) -> Time {

@@ -1,8 +1,8 @@
 //! Path challenges that need no state (RFC 9000 §8.2).
 //!
-//! The data is a purpose bit, 15 bits of time, and 48 bits of a keyed hash over the purpose, the
-//! whole time and the path. So an answer expires, times its own round trip, and names its path,
-//! and no number of forged addresses can crowd a real one out.
+//! The data is a purpose bit, 15 bits of time, 47 bits of a keyed hash over the purpose, the
+//! whole time and the path, and a bit that says that the fleet is full. So an answer expires, times
+//! its own round trip, and names its path, and no number of forged addresses can crowd a real one out.
 
 use std::hash::{Hash, Hasher};
 
@@ -13,6 +13,8 @@ use crate::Time;
 const TICK: u64 = 256;
 const TICK_MASK: u64 = 0x7fff;
 const HASH_BITS: u32 = 48;
+/// A new address may be sent only probes (P7), so this bit is how it hears of the server's load.
+pub(crate) const FLEET_IS_FULL: u64 = 1;
 const LIFETIME: u64 = 6_000_000;
 
 /// Why a challenge was sent.
@@ -51,7 +53,7 @@ impl SessionKey {
     pub fn challenge(&self, now: Time, purpose: Purpose, path: impl Hash) -> u64 {
         let tick = now.as_micros() / TICK;
         let hash = self.hash((purpose, tick, path)) >> (64 - HASH_BITS);
-        (purpose as u64) << 63 | (tick & TICK_MASK) << HASH_BITS | hash
+        (purpose as u64) << 63 | (tick & TICK_MASK) << HASH_BITS | hash & !FLEET_IS_FULL
     }
 
     /// When the challenge was sent, if `data` answers a live one to this path.
@@ -59,7 +61,8 @@ impl SessionKey {
         let tick = now.as_micros() / TICK;
         let age = tick.wrapping_sub(data >> HASH_BITS) & TICK_MASK;
         let sent = Time::from_micros(tick.checked_sub(age)? * TICK);
-        (age * TICK <= LIFETIME && self.challenge(sent, Purpose::of(data), path) == data)
+        (age * TICK <= LIFETIME
+            && self.challenge(sent, Purpose::of(data), path) == data & !FLEET_IS_FULL)
             .then_some(sent)
     }
 }
@@ -81,6 +84,6 @@ mod tests {
             key.verify(sent.after((TICK_MASK + 1) * TICK), data, 1),
             None
         );
-        assert!((0..64).all(|bit| key.verify(sent, data ^ 1 << bit, 1).is_none()));
+        assert!((1..64).all(|bit| key.verify(sent, data ^ 1 << bit, 1).is_none()));
     }
 }

@@ -1,26 +1,17 @@
 //! The send gate. Every datagram of a session leaves through `Gate::pass`, which spends the budget
 //! of an unvalidated address (RFC 9000 §8), and repeats the few packets that a move waits on.
 
+use std::time::Duration;
+
 use super::{Paths, Schedule};
 use crate::{Route, Time, Transmit};
 
 const MAX_WAITING: usize = 16;
 /// How many packets make the first flight of a move, and how soon they must follow it.
 const FIRST_FLIGHT: u8 = 3;
-const FIRST_FLIGHT_WINDOW: u64 = 50_000;
+const FIRST_FLIGHT_WINDOW: Duration = Duration::from_millis(50);
 /// The datagrams that either end needs for a resumed handshake and a greeting, and two to spare.
 const URGENT_START: u8 = 5;
-
-/// No datagram of only acknowledgements and path responses from Homing's client is longer.
-pub const SMALL_DATAGRAM: usize = 224;
-/// If the server dies, a balancer may answer a short-header datagram with a reset of this length,
-/// even one that the server has answered already. It is the shortest that RFC 9000 §10.3 allows.
-pub const LATE_RESET_LEN: usize = 21;
-
-/// How much of a short-header datagram earns credit. The rest pays for that reset.
-pub(crate) fn less_late_reset(len: usize) -> usize {
-    len.saturating_sub(LATE_RESET_LEN.div_ceil(3))
-}
 
 /// What may be sent to an address that is not validated: three times what came from it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,7 +89,7 @@ impl Gate {
         {
             self.waiting.push(Copy {
                 of: repeat,
-                due: now.after(wait),
+                due: now + wait,
                 route,
                 cargo,
                 bytes: datagram.into(),
@@ -153,19 +144,12 @@ impl Gate {
         }
     }
 
-    pub fn cancel_last_chances(&mut self) {
-        self.waiting
-            .iter_mut()
-            .for_each(|copy| copy.of.schedule.last_chance = None);
-        self.cancel_needless_copies(|repeat| repeat.schedule.copies == 0);
-    }
-
     pub fn cancel_copies(&mut self) {
         self.waiting = Vec::new();
     }
 
     pub fn begin_first_flight(&mut self, now: Time) {
-        self.first_flight_until = now.after(FIRST_FLIGHT_WINDOW);
+        self.first_flight_until = now + FIRST_FLIGHT_WINDOW;
         self.first_flight_left = FIRST_FLIGHT;
     }
 

@@ -18,11 +18,10 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-pub(crate) use self::challenge::SessionKey;
+pub(crate) use self::challenge::{FLEET_IS_FULL, SessionKey};
 pub(crate) use self::client::{Choice, ClientPaths};
 pub use self::client::{Path, path_of};
-pub(crate) use self::gate::{Cargo, Gate, Repeat, less_late_reset};
-pub use self::gate::{LATE_RESET_LEN, SMALL_DATAGRAM};
+pub(crate) use self::gate::{Cargo, Gate, Repeat};
 pub(crate) use self::repeats::Schedule;
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
@@ -176,6 +175,13 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// A server's challenge to `address`.
+    #[cfg(feature = "server")]
+    fn challenge(&self, purpose: challenge::Purpose, address: std::net::SocketAddr) -> u64 {
+        let load = if self.crowded { FLEET_IS_FULL } else { 0 };
+        self.key.challenge(self.now, purpose, address) | load
+    }
+
     /// Whether a client's challenges should ask for IDs.
     fn wants_ids(&self) -> bool {
         self.homing && self.ids.is_low()
@@ -219,7 +225,6 @@ impl Paths {
     }
 
     /// Names the active path's network. It stays the same when only the port changes.
-    #[allow(dead_code)]
     pub fn network(&self) -> u64 {
         either!(self, paths => paths.network())
     }

@@ -1,25 +1,41 @@
-//! When the packets that a move waits on are sent again. See `journal/repeat-policy.md`.
+//! The one rule for what a move waits on. See `journal/repeat-policy.md`.
 //!
-//! Each has a copy, since one loss is common and a timeout would pass the handover bound. Losing
-//! both is rare, but not rare enough, so between Homing's ends each has a last chance too. That
-//! waits for the answer as long as the bound allows, and so on quick paths is seldom sent.
+//! It is sent at once and again after 2 ms, since one loss is common and a timeout would pass the
+//! handover bound. If no answer comes, it has a last chance as late as the bound allows, which on
+//! quick paths is seldom needed. After that it backs off. While the fleet is full it only backs off.
+//!
+//! The copy after 2 ms is the same datagram. A later challenge is a new one, so that its answer
+//! times the path.
 
-/// Far enough apart to escape a short burst of loss.
-const COPY_GAP: u64 = 2_000;
+use std::time::Duration;
+
+/// This is long enough to escape a short burst of loss.
+const COPY_GAP: Duration = Duration::from_millis(2);
 /// A server's copy of data waits this long at most for the acknowledgement that makes it needless.
-const AFFORDABLE_WAIT: u64 = 60_000;
+const AFFORDABLE_WAIT: Duration = Duration::from_millis(60);
 /// The excess that a last chance aims at: a round trip and its wait. The bound is 200 ms.
-const LAST_CHANCE_EXCESS: u64 = 150_000;
-const SHORTEST_LAST_WAIT: u64 = 10_000;
+const LAST_CHANCE_EXCESS: Duration = Duration::from_millis(150);
+const SHORTEST_LAST_WAIT: Duration = Duration::from_millis(10);
 /// A slower path misses the bound whatever is sent, and may be a queue that repeats would lengthen.
-const HOPELESS_RTT: u64 = 200_000;
-/// Stands for the round trip of a path that has not been timed: a cellular one's.
-pub(super) const UNTIMED_RTT: u64 = 90_000;
+pub(super) const SLOW_RTT: Duration = Duration::from_millis(200);
+/// This stands for the round trip of a path that has not been timed. It is a cellular one's.
+pub(super) const UNTIMED_RTT: Duration = Duration::from_millis(90);
+/// The first and the longest wait of the back-off. A move cannot afford the second that
+/// RFC 9000 §8.2.1 allows between challenges.
+const BACK_OFF: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+const CROWDED_BACK_OFF: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
-/// How long after a packet, or its copy, its last chance comes if no answer has.
-pub(super) fn last_chance(rtt: u64) -> Option<u64> {
+/// How long after a packet its last chance comes, if the path is quick enough for one.
+pub(super) fn last_chance(rtt: Duration, crowded: bool) -> Option<Duration> {
     let wait = LAST_CHANCE_EXCESS.saturating_sub(rtt);
-    (rtt <= HOPELESS_RTT).then_some(wait.max(SHORTEST_LAST_WAIT))
+    (rtt <= SLOW_RTT && !crowded).then_some(wait.max(SHORTEST_LAST_WAIT))
+}
+
+/// How long a challenge waits for its answer, if `retries` earlier ones have had none.
+pub(super) fn back_off(retries: u8, rtt: Duration, crowded: bool) -> Duration {
+    let [least, longest] = if crowded { CROWDED_BACK_OFF } else { BACK_OFF };
+    let first = (rtt * 3 / 2).max(least);
+    (first * (1 << retries.min(4))).min(longest.max(first))
 }
 
 /// When a datagram's copies leave.
@@ -27,9 +43,9 @@ pub(super) fn last_chance(rtt: u64) -> Option<u64> {
 pub(crate) struct Schedule {
     /// How many there are, not counting the last chance.
     pub copies: u8,
-    pub gap: u64,
+    gap: Duration,
     /// How long after the others one more goes.
-    pub last_chance: Option<u64>,
+    last_chance: Option<Duration>,
 }
 
 impl Schedule {
@@ -41,16 +57,8 @@ impl Schedule {
         }
     }
 
-    /// For a client's first packet on its only path. Until one arrives, nothing can answer.
-    pub fn opening(copies: u8) -> Self {
-        Self {
-            last_chance: last_chance(UNTIMED_RTT),
-            ..Self::prompt(copies)
-        }
-    }
-
     /// For a server's first messages on a new path, whose acknowledgement takes `ack_wait` at most.
-    pub fn first_messages(copies: u8, rtt: u64, ack_wait: u64, homing: bool) -> Self {
+    pub fn first_messages(copies: u8, rtt: Duration, ack_wait: Duration, homing: bool) -> Self {
         let gap = if ack_wait <= AFFORDABLE_WAIT {
             ack_wait
         } else {
@@ -60,14 +68,14 @@ impl Schedule {
             copies,
             gap,
             // A stock client sends its own packets once, and their losses make its tail.
-            last_chance: last_chance(rtt + gap)
+            last_chance: last_chance(rtt + gap, false)
                 .filter(|_| homing)
                 .map(|wait| wait.min(ack_wait)),
         }
     }
 
     /// The wait for the next copy.
-    pub(super) fn wait(&self) -> Option<u64> {
+    pub(super) fn wait(&self) -> Option<Duration> {
         (self.copies > 0).then_some(self.gap).or(self.last_chance)
     }
 

@@ -9,7 +9,6 @@ use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
 use super::{Arrival, Cargo, Change, Context, Destination, Probe, ProbeData};
-use crate::time::micros;
 use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
@@ -175,8 +174,9 @@ impl ServerPaths {
         // A copy of the answer to one check must not draw the next, or a racer could keep it going.
         let checked_lately = self
             .last_check
-            .is_some_and(|last| now < last.after(CHALLENGE_INTERVAL));
-        if contends && arrival.non_probing && !answers_check && !checked_lately {
+            .is_some_and(|last| now < last + CHALLENGE_INTERVAL);
+        if contends && !context.crowded && arrival.non_probing && !answers_check && !checked_lately
+        {
             self.check_at = now;
         }
         Change::default()
@@ -197,16 +197,12 @@ impl ServerPaths {
             ..Probe::default()
         };
         if self.check_at <= now {
-            probe.challenge = Some(
-                context
-                    .key
-                    .challenge(now, Purpose::Check, self.route.remote),
-            );
+            probe.challenge = Some(context.challenge(Purpose::Check, self.route.remote));
             self.last_check = Some(now);
             self.size_checks_left = self.size_checks_left.saturating_sub(1);
             self.check_at = match self.size_checks_left {
                 0 => Time::NEVER,
-                _ => now.after(3 * micros(context.rtt) + CHALLENGE_INTERVAL),
+                _ => now + 3 * context.rtt + CHALLENGE_INTERVAL,
             };
         }
         probe.padded = !context.homing && !probe.is_empty();
@@ -232,22 +228,19 @@ impl ServerPaths {
             return None;
         };
         let candidate = &mut self.candidates[index];
-        let drawn = candidate.take_challenge(now, micros(context.rtt));
+        let drawn = candidate.take_challenge(context);
         // After a rebinding the ID is the same, and so is the network.
         let is_rebinding = candidate.id == self.reply_ids.active().0;
         let rtt = if is_rebinding {
-            micros(context.rtt)
+            context.rtt
         } else {
             UNTIMED_RTT
         };
-        let last_chance = last_chance(rtt).filter(|_| context.homing && drawn.is_some());
+        let last_chance =
+            last_chance(rtt, context.crowded).filter(|_| context.homing && drawn.is_some());
         let responses = std::mem::take(&mut candidate.owed);
         let probe = Probe {
-            challenge: drawn.map(|_| {
-                context
-                    .key
-                    .challenge(now, Purpose::Move, candidate.route.remote)
-            }),
+            challenge: drawn.map(|_| context.challenge(Purpose::Move, candidate.route.remote)),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),
             repeated: drawn != Some(false) && candidate.take_hurry(now, last_chance),
@@ -335,10 +328,10 @@ impl ServerPaths {
                     && proof.answered == now
                     && self
                         .last_check
-                        .is_some_and(|at| at.after(CHALLENGE_INTERVAL) >= proof.asked)
+                        .is_some_and(|at| at + CHALLENGE_INTERVAL >= proof.asked)
                     && self
                         .last_answer
-                        .is_none_or(|at| at.after(CHALLENGE_INTERVAL) < proof.asked);
+                        .is_none_or(|at| at + CHALLENGE_INTERVAL < proof.asked);
                 (claim.number >= self.claimed_below || contested).then_some((claim.number, index))
             });
         claims.max().map(|(_, index)| index)

@@ -57,12 +57,13 @@ impl Streams {
     }
 
     /// Repeats the small messages that are in flight, the most urgent first.
-    pub fn write_copies(&self, out: &mut Writer<'_>) {
+    pub fn write_copies(&self, out: &mut Writer<'_>) -> SentFrames {
         let mut streams: Vec<_> = self.table.iter().filter(|s| s.send.is_live()).collect();
         streams.sort_by_key(|stream| std::cmp::Reverse(stream.send.priority));
         streams
             .iter()
-            .for_each(|stream| stream.send.write_copy(stream.id, out));
+            .filter_map(|stream| stream.send.write_copy(stream.id, out))
+            .collect()
     }
 
     /// Frames that are not about streams or flow control are ignored.

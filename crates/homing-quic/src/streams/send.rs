@@ -108,17 +108,23 @@ impl SendHalf {
     }
 
     /// Writes what is in flight once more, untracked, if it is small. If it does not all fit, the
-    /// newest bytes go: the older ones were copied when they were the newest.
-    pub fn write_copy(&self, id: StreamId, out: &mut Writer<'_>) {
+    /// newest bytes go: the older ones were copied when they were the newest. The frame that it
+    /// returns leaves the stream's end to the original, and may only be settled as acknowledged.
+    pub fn write_copy(&self, id: StreamId, out: &mut Writer<'_>) -> Option<SentFrame> {
         let all = self.buffer.outstanding();
-        let Some(room) = payload_room(id, all.end, out) else {
-            return;
-        };
+        let room = payload_room(id, all.end, out)?;
         let range = all.start.max(all.end.saturating_sub(room))..all.end;
         let fin = self.state == SendState::Finishing(Delivery::InFlight);
-        if self.is_small() && !self.buffer.has_lost() && (fin || !range.is_empty()) {
-            self.encode(id, range, fin, out);
+        if !self.is_small() || self.buffer.has_lost() || (!fin && range.is_empty()) {
+            return None;
         }
+        self.encode(id, range.clone(), fin, out);
+        Some(SentFrame::Stream {
+            id,
+            offset: range.start,
+            len: (range.end - range.start) as u16,
+            fin: false,
+        })
     }
 
     /// Returns whether the stream has now been delivered whole.

@@ -1,7 +1,8 @@
 //! Bytes kept from their writing until their acknowledgement.
 //!
 //! Each byte is in one state at a time: unsent, in flight, waiting to be sent again, or
-//! acknowledged.
+//! acknowledged. The acknowledgement of a copy may come first, and what then becomes of the
+//! original changes nothing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -82,16 +83,19 @@ impl SendBuffer {
     }
 
     pub fn on_lost(&mut self, range: Range<u64>) {
-        self.lost.insert(range);
+        self.lost.insert(range.start.max(self.base)..range.end);
     }
 
     pub fn on_acked(&mut self, range: Range<u64>) {
-        if range.start != self.base {
+        if range.start > self.base {
             return self.acked.insert(range);
         }
-        let base = self.acked.extend_run(range.end);
+        let base = self.acked.extend_run(range.end.max(self.base));
         self.bytes.drain(..(base - self.base) as usize);
         self.base = base;
+        while let Some(first) = self.lost.first().filter(|first| first.start < base) {
+            self.lost.take_lowest(base - first.start);
+        }
         if self.bytes.is_empty() {
             spare::give(std::mem::take(&mut self.bytes).into());
         }

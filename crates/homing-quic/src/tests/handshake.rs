@@ -14,7 +14,7 @@ fn a_handshake_is_confirmed_in_two_round_trips_with_a_full_pool() {
     let mut world = Setup::new(60).dial();
     assert_eq!(connects_in(&mut world), 120);
     assert_eq!(world.phone.events, [Event::Connected]);
-    assert_eq!(world.phone.session.stats().spare_ids, 23);
+    assert_eq!(world.phone.session.stats().spare_ids, 27);
     assert_eq!(world.phone.session.alpn(), tls::ALPN);
     assert_eq!(
         world.phone.session.first_id(),

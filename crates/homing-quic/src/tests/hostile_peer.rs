@@ -23,7 +23,7 @@ fn each_breach_closes_the_session_with_its_code() {
         (varints(&[0x07, 1, 0]), ErrorCode::PROTOCOL_VIOLATION),
         (varints(&[0x06, 0, 1, 0]), ErrorCode::tls_alert(10)),
         (varints(&[0x19, 0]), ErrorCode::PROTOCOL_VIOLATION),
-        (varints(&[0x19, 24]), ErrorCode::PROTOCOL_VIOLATION),
+        (varints(&[0x19, 28]), ErrorCode::PROTOCOL_VIOLATION),
         (
             [varints(&[0x18, 1, 0, 8]), vec![1; 24]].concat(),
             ErrorCode::PROTOCOL_VIOLATION,

@@ -43,7 +43,7 @@ fn the_default_pool_outlasts_twenty_dead_paths_and_then_ends_with_a_typed_error(
     world.hard_move(60);
     assert_eq!(world.echo(32), 120);
     world.run(100);
-    try_dead_paths(&mut world, 23);
+    try_dead_paths(&mut world, 27);
     assert_eq!(world.phone.session.close_reason(), None);
     world.hard_move(60);
     assert_eq!(
@@ -73,7 +73,7 @@ fn a_repeated_challenge_refills_the_pool_when_the_first_was_lost() {
     }
     world.link().up = true;
     world.run(115);
-    assert_eq!(world.phone.session.stats().spare_ids, 23);
+    assert_eq!(world.phone.session.stats().spare_ids, 27);
 }
 
 #[test]
@@ -315,7 +315,7 @@ fn the_first_answer_after_an_outage_refills_the_pool_even_after_a_rebinding() {
     }
     world.phone.local = 0;
     world.run(5000);
-    assert_eq!(world.phone.session.stats().spare_ids, 3);
+    assert_eq!(world.phone.session.stats().spare_ids, 7);
     world.rebind();
     world.link().up = true;
     let received = |world: &World| world.phone.session.stats().bytes_received;
@@ -325,5 +325,5 @@ fn the_first_answer_after_an_outage_refills_the_pool_even_after_a_rebinding() {
             .run_until(3000, |world| received(world) > before)
             .is_some()
     );
-    assert_eq!(world.phone.session.stats().spare_ids, 23);
+    assert_eq!(world.phone.session.stats().spare_ids, 27);
 }

@@ -5,13 +5,12 @@ use std::time::Duration;
 use super::Path;
 use super::search::Search;
 use crate::paths::challenge::Purpose;
+use crate::paths::repeats::{UNTIMED_RTT, back_off, last_chance};
 use crate::paths::{Arrival, Context, Probe, ProbeData};
 use crate::{Event, PathEvent, Time};
 
-/// A move cannot afford the second that RFC 9000 §8.2.1 allows between challenges.
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
-/// The longest wait if the path before was slower than that. The cause may be a queue before the fleet.
+/// If the path before was slow, retries wait as long as its round trip, up to this. The cause may be
+/// a queue before the fleet.
 const LONGEST_SLOW_RETRY: Duration = Duration::from_secs(2);
 /// A path that has never answered is reported after this long.
 const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
@@ -42,6 +41,10 @@ pub(super) struct Leg {
     pub search: Option<Search>,
     /// How often full packets have been lost since one arrived, and when that last happened.
     pub full_losses: (u8, Time),
+    /// When the latest challenge that it has had an answer to was sent.
+    pub answered_for: Time,
+    /// It is a further port that is no longer needed, so its answer counts for nothing.
+    pub is_called_off: bool,
     /// Challenges sent since the last answer.
     tries: u8,
     reported_unresponsive: bool,
@@ -70,6 +73,8 @@ impl Leg {
             former_rtt: Duration::ZERO,
             search: None,
             full_losses: (0, Time::ZERO),
+            answered_for: Time::ZERO,
+            is_called_off: false,
             tries: 0,
             reported_unresponsive: false,
         }
@@ -118,12 +123,14 @@ impl Leg {
         let now = context.now;
         let responses = arrival.responses.iter();
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
-        let rtt = asked.max().map(|asked| now - asked);
+        let asked = asked.max().filter(|_| !self.is_called_off);
+        let rtt = asked.map(|asked| now - asked);
         if let Some(rtt) = rtt {
+            self.answered_for = asked.unwrap_or(self.answered_for);
             self.on_response(rtt);
         }
         let mut challenged = false;
-        if self.local == arrival.route.local {
+        if self.local == arrival.route.local && !self.is_called_off {
             for data in arrival.challenges.iter() {
                 self.owed.push(data);
                 challenged |= !context.homing || Purpose::of(data) == Purpose::Move;
@@ -185,7 +192,7 @@ impl Leg {
         self.id.map_or(Time::NEVER, |_| self.challenge_at)
     }
 
-    pub fn take_probe(&mut self, context: &mut Context<'_>) -> Probe {
+    pub fn take_probe(&mut self, is_active: bool, context: &mut Context<'_>) -> Probe {
         let now = context.now;
         let responses = std::mem::take(&mut self.owed);
         let decisive = responses
@@ -201,7 +208,7 @@ impl Leg {
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::Move, self.local));
             probe.repeated |= self.tries == 0;
-            self.challenge_at = now + self.retry_wait();
+            self.challenge_at = now + self.retry_wait(is_active, context.crowded);
             self.tries = self.tries.saturating_add(1);
             if self.rtt.is_none() && now >= self.since + UNRESPONSIVE_AFTER {
                 self.report_unresponsive(context);
@@ -226,13 +233,16 @@ impl Leg {
         }
     }
 
-    fn retry_wait(&self) -> Duration {
-        let first = (self.rtt.unwrap_or_default() * 3 / 2).max(FIRST_RETRY);
-        let backed_off = (first * (1 << self.tries.min(4))).min(LONGEST_RETRY.max(first));
-        // Only the first retry can meet the handover bound, so only it assumes a quick path.
+    fn retry_wait(&self, is_active: bool, crowded: bool) -> Duration {
+        let wait = back_off(self.tries, self.rtt.unwrap_or_default(), crowded);
         match self.tries {
-            0 => first,
-            _ => backed_off.max(self.former_rtt.min(LONGEST_SLOW_RETRY)),
+            // Until a packet arrives by the only path, nothing can answer.
+            0 if is_active && self.rtt.is_none() => {
+                last_chance(UNTIMED_RTT, crowded).unwrap_or(wait)
+            }
+            // Only the first retry can meet the handover bound, so only it assumes a quick path.
+            0 => wait,
+            _ => wait.max(self.former_rtt.min(LONGEST_SLOW_RETRY)),
         }
     }
 }

@@ -13,6 +13,7 @@ pub use self::choice::{Path, path_of};
 use self::leg::Leg;
 use self::search::Caution;
 use super::{Arrival, Cargo, Change, Context, Destination, Probe};
+use crate::recovery::SentFrames;
 use crate::{Event, PathEvent, Route, Time};
 
 /// How often new small messages are at once also sent on a path that is still being validated.
@@ -58,6 +59,8 @@ pub(crate) struct ClientPaths {
     last_heard: Time,
     /// Where the numbers of its ports begin, so that two sessions seldom try the same ones.
     first_port: u32,
+    /// The numbers and frames of the latest packets that took copies of small messages by other legs.
+    pub copies: Vec<(u64, SentFrames)>,
     pub id_waits: u32,
     pub ports_tried: u32,
 }
@@ -95,6 +98,7 @@ impl ClientPaths {
             waiting_for_id: false,
             last_heard: now,
             first_port: first_port.into(),
+            copies: Vec::new(),
             id_waits: 0,
             ports_tried: 0,
         }
@@ -222,23 +226,20 @@ impl ClientPaths {
 
     pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
         self.on_heard(context);
+        if context.crowded {
+            self.yield_to_crowd(context);
+        }
         if arrival.challenges.is_empty() && arrival.responses.is_empty() {
             return Change::default();
         }
         let change = self.on_active_frames(arrival, context);
-        let mut relief = false;
-        let wanted_since = self.active.as_ref().and_then(|leg| leg.search);
-        let wanted_since = wanted_since.filter(|search| search.has_asked_standby());
         let others = [&mut self.next, &mut self.standby].into_iter().flatten();
         for leg in others.chain(&mut self.trials) {
             let is_first = leg.rtt.is_none() || leg.challenged.is_none();
             let news = leg.read(arrival, context);
-            let Some(rtt) = news.rtt.filter(|_| self.choice.standby == Some(leg.path)) else {
-                continue;
-            };
-            relief |= wanted_since.is_some_and(|search| search.since() + rtt <= context.now);
             // Without a challenge of its own, the server has not noted the path.
-            if news.challenged || !context.homing {
+            let is_noted = news.rtt.is_some() && (news.challenged || !context.homing);
+            if is_noted && self.choice.standby == Some(leg.path) {
                 // A later challenge that gets no answer may have found the backend dead.
                 let wait = match leg.was_retried() {
                     true => RETRIED_REFRESH,
@@ -251,13 +252,6 @@ impl ClientPaths {
                     context.events.push(Event::Path(event));
                 }
             }
-        }
-        if let Some(mut leg) = self.standby.take_if(|_| relief) {
-            leg.since = wanted_since.map_or(leg.since, |search| search.since());
-            if let Some(active) = &mut self.active {
-                active.report_unresponsive(context);
-            }
-            return self.switch(leg, context);
         }
         let moved = self.review(context);
         if moved.switched { moved } else { change }
@@ -286,6 +280,9 @@ impl ClientPaths {
             return self.switch(leg, context);
         }
         self.search(context);
+        if let Some(leg) = self.take_relief(context) {
+            return self.switch(leg, context);
+        }
         Change {
             stranded: (alone && self.next.is_some()) || self.id_deadline() <= context.now,
             ..Change::default()
@@ -299,7 +296,7 @@ impl ClientPaths {
         if self.superseded {
             return leg.take_check(context);
         }
-        let probe = leg.take_probe(context);
+        let probe = leg.take_probe(true, context);
         if probe.challenge.is_some() {
             leg.await_answer(self.caution, context);
         }
@@ -321,15 +318,18 @@ impl ClientPaths {
         let with_copies = context.homing && !self.superseded;
         let mut trials = self.trials.iter_mut();
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
-            let probe = leg.take_probe(context);
+            let probe = leg.take_probe(false, context);
             leg.await_answer(self.caution, context);
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
-            let probe = leg.take_check(context);
-            (leg.local, leg.id, probe.with_copies(with_copies))
+            (
+                leg.local,
+                leg.id,
+                leg.take_check(context).with_copies(with_copies),
+            )
         } else {
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
-            let probe = leg.take_probe(context);
+            let probe = leg.take_probe(false, context);
             (leg.local, leg.id, probe.with_copies(false))
         };
         Some((self.destination_of(local, id?), probe))

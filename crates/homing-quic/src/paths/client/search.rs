@@ -1,32 +1,34 @@
 //! The search for another way to the fleet when an answer is overdue.
 //!
 //! A search runs in rounds. Each challenges from further ports of the same path, which lead to
-//! other balancers, and the second also asks the standby path. The session moves to the first that
-//! answers, unless its own port answers sooner. See `journal/another-port.md`.
+//! other balancers, and the session moves to the first that answers, unless its own port answers
+//! sooner. The standby path is challenged too, and takes over if the first round fails.
+//! See `journal/another-port.md`.
 
 use std::time::Duration;
 
 use super::leg::Leg;
 use super::{ClientPaths, MAX_TRIALS, Path};
 use crate::paths::Context;
+use crate::paths::repeats::SLOW_RTT;
 use crate::{Event, Time};
 
 /// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
 const UNTIMED_WAIT: Duration = Duration::from_millis(130);
-/// A path slower than this may be a queue before the fleet, which the next path would share.
-const SLOW_RTT: Duration = Duration::from_millis(200);
+/// A quick path waits this long too. Its probe timeout mends a single loss sooner and for less.
+const SHORTEST_WAIT: Duration = Duration::from_millis(150);
 /// The wait while the fleet says that it is full.
-const CROWDED_WAIT: Duration = Duration::from_millis(1300);
+const CROWDED_WAIT: Duration = Duration::from_secs(4);
 /// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
 const QUICK_ROUNDS: u8 = 3;
 const QUICK_PORTS: usize = 2;
 const LONGEST_GAP: Duration = Duration::from_secs(4);
-/// The round that asks the standby path, counting from 1.
+/// From this round on, counting from 1, a standby path that has answered takes over.
 const STANDBY_ROUND: u8 = 2;
 /// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
 const IDS_KEPT_FOR_MOVES: u32 = 18;
 /// A session is silent once nothing has answered for this long, and for this many waits.
-const SILENCE: Duration = Duration::from_secs(1);
+const SILENCE: Duration = Duration::from_millis(900);
 const SILENT_WAITS: u32 = 3;
 /// How long a needless search makes the client more patient, and by how much at most.
 const CAUTION_LASTS: Duration = Duration::from_secs(20);
@@ -41,6 +43,8 @@ pub(super) struct Search {
     wait: Duration,
     next_round: Time,
     rounds: u8,
+    /// It began when the fleet was known to be full.
+    is_patient: bool,
 }
 
 /// What a needless search has taught: answers are slow by every way, and more packets will not help.
@@ -51,15 +55,6 @@ pub(super) struct Caution {
 }
 
 impl Search {
-    /// Whether the standby path has been asked to take over.
-    pub fn has_asked_standby(&self) -> bool {
-        self.rounds >= STANDBY_ROUND
-    }
-
-    pub fn since(&self) -> Time {
-        self.since
-    }
-
     fn is_young(&self) -> bool {
         self.rounds <= QUICK_ROUNDS
     }
@@ -73,7 +68,7 @@ impl Leg {
         }
         let now = context.now;
         let mut wait = match self.rtt {
-            Some(_) => context.ack_wait,
+            Some(_) => context.ack_wait.max(SHORTEST_WAIT),
             None if self.former_rtt > SLOW_RTT => self.former_rtt * 5 / 4,
             None => UNTIMED_WAIT,
         };
@@ -88,6 +83,7 @@ impl Leg {
             wait,
             next_round: now + wait,
             rounds: 0,
+            is_patient: context.crowded,
         });
     }
 }
@@ -136,6 +132,7 @@ impl ClientPaths {
         let legs = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
         if let Some(leg) = (legs.flatten().chain(&mut self.trials)).find(|leg| leg.local == local) {
             leg.challenge_by(context.now);
+            leg.is_called_off = false;
             return leg.id.is_some();
         }
         // This port is worth more than those that have failed, so it may take one more ID.
@@ -149,7 +146,29 @@ impl ClientPaths {
         affordable
     }
 
-    pub(super) fn on_active_answered(&mut self, context: &mut Context<'_>) {
+    /// Whether further ports are being tried in place of sending again from the active one.
+    pub fn is_trying_ports(&self) -> bool {
+        let Some(active) = &self.active else {
+            return false;
+        };
+        let is_tried = |trial: &Leg| trial.path == active.path && !trial.is_called_off;
+        let is_young = |search: Search| search.rounds > 0 && search.is_young();
+        active.search.is_some_and(is_young) && self.trials.iter().any(is_tried)
+    }
+
+    /// Takes the standby leg if it has answered a challenge that the active one's silence drew.
+    pub(super) fn take_relief(&mut self, context: &mut Context<'_>) -> Option<Leg> {
+        let active = self.active.as_mut()?;
+        let search = active.search.filter(|it| it.rounds >= STANDBY_ROUND)?;
+        let mut leg = (self.standby).take_if(|leg| {
+            leg.id.is_some() && leg.rtt.is_some() && leg.answered_for >= search.since
+        })?;
+        leg.since = search.since;
+        active.report_unresponsive(context);
+        Some(leg)
+    }
+
+    pub(super) fn on_active_answered(&mut self, context: &Context<'_>) {
         let Some(active) = &mut self.active else {
             return;
         };
@@ -159,7 +178,7 @@ impl ClientPaths {
                 wait: ((context.now - search.since) * 5 / 4).min(LONGEST_CAUTION),
                 until: context.now + CAUTION_LASTS,
             };
-            self.end_trials(|trial| trial.path == path, context);
+            call_off(&mut self.trials, path);
         }
         self.await_acknowledgement(context);
     }
@@ -169,6 +188,17 @@ impl ClientPaths {
             trial.abandon(context);
         }
         self.trials.shrink_to_fit();
+    }
+
+    /// The fleet has just said that it is full. A search that began before then had mistaken a
+    /// queue for a failure, so it begins again, more patiently.
+    pub(super) fn yield_to_crowd(&mut self, context: &Context<'_>) {
+        for leg in [&mut self.active, &mut self.next].into_iter().flatten() {
+            if leg.search.take_if(|search| !search.is_patient).is_some() {
+                leg.await_answer(self.caution, context);
+                call_off(&mut self.trials, leg.path);
+            }
+        }
     }
 
     /// Runs the rounds that are due, and notices silence.
@@ -244,7 +274,9 @@ impl ClientPaths {
         }
         let (path, since, full_losses) = (leg.path, leg.since, leg.full_losses);
         if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
-            && search.rounds == STANDBY_ROUND
+            && search.is_young()
+            && !context.crowded
+            && standby.answered_for < search.since
         {
             standby.challenge_by(now);
         }
@@ -252,18 +284,24 @@ impl ClientPaths {
             return;
         }
         let is_quick = search.is_young() && !context.crowded;
-        for turn in 0..if is_quick { QUICK_PORTS } else { 1 } {
-            if context.ids.spare() > IDS_KEPT_FOR_MOVES && self.trials.len() < MAX_TRIALS {
+        for _ in 0..if is_quick { QUICK_PORTS } else { 1 } {
+            // A port that was called off is as good as a new one, and has its ID already.
+            let is_fresh = |trial: &Leg| trial.path == path && trial.is_called_off;
+            if !self.trials.iter().any(is_fresh)
+                && context.ids.spare() > IDS_KEPT_FOR_MOVES
+                && self.trials.len() < MAX_TRIALS
+            {
                 let mut trial = Leg::new(now, path, self.fresh_port(path));
-                (trial.since, trial.full_losses) = (since, full_losses);
+                trial.is_called_off = true;
                 self.open_trial(trial, context);
-                continue;
             }
-            let mut ports: Vec<_> = self.trials.iter_mut().collect();
-            ports.retain(|trial| trial.path == path);
-            let place = (usize::from(search.rounds) + turn).checked_rem(ports.len());
-            if let Some(trial) = place.map(|place| &mut ports[place]) {
-                (trial.challenge_at, trial.full_losses) = (now, full_losses);
+            // Otherwise the ports take turns, so the one that is tried goes to the back.
+            let place = (self.trials.iter().position(is_fresh))
+                .or_else(|| self.trials.iter().position(|trial| trial.path == path));
+            if let Some(mut trial) = place.map(|place| self.trials.remove(place)) {
+                trial.restart(since, now);
+                trial.full_losses = full_losses;
+                self.trials.push(trial);
             }
         }
     }
@@ -278,5 +316,13 @@ impl ClientPaths {
         let mut ports = (self.first_port..).map(|count| path.port(count + self.ports_tried));
         let unused = ports.find(|&port| self.legs().all(|leg| leg.local != port));
         unused.expect("a session has fewer legs than a path has ports")
+    }
+}
+
+/// Stops trying a path's further ports. They keep their IDs for the next search, since to retire
+/// and replace those would cost three packets.
+fn call_off(trials: &mut [Leg], path: Path) {
+    for trial in trials.iter_mut().filter(|trial| trial.path == path) {
+        (trial.is_called_off, trial.challenge_at) = (true, Time::NEVER);
     }
 }
