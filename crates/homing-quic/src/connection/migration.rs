@@ -77,12 +77,16 @@ impl Connection {
             return self.abandon(now, CloseReason::OutOfIds);
         }
         if change.switched {
-            self.moves += 1;
             for frame in self.data.sent.take_all_frames() {
                 self.settle(Space::Data, frame, Fate::Lost);
             }
-            self.recovery
-                .on_new_path(change.rtt.map(micros), self.paths.is_server());
+            let rtt = change.rtt.map(micros);
+            if change.same_path {
+                self.recovery.on_new_port(rtt);
+            } else {
+                self.moves += 1;
+                self.recovery.on_new_path(rtt, self.paths.is_server());
+            }
         } else if let Some(rtt) = change.rtt {
             self.recovery.on_path_timed(micros(rtt));
         }

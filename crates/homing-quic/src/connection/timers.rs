@@ -120,8 +120,9 @@ impl Connection {
             Timer::Paths => self.review_paths(now),
             Timer::Ping => self.ping_owed = true,
             Timer::Recovery => self.on_recovery_timeout(now, self.recovery_deadline().1),
+            Timer::FollowUp => _ = self.with_client_paths(now, ClientPaths::on_probe_timeout),
             // `poll_transmit` looks at these for itself.
-            Timer::Copy | Timer::Ack | Timer::Pacing | Timer::FollowUp => {}
+            Timer::Copy | Timer::Ack | Timer::Pacing => {}
         }
     }
 

@@ -149,6 +149,8 @@ pub(crate) struct Destination {
 pub(crate) struct Change {
     /// The active path is another one.
     pub switched: bool,
+    /// It is only another port of the same path.
+    pub same_path: bool,
     /// A challenge has timed the active path.
     pub rtt: Option<Duration>,
     /// The server is about to switch, and the packets that follow decide how soon.

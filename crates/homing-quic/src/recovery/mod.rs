@@ -386,6 +386,14 @@ impl Recovery {
         self.backoff = 0;
     }
 
+    /// The same as `on_new_path`, for a client that has only changed its port.
+    pub fn on_new_port(&mut self, rtt: Option<u64>) {
+        let mut mtu = self.mtu.clone();
+        mtu.on_new_port();
+        self.on_new_path(rtt, false);
+        self.mtu = mtu;
+    }
+
     /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
     pub fn on_new_path(&mut self, rtt: Option<u64>, is_server: bool) {
         let networks = self.networks();

@@ -16,7 +16,7 @@ const PAUSE: u8 = 8;
 const BLACK_HOLE_LOSSES: u8 = 3;
 const SEARCH_AGAIN: u64 = 30_000_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Mtu {
     pub current: u16,
     ceiling: u16,
@@ -47,6 +47,13 @@ impl Mtu {
 
     pub fn restart(&mut self) {
         *self = Self::new(self.ceiling);
+    }
+
+    /// Falls back to the safe size, but remembers which sizes have failed. A lost probe may be
+    /// why the port was left, and would otherwise be sent again for ever.
+    pub fn on_new_port(&mut self) {
+        self.current = SAFE;
+        self.on_lost(self.next);
     }
 
     pub fn probe_size(&self, now: Time) -> Option<u16> {

@@ -237,7 +237,7 @@ fn a_move_behind_a_long_queue_takes_under_twice_the_packets_of_a_quick_one() {
         world.run(10_000);
         world.network.carried - before
     };
-    assert_eq!([40, 2000].map(datagrams), [9, 17]);
+    assert_eq!([40, 2000].map(datagrams), [9, 15]);
 }
 
 #[test]

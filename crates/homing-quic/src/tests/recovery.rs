@@ -207,16 +207,16 @@ fn a_phone_on_a_slow_path_asks_a_silent_backend_again_within_a_second() {
 }
 
 #[test]
-fn a_probe_does_not_stand_in_for_the_small_packet_that_a_late_verdict_can_reset() {
+fn an_unanswered_packet_is_followed_by_one_that_a_dead_backends_reset_can_answer() {
     for rtt_ms in (10..300).step_by(10) {
         let mut world = Setup::new(rtt_ms).connect();
         world.echo(32);
         world.run(6000);
         world.link().up = false;
         world.phone.send(0, 1000);
-        world.run(899);
+        world.run(649);
         let before = world.phone.session.stats();
-        world.run(2);
+        world.run(252);
         let after = world.phone.session.stats();
         assert!(after.packets_sent > before.packets_sent, "{rtt_ms} ms");
     }

@@ -424,8 +424,9 @@ impl ClientPaths {
             }
         }
         self.switched_at = now;
+        let same_path = is_on(&self.active, path);
         match self.active.replace(leg) {
-            Some(old) if old.path == path => old.abandon(context),
+            Some(old) if same_path => old.abandon(context),
             // The standby path has taken over. The search of the chosen one goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
                 (old.rtt, old.challenged) = (None, None);
@@ -443,6 +444,7 @@ impl ClientPaths {
         self.end_trials(|trial| Some(trial.path) != awaited, context);
         Change {
             switched: true,
+            same_path,
             rtt,
             ..Change::default()
         }
