@@ -80,9 +80,14 @@ class Service:
         ]
         return [f"--set=courier.{setting}" for setting in settings]
 
+    def group(self, node: int) -> int | None:
+        """The group that a node runs as, if not this script's."""
+        return None
+
     def spawn(self, node: int, argv: list[str], **environment: str) -> None:
         with (self.folder / f"{node}.log").open("ab") as log:
-            self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log, env=os.environ | environment)
+            env = os.environ | environment
+            self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log, env=env, group=self.group(node))
         until(f"store node {node} to listen", lambda: listens(self.ports[node]))
 
     def kill(self, node: int) -> None:

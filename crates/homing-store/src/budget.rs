@@ -3,11 +3,11 @@
 //! A driver queues for its own share first, and only then for the backend's. So however many
 //! sessions it opens, it has no more than its share ahead of anyone else.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::registry::Registry;
 
 /// Memory is handed out in blocks of this size.
 pub(crate) const BLOCK_BYTES: usize = 32 * 1024;
@@ -23,7 +23,7 @@ const DRIVER_DRAFTS: usize = 256;
 pub(crate) struct Budget {
     blocks: Arc<Semaphore>,
     writes: Arc<Semaphore>,
-    shares: Mutex<HashMap<String, Weak<Share>>>,
+    shares: Registry<Share>,
 }
 
 /// One driver's share. It lasts while any of the driver's uploads or writes does.
@@ -48,7 +48,7 @@ impl Budget {
         Self {
             blocks: Arc::new(Semaphore::new(BLOCKS)),
             writes: Arc::new(Semaphore::new(WRITES)),
-            shares: Mutex::default(),
+            shares: Registry::new(),
         }
     }
 
@@ -57,27 +57,15 @@ impl Budget {
     }
 
     pub fn share(&self, driver: &str) -> Arc<Share> {
-        let mut shares = self.shares.lock();
-        if let Some(share) = shares.get(driver).and_then(Weak::upgrade) {
-            return share;
-        }
-        // Drivers with nothing under way are forgotten whenever the table would grow.
-        if shares.len() == shares.capacity() {
-            shares.retain(|_, share| share.strong_count() > 0);
-            let live = shares.len();
-            shares.reserve(live);
-        }
         let allowance = |own, common: &Arc<Semaphore>| Allowance {
             own: Arc::new(Semaphore::new(own)),
             common: common.clone(),
         };
-        let share = Arc::new(Share {
+        self.shares.get(driver, || Share {
             blocks: allowance(DRIVER_BLOCKS, &self.blocks),
             writes: allowance(DRIVER_WRITES, &self.writes),
             drafts: Arc::new(Semaphore::new(DRIVER_DRAFTS)),
-        });
-        shares.insert(driver.into(), Arc::downgrade(&share));
-        share
+        })
     }
 }
 

@@ -122,13 +122,16 @@ impl<S: Storage> Delivery<'_, S> {
             // Reading the photo after the list lets an operator delete the claims of stored photos.
             Ok(self.storage.get(self.key).await?.map(Claim::Late))
         };
-        match obstacle.await.transpose() {
-            Some(obstacle) => {
-                tokio::spawn(void(self.storage.clone(), claim));
-                obstacle
-            }
-            None => (self.storage.copy(&claim, self.key).await).map(|()| Claim::Copied),
+        let (storage, key) = (self.storage.clone(), self.key.to_owned());
+        if let Some(obstacle) = obstacle.await.transpose() {
+            tokio::spawn(insist(storage, Ending::Void(claim + VOID)));
+            return obstacle;
         }
+        let copied = storage.copy(&claim, &key).await;
+        if copied.is_err() {
+            tokio::spawn(insist(storage, Ending::Copy(claim, key)));
+        }
+        copied.map(|()| Claim::Copied)
     }
 
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
@@ -139,11 +142,20 @@ impl<S: Storage> Delivery<'_, S> {
     }
 }
 
-/// Keeps trying through an outage of an hour, since a claim that stands may hold up another photo.
-async fn void(storage: impl Storage, claim: String) {
-    let key = claim + VOID;
+/// The last write of a claim.
+enum Ending {
+    Void(String),
+    Copy(String, String),
+}
+
+/// Keeps trying through an outage of an hour, since a claim that is left may hold up another photo.
+async fn insist(storage: impl Storage, ending: Ending) {
     for _ in 0..1800 {
-        if storage.put(&key, PutPayload::new()).await.is_ok() {
+        let outcome = match &ending {
+            Ending::Void(key) => storage.put(key, PutPayload::new()).await,
+            Ending::Copy(from, to) => storage.copy(from, to).await,
+        };
+        if outcome.is_ok() {
             return;
         }
         sleep(Duration::from_secs(2)).await;

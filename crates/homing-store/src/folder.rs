@@ -57,6 +57,8 @@ impl Folder {
 
     /// Removes the half-written files of dead processes.
     pub fn sweep(&self) -> io::Result<()> {
+        // A backup may have left out the directory, for being empty.
+        self.make_parents(&format!("{INCOMING}/"))?;
         for entry in fs::read_dir(self.root.join(INCOMING))? {
             let path = entry?.path();
             // NFS grants an exclusive lock only on a file that is open for writing.

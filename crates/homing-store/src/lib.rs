@@ -12,6 +12,7 @@ mod health;
 mod import;
 mod layout;
 mod proof;
+mod registry;
 mod shelf;
 mod store;
 mod threads;

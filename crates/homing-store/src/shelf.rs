@@ -11,11 +11,12 @@ use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
 use crate::folder::{self, Folder};
+use crate::registry::Registry;
 use crate::threads::blocking;
 use crate::{StoreError, layout};
 
@@ -44,6 +45,8 @@ pub(crate) struct Shelf {
     /// Does the writing, unless the store is a bucket.
     pub folder: Option<Folder>,
     sending: Semaphore,
+    /// One write at a time for each delivery, so that one death cannot leave two rival claims.
+    deliveries: Registry<Mutex<()>>,
 }
 
 /// What was found at the location. If it changes, another store has taken the first one's place.
@@ -85,6 +88,7 @@ impl Shelf {
             objects,
             folder,
             sending: Semaphore::new(SENDING_KIB as usize),
+            deliveries: Registry::new(),
         })
     }
 
@@ -137,8 +141,9 @@ impl Shelf {
         draft: Option<Draft>,
         pieces: Vec<Bytes>,
     ) -> Result<(), StoreError> {
+        let key = layout::key(&names.0, &names.1);
         let Identity::Bucket(races) = identity else {
-            let (folder, key) = (self.folder.clone(), layout::key(&names.0, &names.1));
+            let folder = self.folder.clone();
             return blocking(move || {
                 if let Draft::InFolder(draft) = Draft::append(draft, folder.clone(), key, pieces)? {
                     draft.commit()?;
@@ -148,6 +153,8 @@ impl Shelf {
             })
             .await;
         };
+        let delivery = self.deliveries.get(&key, Mutex::default);
+        let _turn = delivery.lock().await;
         let Some(Draft::Spooled(mut spool)) = draft else {
             return races
                 .put(&self.objects, names, pieces.into_iter().collect())

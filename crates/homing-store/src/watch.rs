@@ -14,7 +14,7 @@ use crate::claims::Storage;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, CHECKS};
 use crate::proof::{Peers, Proof};
-use crate::shelf::{Identity, Shelf};
+use crate::shelf::{Identity, Objects, Shelf};
 use crate::threads::{RUNTIME, blocking};
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
@@ -50,6 +50,7 @@ impl PhotoStore {
         let mut checker = Checker {
             proof: Proof::new(),
             identity: None,
+            is_copy: false,
             looked: None,
             written: Instant::now(),
             is_suspect: false,
@@ -76,6 +77,7 @@ struct Checker {
     proof: Proof,
     /// The store that holds this backend's mark.
     identity: Option<Identity>,
+    is_copy: bool,
     looked: Option<Instant>,
     written: Instant,
     is_suspect: bool,
@@ -109,6 +111,7 @@ impl Checker {
         if let Some(known) = self.identity
             && shelf.objects.exists(&mark).await?
             && (shelf.folder.is_none() || shelf.identify().await? == known)
+            && (!self.is_copy || is_copy(shelf).await?)
         {
             if self.is_suspect || self.written.elapsed() > WRITE_EVERY {
                 self.try_writing(shelf).await?;
@@ -123,9 +126,8 @@ impl Checker {
         if let Identity::Bucket(races) = identity {
             races.check(&shelf.objects, &self.proof.mark()).await?;
         }
-        if let Some(folder) = shelf.folder.clone()
-            && !blocking(move || folder.is_original()).await?
-        {
+        self.is_copy = is_copy(shelf).await?;
+        if self.is_copy {
             self.proof.doubt();
         }
         Ok(*self.identity.insert(identity))
@@ -154,7 +156,14 @@ impl Checker {
     }
 }
 
-async fn forget_the_dead(objects: crate::shelf::Objects) -> io::Result<()> {
+async fn is_copy(shelf: &Shelf) -> io::Result<bool> {
+    match shelf.folder.clone() {
+        Some(folder) => blocking(move || folder.is_original().map(|original| !original)).await,
+        None => Ok(false),
+    }
+}
+
+async fn forget_the_dead(objects: Objects) -> io::Result<()> {
     let mut listing = objects.0.list(Some(&layout::path(CHECKS)?));
     while let Some(object) = listing.try_next().await? {
         let age = SystemTime::from(object.last_modified).elapsed();

@@ -78,8 +78,12 @@ async fn init_overwrites_nothing() {
 async fn check_passes_a_new_fleet_even_when_saved_on_windows() {
     let dir = initialised().await;
     assert!(homing(dir.path(), &["check"]).await.status.success());
-    for file in fs::read_dir(dir.path()).unwrap() {
-        edit(&file.unwrap().path(), |text| {
+    let entries = fs::read_dir(dir.path()).unwrap();
+    for file in entries
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_file())
+    {
+        edit(&file, |text| {
             format!("\u{feff}{}", text.replace('\n', "\r\n"))
         });
     }

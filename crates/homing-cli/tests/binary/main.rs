@@ -7,6 +7,7 @@ mod interop;
 mod lifecycle;
 mod observing;
 mod own_program;
+mod photos;
 mod reloading;
 mod serving;
 mod support;

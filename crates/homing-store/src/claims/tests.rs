@@ -1,1 +1,197 @@
+//! Writers race on a model of the weakest service that claims are meant for.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use super::*;
+
+const PHOTO: &str = "photo";
+
+#[derive(Default)]
+struct Model {
+    /// Each object, and whether a write of it was confirmed. Others show in half of the reads.
+    objects: BTreeMap<String, (Bytes, bool)>,
+    /// Everything that was ever written at the photo's key.
+    photos: BTreeSet<Bytes>,
+    is_stormy: bool,
+    /// A planted fault: lists miss confirmed writes too.
+    lists_lag: bool,
+}
+
+/// One writer's view. Its requests still arrive after it has died.
+#[derive(Clone)]
+struct Client {
+    model: Arc<Mutex<Model>>,
+    is_dead: Arc<AtomicBool>,
+}
+
+impl Client {
+    fn new(model: &Arc<Mutex<Model>>) -> Self {
+        Self {
+            model: model.clone(),
+            is_dead: Arc::default(),
+        }
+    }
+
+    fn one_in(&self, odds: u32) -> bool {
+        self.model.lock().is_stormy && fastrand::u32(..odds) == 0
+    }
+
+    async fn travel(&self) {
+        let longest_ms = if self.one_in(12) { 20_000 } else { 30 };
+        sleep(Duration::from_millis(fastrand::u64(..longest_ms))).await;
+    }
+
+    async fn request<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Model, bool) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        if self.is_dead.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        let (client, fails) = (self.clone(), self.one_in(12));
+        let arrival = tokio::spawn(async move {
+            client.travel().await;
+            act(&mut client.model.lock(), !fails)
+        });
+        if fails {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let answer = arrival.await?;
+        self.travel().await;
+        Ok(answer)
+    }
+}
+
+impl Storage for Client {
+    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        let (key, bytes) = (key.to_owned(), Bytes::from(bytes));
+        self.request(move |model, confirmed| {
+            if key == PHOTO {
+                model.photos.insert(bytes.clone());
+            }
+            let was_confirmed = model.objects.get(&key).is_some_and(|object| object.1);
+            model
+                .objects
+                .insert(key, (bytes, confirmed || was_confirmed));
+        })
+        .await
+    }
+
+    async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
+        let bytes = self.get(from).await?.ok_or(io::ErrorKind::NotFound)?;
+        self.put(to, bytes.into()).await
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        let key = key.to_owned();
+        self.request(move |model, _| {
+            let (bytes, confirmed) = model.objects.get(&key)?;
+            (*confirmed || fastrand::bool()).then(|| bytes.clone())
+        })
+        .await
+    }
+
+    async fn names(&self, _: &str) -> io::Result<Vec<String>> {
+        self.request(|model, _| {
+            let shows = |confirmed| (confirmed && !model.lists_lag) || fastrand::bool();
+            let shown = model.objects.iter().filter(|(_, object)| shows(object.1));
+            let names = shown.filter_map(|(key, _)| key.strip_prefix("claims/"));
+            names.map(String::from).collect()
+        })
+        .await
+    }
+}
+
+async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
+    put(&client, PHOTO, "claims", photo.into()).await?;
+    let model = client.model.lock();
+    assert!(
+        model.objects[PHOTO].1,
+        "a receipt came before the confirmation"
+    );
+    assert!(model.photos.contains(photo.as_bytes()));
+    Ok(())
+}
+
+fn seeded<T>(seed: u64, test: impl Future<Output = T>) -> T {
+    fastrand::seed(seed);
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build();
+    runtime.unwrap().block_on(test)
+}
+
+/// Up to six writers of three photos race. Requests fail and dawdle, and `deaths` writers die.
+async fn storm(lists_lag: bool, deaths: usize) -> Arc<Mutex<Model>> {
+    let model = Arc::new(Mutex::new(Model {
+        is_stormy: true,
+        lists_lag,
+        ..Model::default()
+    }));
+    let mut writers = Vec::new();
+    for number in 0..fastrand::usize(2..=6) {
+        let (client, photo) = (Client::new(&model), ["a", "b", "c"][fastrand::usize(..3)]);
+        let is_dead = client.is_dead.clone();
+        writers.push(tokio::spawn(store(client, photo)));
+        sleep(Duration::from_millis(fastrand::u64(..40))).await;
+        if number < deaths {
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(fastrand::u64(..200))).await;
+                is_dead.store(true, Relaxed);
+            });
+        }
+    }
+    sleep(Duration::from_secs(3600)).await;
+    for writer in writers.into_iter().filter(|writer| writer.is_finished()) {
+        _ = writer.await.expect("the writer's own checks hold");
+    }
+    model.lock().is_stormy = false;
+    model
+}
+
+#[test]
+fn only_one_photo_is_ever_written_however_writers_race_fail_and_die() {
+    let mut decided = 0;
+    for seed in 0..20_000 {
+        let model = seeded(seed, storm(false, seed as usize % 5));
+        let photos = model.lock().photos.len();
+        assert!(photos <= 1, "seed {seed}");
+        decided += photos;
+    }
+    assert!(decided > 10_000, "only {decided} races had a winner");
+}
+
+#[test]
+fn the_model_shows_two_photos_on_a_service_whose_lists_lag() {
+    let has_two = |seed| seeded(seed, storm(true, 0)).lock().photos.len() > 1;
+    assert!((0..1000).any(has_two));
+}
+
+#[test]
+fn after_one_death_any_other_photo_gets_a_final_answer() {
+    for seed in 0..5000 {
+        seeded(seed, async {
+            let model = storm(false, 1).await;
+            // A write that failed but arrived has spread by now.
+            (model.lock().objects.values_mut()).for_each(|object| object.1 = true);
+            let outcome = store(Client::new(&model), "d").await;
+            assert!(!matches!(outcome, Err(StoreError::Io(_))), "seed {seed}");
+            assert_eq!(model.lock().photos.len(), 1, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_photo_whose_claims_were_deleted_is_not_overwritten() {
+    seeded(0, async {
+        let model = Arc::<Mutex<Model>>::default();
+        store(Client::new(&model), "a").await.unwrap();
+        model.lock().objects.retain(|key, _| key == PHOTO);
+        let second = store(Client::new(&model), "b").await;
+        assert!(matches!(second, Err(StoreError::Conflict)));
+        store(Client::new(&model), "a").await.unwrap();
+    });
+}

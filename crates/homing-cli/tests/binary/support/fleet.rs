@@ -90,9 +90,18 @@ impl Fleet {
     }
 
     pub async fn up_with(program: &Path, args: &[&str]) -> Self {
+        Self::start(program, TempDir::new().unwrap(), args).await
+    }
+
+    /// A fleet whose files are in `dir` already.
+    pub async fn up_in(dir: TempDir, args: &[&str]) -> Self {
+        Self::start(HOMING.as_ref(), dir, args).await
+    }
+
+    async fn start(program: &Path, dir: TempDir, args: &[&str]) -> Self {
         let mut processes = Processes {
             children: RefCell::default(),
-            dir: TempDir::new().unwrap(),
+            dir,
         };
         let dir = processes.dir.path().to_owned();
         processes.spawn(

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""One backend's photos a second, CPU and memory with each kind of store, beside a bare client of that store.
+
+Photos are 100 to 400 kB. The bare client and the phones take turns, with as many writers as phones.
+"""
+
+import argparse
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from contextlib import ExitStack
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "crates/homing-store/e2e"))
+from fleet import Fleet  # type: ignore[import-not-found]  # noqa: E402
+from services import Garage, Minio  # type: ignore[import-not-found]  # noqa: E402
+
+
+def cpu_seconds(pid: int | None) -> float:
+    """Of a process, or of this script's finished children."""
+    if pid is None:
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return usage.ru_utime + usage.ru_stime
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_megabytes(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 / 1e6
+
+
+def measure(argv: list[str], pid: int | None) -> tuple[float, float]:
+    """Photos a second, and milliseconds of CPU for each."""
+    os.sync()
+    cpu, start = cpu_seconds(pid), time.monotonic()
+    photos = subprocess.check_output(argv, text=True).count("receipt")
+    return photos / (time.monotonic() - start), (cpu_seconds(pid) - cpu) * 1000 / photos
+
+
+def compare(kind: str, homing: Path, args: argparse.Namespace) -> None:
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        options, store = [], [str(folder)]
+        if kind != "folder":
+            service = stack.enter_context((Garage if kind == "garage" else Minio)(folder / kind))
+            service.create()
+            options, store = service.options(), [f"http://127.0.0.1:{service.ports[0]}", str(service.keys)]
+        shape = ["--backends=1", "--balancers=1", f"--threads={args.threads}"]
+        fleet = stack.enter_context(Fleet(homing, folder / "fleet", shape + options, args.phones))
+        backend = fleet.backends[0]["pid"]
+        bare = [fleet.load, "write", *store, f"--writers={args.phones}"]
+        clients = {"bare client": ([*bare, "--writes=put"], None), "backend": (fleet.phones(), backend)}
+        if kind == "garage":
+            clients["bare, a put and a copy"] = ([*bare, "--writes=put-and-copy"], None)
+            clients["bare, an empty put and a put"] = ([*bare, "--writes=empty-and-put"], None)
+        runs = defaultdict(list)
+        for repeat in range(args.repeats):
+            for number, (name, (argv, pid)) in enumerate(clients.items()):
+                runs[name].append(measure([*argv, f"--seconds={args.seconds}", f"--series={repeat}-{number}-"], pid))
+        bare_rate = statistics.median(rate for rate, _ in runs["bare client"])
+        for name, figures in runs.items():
+            rates, cpus = zip(*figures, strict=True)
+            rate = statistics.median(rates)
+            memory = f"{peak_megabytes(backend):.0f}" if name == "backend" else ""
+            spread = f"{rate:.0f} ({min(rates):.0f} to {max(rates):.0f})"
+            print(f"| {kind} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kinds", nargs="*", default=["folder", "minio", "garage"])
+    parser.add_argument("--phones", type=int, default=64)
+    parser.add_argument("--threads", type=int, default=2, help="of the backend and of the balancer")
+    parser.add_argument("--seconds", type=int, default=6)
+    parser.add_argument("--repeats", type=int, default=3)
+    args = parser.parse_args()
+    build = ["cargo", "build", "--quiet", "--release", "-p", "homing-cli", "-p", "homing-store", "--bins", "--examples"]
+    subprocess.run(build, cwd=ROOT, check=True)
+    homing = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release/homing"
+    print("| Store | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|")
+    for kind in args.kinds:
+        compare(kind, homing, args)
+
+
+if __name__ == "__main__":
+    main()

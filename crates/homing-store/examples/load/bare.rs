@@ -1,0 +1,119 @@
+//! A client of a store that uses none of Homing's code.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+#[derive(clap::Args)]
+pub struct Store {
+    /// A folder, or the endpoint of a service with a bucket named photos
+    place: String,
+    /// For a service, a file with a key's ID and its secret
+    keys: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct WriteArgs {
+    #[command(flatten)]
+    store: Store,
+    #[arg(long)]
+    seconds: u64,
+    #[arg(long)]
+    writers: usize,
+    #[arg(long)]
+    series: String,
+    #[arg(long)]
+    writes: Writes,
+}
+
+/// A service without create-if-absent needs two writes for each photo. These time the writes alone.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Writes {
+    Put,
+    PutAndCopy,
+    EmptyAndPut,
+}
+
+impl Store {
+    fn open(&self) -> Result<Arc<dyn ObjectStore>> {
+        let Some(keys) = &self.keys else {
+            return Ok(Arc::new(
+                LocalFileSystem::new_with_prefix(&self.place)?.with_fsync(true),
+            ));
+        };
+        let keys = std::fs::read_to_string(keys)?;
+        let (id, secret) = keys.trim().split_once(' ').context("expected two words")?;
+        let service = AmazonS3Builder::new()
+            .with_endpoint(&self.place)
+            .with_allow_http(true);
+        let keyed = service
+            .with_access_key_id(id)
+            .with_secret_access_key(secret);
+        Ok(Arc::new(keyed.with_bucket_name("photos").build()?))
+    }
+}
+
+pub async fn write(args: WriteArgs) -> Result<()> {
+    let store = args.store.open()?;
+    let end = Instant::now() + Duration::from_secs(args.seconds);
+    let writer = |writer| {
+        let (store, series, driver) = (store.clone(), args.series.clone(), format!("w{writer}"));
+        tokio::spawn(async move {
+            for number in (0..).take_while(|_| Instant::now() < end) {
+                let delivery = format!("{series}{number}");
+                let [first, key] =
+                    ["first", "bare"].map(|area| Path::from(format!("{area}/{driver}/{delivery}")));
+                let photo = crate::photo(&driver, &delivery, 0).into();
+                match args.writes {
+                    Writes::Put => _ = store.put(&key, photo).await?,
+                    Writes::PutAndCopy => {
+                        store.put(&first, photo).await?;
+                        store.copy(&first, &key).await?;
+                    }
+                    Writes::EmptyAndPut => {
+                        store.put(&first, Default::default()).await?;
+                        store.put(&key, photo).await?;
+                    }
+                }
+                println!("{driver} {delivery} 0 receipt");
+            }
+            anyhow::Ok(())
+        })
+    };
+    try_join_all((0..args.writers).map(writer))
+        .await?
+        .into_iter()
+        .collect()
+}
+
+pub async fn read(store: Store) -> Result<()> {
+    let store = store.open()?;
+    let identify = async |line: std::io::Result<String>| {
+        let line = line?;
+        let (driver, delivery) = line.split_once(' ').context("expected DRIVER DELIVERY")?;
+        let found = match store
+            .get(&format!("v1/photos/{driver}/{delivery}").into())
+            .await
+        {
+            Err(object_store::Error::NotFound { .. }) => "missing".into(),
+            object => {
+                let bytes = object?.bytes().await?;
+                let variant =
+                    (0..2).find(|&variant| crate::photo(driver, delivery, variant) == bytes);
+                variant.map_or("damaged".into(), |variant| variant.to_string())
+            }
+        };
+        println!("{line} {found}");
+        anyhow::Ok(())
+    };
+    let reads = stream::iter(std::io::stdin().lines()).map(identify);
+    reads.buffer_unordered(16).try_collect().await
+}

@@ -1,0 +1,140 @@
+//! What is stored, where, and for whom.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use futures_util::TryStreamExt;
+use futures_util::future::join_all;
+use homing_store::{Entry, Location, PhotoStore, StoreError};
+
+use crate::{count, finish, new_store, offer, send};
+
+#[tokio::test]
+async fn a_repeat_is_stored_once_and_a_different_photo_is_refused() {
+    let (root, store) = new_store();
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    for other in ["parcal", "parce", "parcels", ""] {
+        let outcome = send(&store, "ann", "1", other.as_bytes()).await;
+        assert!(matches!(outcome, Err(StoreError::Conflict)), "{other}");
+    }
+    send(&store, "bob", "1", b"letter").await.unwrap();
+    assert_eq!(fs::read(store.path("ann", "1")).unwrap(), b"parcel");
+    assert_eq!(count(root.path().join("v1/photos/ann")), 1);
+}
+
+#[tokio::test]
+async fn of_overlapping_uploads_the_first_to_finish_wins() {
+    let (root, store) = new_store();
+    let mut uploads = Vec::new();
+    for ending in ["parcel", "parcel", "letter", "parc"] {
+        let mut upload = store.upload("ann", "1");
+        let photo = [&[7; 1_200_000], ending.as_bytes()].concat();
+        offer(&mut upload, &photo).await.unwrap();
+        uploads.push(upload);
+    }
+    for (upload, wins) in uploads.into_iter().zip([true, true, false, false]) {
+        match finish(upload).await {
+            Ok(()) => assert!(wins),
+            Err(error) => assert!(!wins && matches!(error, StoreError::Conflict)),
+        }
+    }
+    assert_eq!(count(root.path().join("v1/incoming")), 0);
+}
+
+#[tokio::test]
+async fn of_backends_that_race_with_different_photos_one_wins() {
+    let (root, store) = new_store();
+    for delivery in (0..20).map(|number| number.to_string()) {
+        let race = (0..4).map(async |photo| {
+            let backend = PhotoStore::open(root.path()).unwrap();
+            send(&backend, "ann", &delivery, &[photo])
+                .await
+                .ok()
+                .map(|()| photo)
+        });
+        let winners = Vec::from_iter(join_all(race).await.into_iter().flatten());
+        assert_eq!(
+            store.read("ann", &delivery).await.unwrap().unwrap(),
+            winners
+        );
+    }
+}
+
+#[tokio::test]
+async fn any_name_is_one_file_inside_the_store_and_is_listed_as_it_was_given() {
+    let (root, store) = new_store();
+    let longest = "/".repeat(64);
+    let names = [
+        ".", "..", "../x", "/x", "%2Fx", "a\0b", "a\nb", " ", "a#1", "Zoë", &longest,
+    ];
+    for name in names {
+        send(&store, name, name, name.as_bytes()).await.unwrap();
+        let listed: Vec<Entry> = store.list(Some(name)).try_collect().await.unwrap();
+        let [photo] = &listed[..] else {
+            panic!("{listed:?}")
+        };
+        assert_eq!((&*photo.driver, &*photo.delivery), (name, name));
+        assert_eq!(store.read(name, name).await.unwrap().unwrap(), name);
+    }
+    let drivers = fs::read_dir(root.path().join("v1/photos")).unwrap();
+    let files = drivers.map(|driver| count(driver.unwrap().path()));
+    assert_eq!(Vec::from_iter(files), [1; 11]);
+}
+
+#[tokio::test]
+async fn other_users_can_read_nothing() {
+    fn assert_private(path: &Path) {
+        assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");
+        let entries = fs::read_dir(path).into_iter().flatten();
+        entries.for_each(|entry| assert_private(&entry.unwrap().path()));
+    }
+    let parent = tempfile::tempdir().unwrap();
+    let root = parent.path().join("photos");
+    let store = PhotoStore::create(Location::Folder(root.clone()))
+        .await
+        .unwrap();
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    store.mark("revoked", "bob").await.unwrap();
+    assert_private(&root);
+}
+
+#[tokio::test]
+async fn a_deleted_store_is_not_made_anew_and_does_not_pass_for_an_empty_one() {
+    let (root, store) = new_store();
+    store.mark("revoked", "bob").await.unwrap();
+    assert_eq!(store.marks("revoked").await.unwrap(), ["bob"]);
+    fs::remove_dir_all(root.path().join("v1")).unwrap();
+    send(&store, "ann", "1", b"parcel").await.unwrap_err();
+    store.mark("revoked", "ann").await.unwrap_err();
+    store.marks("revoked").await.unwrap_err();
+    assert_eq!(count(&root), 0);
+}
+
+#[tokio::test]
+async fn opening_removes_leftovers_and_spares_uploads_under_way() {
+    let (root, store) = new_store();
+    let leftover = root.path().join("v1/incoming/leftover");
+    fs::write(&leftover, "half").unwrap();
+    let writer = tokio::spawn(async move {
+        for delivery in 0..50 {
+            let mut upload = store.upload("ann", &delivery.to_string());
+            offer(&mut upload, &[1; 1_100_000]).await.unwrap();
+            finish(upload).await.unwrap();
+        }
+    });
+    while !writer.is_finished() {
+        PhotoStore::open(root.path()).unwrap();
+        tokio::task::yield_now().await;
+    }
+    writer.await.unwrap();
+    assert!(!leftover.exists());
+}
+
+#[test]
+fn a_full_disk_is_told_from_other_faults() {
+    let error = |kind| StoreError::from(std::io::Error::from(kind));
+    assert!(error(std::io::ErrorKind::StorageFull).is_full());
+    assert!(!error(std::io::ErrorKind::NotFound).is_full());
+}

@@ -1,0 +1,137 @@
+//! A lone backend's watch over a folder that comes and goes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use homing_store::{Cause, Fleet, Location, Peers, PhotoStore};
+
+use crate::{count, new_store, send, until};
+
+struct Alone(Weak<AtomicBool>);
+
+impl Fleet for Alone {
+    fn set_note(&self, _: Option<&[u8]>) {}
+
+    fn peers(&self) -> Option<Peers> {
+        Some(Peers::default())
+    }
+
+    fn set_impaired(&self, impaired: bool) {
+        self.0.upgrade().inspect(|it| it.store(impaired, Relaxed));
+    }
+
+    fn is_gone(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
+struct Backend {
+    store: PhotoStore,
+    is_impaired: Arc<AtomicBool>,
+}
+
+impl Backend {
+    fn start(root: &Path) -> Self {
+        let store = PhotoStore::new(Location::Folder(root.into())).unwrap();
+        let is_impaired = Arc::default();
+        store.watch(Alone(Arc::downgrade(&is_impaired)));
+        Self { store, is_impaired }
+    }
+
+    async fn becomes(&self, cause: Option<Cause>) {
+        until(&format!("{cause:?}"), || {
+            self.store.trouble().map(|trouble| trouble.cause) == cause
+                && self.is_impaired.load(Relaxed) == cause.is_some()
+        })
+        .await;
+    }
+}
+
+fn run(program: &str, arguments: &[&Path]) {
+    assert!(
+        Command::new(program)
+            .args(arguments)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[tokio::test]
+async fn a_backend_makes_no_store_and_takes_to_one_that_is_mounted_later() {
+    let (mount, (store, _)) = (tempfile::tempdir().unwrap(), new_store());
+    let backend = Backend::start(mount.path());
+    backend.becomes(Some(Cause::Missing)).await;
+    assert_eq!(count(&mount), 0);
+    let (away, mounted) = (store.path().join("v1"), mount.path().join("v1"));
+    for delivery in ["1", "2"] {
+        fs::rename(&away, &mounted).unwrap();
+        backend.becomes(None).await;
+        send(&backend.store, "ann", delivery, b"parcel")
+            .await
+            .unwrap();
+        fs::rename(&mounted, &away).unwrap();
+        backend.becomes(Some(Cause::Missing)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_is_no_store_until_an_operator_says_so() {
+    let ((root, _), copy) = (new_store(), tempfile::tempdir().unwrap());
+    run("cp", &["-a".as_ref(), &root.path().join("v1"), copy.path()]);
+    let backend = Backend::start(copy.path());
+    backend.becomes(Some(Cause::Unproven)).await;
+    PhotoStore::create(Location::Folder(copy.path().into()))
+        .await
+        .unwrap();
+    backend.becomes(None).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_takes_the_place_of_a_running_backends_store_gives_no_receipt() {
+    let (root, _) = new_store();
+    let backend = Backend::start(root.path());
+    backend.becomes(None).await;
+    let [live, copy, old] = ["v1", "copy", "old"].map(|name| root.path().join(name));
+    run("cp", &["-a".as_ref(), &live, &copy]);
+    fs::rename(&live, old).unwrap();
+    fs::rename(copy, live).unwrap();
+    send(&backend.store, "ann", "1", b"parcel")
+        .await
+        .unwrap_err();
+    backend.becomes(Some(Cause::Unproven)).await;
+}
+
+#[tokio::test]
+async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
+    let (root, _) = new_store();
+    let backend = Backend::start(root.path());
+    backend.becomes(None).await;
+    let incoming = root.path().join("v1/incoming");
+    fs::remove_dir(&incoming).unwrap();
+    fs::write(&incoming, "").unwrap();
+    send(&backend.store, "ann", "1", b"parcel")
+        .await
+        .unwrap_err();
+    backend.becomes(Some(Cause::Failed)).await;
+    fs::remove_file(&incoming).unwrap();
+    fs::create_dir(&incoming).unwrap();
+    backend.becomes(None).await;
+}
+
+#[tokio::test]
+async fn a_store_that_does_not_answer_impairs_its_backend_until_it_does() {
+    let (root, _) = new_store();
+    // Opening a pipe waits for its other end, as opening a file on a hung mount waits for the server.
+    let label: PathBuf = root.path().join("v1/label");
+    let text = fs::read(&label).unwrap();
+    fs::remove_file(&label).unwrap();
+    run("mkfifo", &[&label]);
+    let backend = Backend::start(root.path());
+    backend.becomes(Some(Cause::Stalled)).await;
+    fs::write(&label, text).unwrap();
+    backend.becomes(None).await;
+}
