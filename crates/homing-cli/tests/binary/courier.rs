@@ -1,12 +1,16 @@
-//! The courier's client against a fleet of real processes: tokens, logs and a frozen backend.
+//! The courier's client against a fleet of real processes: tokens, logs, memory and a frozen backend.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use homing_courier::{ClientError, Fault};
 use nix::sys::signal::Signal;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::dispatch::rig::{Phone, token};
-use crate::support::{Fleet, Role, until, within};
+use crate::support::{Fleet, Role, stock, until, within};
 
 async fn until_logged(fleet: &Fleet, words: &[&str]) {
     let has_all = |line: &str| words.iter().all(|word| line.contains(word));
@@ -75,4 +79,61 @@ async fn a_ping_and_a_photo_go_round_a_frozen_backend() {
     let outcomes = tokio::join!(ping, phone.upload("meanwhile"));
     owner.signal(Signal::SIGCONT);
     assert_eq!(outcomes, (Ok(()), Ok(())));
+}
+
+/// The most memory that a process has had, in bytes.
+fn peak_bytes(pid: i32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let kibibytes = line.unwrap().trim().trim_end_matches(" kB");
+    kibibytes.parse::<u64>().unwrap() * 1024
+}
+
+/// Opens a session that writes 65 kB on each of 98 photo streams, for as long as it is let.
+async fn hoard(
+    endpoint: quinn::Endpoint,
+    to: SocketAddr,
+    hello: Vec<u8>,
+) -> Option<quinn::Connection> {
+    let session = endpoint.connect(to, "localhost").unwrap().await.ok()?;
+    let mut writes = JoinSet::new();
+    for index in 0..100 {
+        let (mut send, receive) = session.open_bi().await.ok()?;
+        let bytes = match index {
+            0 => hello.clone(),
+            1 => Vec::new(),
+            _ => [&[1, index, 0, 0, 0, 0, 0, 1, 0, 0][..], &[0; 65_000]].concat(),
+        };
+        writes.spawn(async move {
+            _ = timeout(Duration::from_secs(3), send.write_all(&bytes)).await;
+            (send, receive)
+        });
+    }
+    let _streams = writes.join_all().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    Some(session)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_and_one_greedy_driver_stay_within_the_budget_and_others_get_receipts() {
+    let fleet = Fleet::up(&["--balancers", "1", "--backends", "1", "--threads", "1"]).await;
+    let backend = fleet.nodes(Role::Backend)[0].pid;
+    let token = token(&fleet, "bob", "1h").await;
+    let length = token.len() as u8;
+    let hello = [&[1, 0, 0, 0, length + 3, 1, 0, length], token.as_bytes()].concat();
+    let roots = stock::tls().with_root_certificates(stock::roots(&fleet.manifest.ca));
+    let endpoint = stock::endpoint_for(homing_courier::ALPN, roots.with_no_client_auth());
+    for (sessions, hello) in [(180, Vec::new()), (55, hello)] {
+        let hoarder = |_| hoard(endpoint.clone(), fleet.manifest.public, hello.clone());
+        let hoarders: JoinSet<_> = (0..sessions).map(hoarder).collect();
+        let phone = Phone::of(&fleet, "ann").await;
+        let (_held, outcome) = tokio::join!(hoarders.join_all(), phone.upload("1"));
+        assert_eq!(outcome, Ok(()));
+        println!(
+            "{sessions} sessions: {} MB",
+            peak_bytes(backend) / 1_000_000
+        );
+        // These are the budgets of the one worker and of the store. Strangers offer 1,150 MB.
+        assert!(peak_bytes(backend) < (256 + 128) << 20);
+    }
 }
