@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use homing_balancer::{Balancer, Counters};
-use homing_fleet::{Role, View};
+use homing_fleet::{Role, View, WorkerConfig};
 use homing_route::Owner;
 use homing_route::tunnel::{Header, Kind};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use support::echo::EchoBackend;
 use support::network::{Network, two_secrets};
 use support::workers::StubWorker;
 use support::{mint, packet, soon};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const PHONE_PORT: u16 = 7000;
 
@@ -483,9 +485,9 @@ fn tunnel_packets_have_a_checksum_whether_or_not_the_phones_was_finished() {
         let (worker, open_tap) = (&rig.workers[0], || {
             socket(AddressFamily::INET, SocketType::RAW, Some(ipproto::UDP)).unwrap()
         });
-        let id = mint(&keys, 0, worker.owner, 1);
         let before = rig.counter("xdp_to_backend_packets");
         for len in 200..400 {
+            let id = mint(&keys, 0, worker.owner, len as u32);
             let (header, sent) = (random_header(&mut rng), packet(&id, len, &mut rng));
             let tap = network.outside.enter(open_tap);
             rig.send_from_phone(&header, &sent);
@@ -499,4 +501,54 @@ fn tunnel_packets_have_a_checksum_whether_or_not_the_phones_was_finished() {
         }
         assert!(rig.counter("xdp_to_backend_packets") > before + 100);
     }
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn no_packet_is_dropped_under_an_old_epoch_that_a_session_still_uses() {
+    let network = Network::new("10.1.0.");
+    let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(8));
+    let keys = support::keys(support::secrets(), network.range);
+    let (header, tunnel) = (random_header(&mut rng), rig.balancer.tunnel_addr());
+    let worker = WorkerConfig::new(network.address(2, 5002), network.range, vec![tunnel]);
+    let backend = (network.outside).enter(|| EchoBackend::start(worker, 1, Vec::new()));
+    soon("the backend", || rig.hears(3).then_some(()));
+    // The stubs would answer no handshake.
+    let mute = |muted| (rig.workers.iter()).for_each(|it| it.muted.store(muted, Relaxed));
+    mute(true);
+    soon("the backend alone", || rig.hears(1).then_some(()));
+    // The phone's runtime stops once it has a session, so it takes no new IDs.
+    let _phone = network.outside.enter(|| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().build().unwrap();
+        let session = runtime.block_on(async {
+            let client = backend.client("203.0.113.7:443".parse().unwrap());
+            let session = client.session().await.unwrap();
+            let (mut send, mut recv) = session.open_bi().await.unwrap();
+            send.write_u8(1).await.unwrap();
+            recv.read_u8().await.unwrap();
+            (client, session)
+        });
+        (session, runtime)
+    });
+    mute(false);
+    soon("every worker", || rig.hears(3).then_some(()));
+
+    let news = Header {
+        kind: Kind::ToPhone,
+        epoch: 30,
+        ..header
+    };
+    let news = news.seal(&keys.tunnel_keys().current, &[]);
+    rig.workers[0].socket.send_to(&news, tunnel).unwrap();
+    soon("the epoch", || {
+        (rig.balancer.report().epoch == 30).then_some(())
+    });
+    let id = mint(&keys, 0, rig.workers[0].owner, 1);
+    stay_on_this_cpu();
+    soon("a whole run to be forwarded", || {
+        let dropped = rig.counter("invalid_id");
+        let by_kernel = rig.send_run(&header, &id, &mut rng);
+        (by_kernel == 0 && rig.counter("invalid_id") == dropped).then_some(())
+    });
 }

@@ -29,6 +29,8 @@ pub struct Settings {
     pub serial: u32,
     /// The length of the kernel's tick, in which the program tells the time.
     pub tick_ns: u32,
+    /// Not zero if the socket path holds keys that the program does not.
+    pub lacks_keys: u64,
     /// The key to the program's cache of opened IDs. A new one empties it.
     pub mask_key: [u64; 10],
 }

@@ -183,6 +183,7 @@ impl Xdp {
             serial: self.serial,
             mask_key: self.mask_key,
             tick_ns: host::tick_ns(),
+            lacks_keys: view.stranded_epoch().is_some().into(),
         };
         for (slot, ip) in settings
             .public_ips

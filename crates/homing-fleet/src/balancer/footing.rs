@@ -23,6 +23,8 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
+    /// It has heard every balancer at once, so it has known every worker.
+    was_ever_whole: bool,
     /// The latest time at which something that it sent is known to have reached another node.
     pub reached: Option<Time>,
     /// When it last ran again after a pause.
@@ -40,6 +42,7 @@ impl Balancer {
             (footing.whole_since, footing.fit_since, footing.woke) = (None, None, now);
         }
         footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
+        footing.was_ever_whole |= whole;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
         footing.reached = if self.peers.is_only_balancer(now) {
@@ -56,9 +59,12 @@ impl Balancer {
             Role::Balancer { .. } => VOTE,
         };
         let members = self.members.by_address.values();
-        let members = members.filter(|member| member.may_be_alive());
-        // Workers known only from phones' IDs count too, or a balancer that starts on the small
-        // side of a partition would take that side for the fleet.
+        // Workers known only from phones' IDs count at first, or a balancer that starts on the small
+        // side of a partition would take that side for the fleet. Later such IDs are old ones, and
+        // replaying them must not undo a majority.
+        let strangers_count = !self.footing.was_ever_whole;
+        let members =
+            members.filter(|it| it.report.is_some() || strangers_count && it.doubt.is_some());
         let usual = members.clone().find_map(|it| it.report).map_or(VOTE, share);
         let workers = members.map(|it| (it.report.map_or(usual, share), it.contact));
         let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left(now));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use homing_quic::{Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{Decoded, ID_LEN, Owner, Route, route};
+use homing_route::{Decoded, ID_LEN, Owner, Route};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -228,7 +228,7 @@ impl Forwarder {
     ) -> Action {
         let view = &*self.view;
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
-        let routed = route(packet, &view.keys.ids, &view.range);
+        let routed = view.route(packet);
         let id = match routed {
             Route::Owner { wire_id, .. } => wire_id,
             Route::New { first_id } => first_id,

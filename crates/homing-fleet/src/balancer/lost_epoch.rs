@@ -5,7 +5,8 @@ use homing_route::{BackendRange, ID_LEN, LABELS, label_in, label_of};
 
 use super::Balancer;
 use crate::State;
-use crate::timing::CATCH_UP;
+use crate::epoch::oldest_routable;
+use crate::timing::{CATCH_UP, FRESH};
 
 /// Eleven years of daily rotations. A search tries one key in seven, in about a millisecond.
 const EPOCHS_AHEAD: u32 = 4096;
@@ -50,6 +51,16 @@ impl Balancer {
             self.node.raise_epoch(now, found);
             self.fleet_ran = true;
         }
+    }
+
+    /// The oldest epoch that a node has lately said is in use, if that no longer routes. Sessions
+    /// that began while the epoch was lost hold such IDs until they are given new ones.
+    pub(super) fn stranded_epoch(&self, now: Time) -> Option<u32> {
+        let workers = (self.members.by_address.values()).map(|it| (it.contact, it.report));
+        let nodes = workers.chain(self.peers.iter().map(|(_, it)| (it.contact, it.report)));
+        let lately = nodes.filter(|(contact, _)| contact.heard.is_some_and(|at| now - at <= FRESH));
+        let oldest = lately.filter_map(|(_, report)| report?.oldest_epoch).min();
+        oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))
     }
 
     /// Sessions that are there before this balancer has caught up show that the fleet has its epoch.

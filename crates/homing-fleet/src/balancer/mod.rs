@@ -119,7 +119,7 @@ impl Balancer {
             peers.add(now, address);
         }
         Ok(Self {
-            view: Arc::new(View::new(now, &node, config.range, &members)),
+            view: Arc::new(View::new(now, &node, config.range, &members, None)),
             footing: Footing::default(),
             outrun: Outrun::default(),
             fleet_ran: node.is_veteran(),
@@ -197,6 +197,7 @@ impl Balancer {
             self.watch_peers(now);
             self.census = self.members.census(now, &self.node.keys.secrets);
             self.stop_looking_if_epoch_is_known();
+            self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.hold_keys_of_the_lost(now);
             self.signal_across_cut(now);
             self.update_state(now);
@@ -246,7 +247,13 @@ impl Balancer {
     }
 
     fn publish(&mut self, now: Time) {
-        self.view = Arc::new(View::new(now, &self.node, self.config.range, &self.members));
+        self.view = Arc::new(View::new(
+            now,
+            &self.node,
+            self.config.range,
+            &self.members,
+            self.stranded_epoch(now),
+        ));
         self.directory = directory::Directory::new(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }

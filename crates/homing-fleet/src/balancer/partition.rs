@@ -45,6 +45,7 @@ impl Balancer {
         // Junk passes for an ID once in 2^40 tries, but does not guess an incarnation as well.
         let known = self.members.by_address.get(&owner.worker);
         if known.and_then(Member::incarnation) == Some(owner.incarnation)
+            && self.view.stranded_epoch().is_none()
             && epoch > self.outrun.epoch.max(self.node.epoch.number())
         {
             self.outrun = Outrun {

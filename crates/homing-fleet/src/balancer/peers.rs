@@ -43,7 +43,7 @@ impl Peer {
     }
 
     pub fn is_heard(&self, now: Time) -> bool {
-        self.contact.is_heard(now) && !self.has_stopped(now)
+        self.contact.is_heard(now) && !self.has_stopped(now) && !self.has_drained(now)
     }
 
     /// It said that it was stopping, and has.
@@ -54,9 +54,9 @@ impl Peer {
         })
     }
 
-    /// It is known not to be running.
+    /// Its port is closed, so it is not running.
     fn has_stopped(&self, now: Time) -> bool {
-        self.has_drained(now) || self.port_closed.is_some_and(|at| now - at < FRESH)
+        self.port_closed.is_some_and(|at| now - at < FRESH)
     }
 
     /// It no longer counts as part of the fleet, though it is still sent heartbeats for a while.
@@ -141,7 +141,8 @@ impl Peers {
 
     /// The shortest silence of a balancer that may be cut off with a backend.
     pub fn lost_with_a_backend(&self, now: Time) -> Option<Duration> {
-        let lost = (self.peers.values()).filter(|it| it.with_a_backend && !it.has_stopped(now));
+        let lost = (self.peers.values())
+            .filter(|it| it.missing && it.with_a_backend && !it.has_stopped(now));
         let silences = lost.map(|peer| now - peer.last_heard());
         silences.filter(|it| (MISSING..MEMORY).contains(it)).min()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
-use homing_route::{BackendRange, KeyTable, Owner};
+use homing_route::{BackendRange, KeyTable, Owner, Route, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::members::{Member, Members};
@@ -19,6 +19,8 @@ use crate::timing::UNHEARD;
 /// ID to that ID's owner or nowhere.
 pub struct View {
     pub(super) keys: Arc<Keys>,
+    /// The keys around an epoch that is out of date, and that sessions still use.
+    stranded: Option<Keys>,
     pub(super) range: BackendRange,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
@@ -34,7 +36,14 @@ pub(super) enum Reach {
 }
 
 impl View {
-    pub(super) fn new(now: Time, node: &Node, range: BackendRange, members: &Members) -> Self {
+    pub(super) fn new(
+        now: Time,
+        node: &Node,
+        range: BackendRange,
+        members: &Members,
+        stranded: Option<u32>,
+    ) -> Self {
+        let keys = &node.keys;
         let reach = members.by_address.iter().filter_map(|(worker, member)| {
             // One late heartbeat must not move a worker's packets out of the kernel: under
             // overload, that would lose more heartbeats.
@@ -66,8 +75,9 @@ impl View {
         });
         let workers = sorts.find(|workers| !workers.is_empty() && !node.is_retired);
         Self {
-            placement: Placement::new(node.keys.placement, &workers.unwrap_or_default()),
-            keys: node.keys.clone(),
+            placement: Placement::new(keys.placement, &workers.unwrap_or_default()),
+            keys: keys.clone(),
+            stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
             range,
             reach: reach.collect(),
             dead: members.deaths.keys().copied().collect(),
@@ -76,6 +86,25 @@ impl View {
 
     pub fn epoch(&self) -> u32 {
         self.keys.epoch()
+    }
+
+    /// An epoch out of date, around which it opens IDs besides those of [`View::id_keys`].
+    pub fn stranded_epoch(&self) -> Option<u32> {
+        self.stranded.as_ref().map(Keys::epoch)
+    }
+
+    #[inline(always)]
+    pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Route<'a> {
+        let routed = route(packet, &self.keys.ids, &self.range);
+        match (routed, &self.stranded) {
+            (Route::Owner { .. }, _) | (_, None) => routed,
+            (_, Some(keys)) => self.route_under(keys, packet),
+        }
+    }
+
+    #[cold]
+    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Route<'a> {
+        route(packet, &keys.ids, &self.range)
     }
 
     pub(super) fn is_direct(&self, worker: SocketAddrV4) -> bool {

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use homing_fleet::balancer::DropReason;
 use homing_fleet::{Action, Event, State, Wait};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 
@@ -359,5 +360,37 @@ fn a_balancer_that_dies_is_named_and_listed_and_one_that_drains_is_not() {
     assert!(
         rig.events
             .contains(&(balancer(0), Event::BalancerBack(balancer(1))))
+    );
+}
+
+#[test]
+fn sessions_that_began_while_the_epoch_was_lost_outlive_its_return() {
+    let mut rig = Rig::new(1, 2);
+    (0..30).for_each(|_| rig.rotate(0));
+    rig.workers[1].life = Life::Paused;
+    rig.start_balancer(0, Disk::Empty);
+    rig.start_worker(0, Disk::Empty);
+    rig.connect(4);
+    assert_eq!(rig.balancers[0].core.report().epoch, 0);
+    // No new ID can reach a quiet phone whose NAT has rebound.
+    rig.phones.iter_mut().for_each(|phone| phone.every = None);
+    rig.run(secs(1));
+    rig.phones
+        .iter_mut()
+        .for_each(|phone| phone.rebindings += 1);
+    rig.workers[1].life = Life::Running;
+    rig.run(secs(5));
+    assert_eq!(rig.balancers[0].core.report().epoch, 30);
+    let (from, old) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+    rig.phones
+        .iter_mut()
+        .for_each(|phone| phone.every = Some(ms(250)));
+    rig.assert_flowing();
+    assert_eq!(rig.dropped, 0);
+
+    rig.run(secs(10));
+    assert_eq!(
+        rig.arrive(0, from, &old),
+        Action::Drop(DropReason::InvalidId)
     );
 }

@@ -206,3 +206,34 @@ fn queues_of_a_second_and_lost_heartbeats_kill_nobody() {
         assert!(rig.deaths().is_empty());
     }
 }
+
+#[test]
+fn a_balancer_that_falls_silent_while_it_drains_is_not_taken_to_have_stopped() {
+    let mut rig = Rig::busy(2, 4, 24);
+    rig.balancers[1].core.drain(rig.now, secs(60));
+    rig.run(ms(100));
+    rig.lose =
+        Box::new(|sent| is_blind_spot(sent) || sent.is_control() && touches(sent, balancer(1)));
+    rig.run(secs(20));
+    assert!(rig.deaths().is_empty());
+}
+
+#[test]
+fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
+    let mut rig = Rig::busy(3, 12, 120);
+    let old: Vec<_> = rig
+        .phones
+        .drain(..)
+        .map(|it| (it.address(0), it.last_sent))
+        .collect();
+    (2..12).for_each(|index| rig.workers[index].life = Life::Vanished);
+    (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    rig.run(secs(3));
+    (rig.balancers[2].life, rig.workers[1].life) = (Life::Vanished, Life::Vanished);
+    for (from, packet) in &old {
+        (0..2).for_each(|index| _ = rig.arrive(index, *from, packet));
+    }
+    rig.until(secs(23), "a verdict", |rig| {
+        rig.deaths().contains(&worker(1))
+    });
+}

@@ -92,7 +92,7 @@ fn to_backend(
     let covered = &start[..COVERED_LEN];
     let mac = frame::by_now(header.mac(&settings.tunnel_key, covered, from_phone.len));
     let Some(owner) = set.owner(id, settings) else {
-        if allowance::take(window(settings)) {
+        if settings.lacks_keys != 0 || allowance::take(window(settings)) {
             return None;
         }
         counters.invalid_id += 1;
