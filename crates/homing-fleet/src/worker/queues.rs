@@ -14,6 +14,9 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// An extra heartbeat goes by the link of every so many datagrams, so a quiet worker sends none.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
+/// The wait in the worker's own socket counts for less. Only one direction meets it, and a worker
+/// that serves larger batches does more.
+const OWN_WAIT_DIVISOR: u32 = 4;
 /// A balancer that sheds packets keeps its queue short, so it counts as having this one.
 const SHEDDING_DELAY: Duration = Duration::from_millis(12);
 
@@ -23,6 +26,7 @@ pub(super) struct Queues {
     bases: Vec<Base>,
     datagrams: u32,
     next_sounding: Time,
+    own_wait: Duration,
 }
 
 /// The least round trips of the last period and of this one.
@@ -46,6 +50,11 @@ impl Base {
 }
 
 impl Worker {
+    /// Says how long the datagrams of the next batch may have waited in the worker's own socket.
+    pub fn set_own_wait(&mut self, wait: Duration) {
+        self.queues.own_wait = wait;
+    }
+
     /// Phones' datagrams have come by `link`.
     #[inline]
     pub(super) fn count_arrivals(&mut self, now: Time, link: u16, datagrams: usize) {
@@ -73,8 +82,10 @@ impl Worker {
         if sent > base.last_timed {
             base.last_timed = sent;
             let least = SHEDDING_DELAY * u32::from(is_shedding);
-            let delay = base.excess(now, now - sent).max(least);
-            self.listener.on_queue_delay(now, link, delay);
+            let delay = base.excess(now, now - sent);
+            let own = delay.min(self.queues.own_wait);
+            let delay = delay - own + own / OWN_WAIT_DIVISOR;
+            self.listener.on_queue_delay(now, link, delay.max(least));
         }
     }
 }

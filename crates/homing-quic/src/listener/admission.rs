@@ -40,6 +40,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if let Some(&key) = self.handshakes.get(&name) {
             return Ok(Some(key));
         }
+        if header.token.is_empty() && self.lobby.as_ref().is_some_and(|it| it.is_backed_up(now)) {
+            return Err(DropReason::Overloaded);
+        }
         let token = self.retry_key.check(
             now,
             route.remote,

@@ -17,6 +17,7 @@ use crate::{DropReason, Ecn, IdIssuer, Route, Time};
 const MAX_WAITING_BYTES: usize = 2048 * MIN_DATAGRAM;
 /// A client sends its first packet again after little more than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+const BACKED_UP: Duration = Duration::from_millis(50);
 /// About a millisecond's work, which is what a session's packet may wait behind.
 const A_TURN: usize = 8;
 /// A worker that never has time to spare still takes a turn this often.
@@ -43,6 +44,12 @@ impl Lobby {
     /// In datagrams of the smallest size.
     pub fn len(&self) -> usize {
         self.bytes / MIN_DATAGRAM
+    }
+
+    /// Whether proven clients already wait so long that a newcomer is not worth a Retry.
+    pub fn is_backed_up(&self, now: Time) -> bool {
+        let first = self.waiting.front();
+        first.is_some_and(|it| it.proven.is_some() && now - it.came > BACKED_UP)
     }
 
     pub fn enter(

@@ -139,11 +139,11 @@ impl Driver {
 
     /// Serves one turn's datagrams, and the timers that are due. Returns how many runs they made.
     fn receive(&mut self) -> usize {
-        let (hub, turn) = (self.hub.clone(), self.intake.turn());
+        let (hub, (turn, wait)) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
         let batch = turn.into_iter_mut();
-        let served = state.core.engine.receive_batch(now, batch);
+        let served = state.core.engine.receive_batch(now, batch, wait);
         self.nap.note(
             now,
             state

@@ -34,10 +34,12 @@ impl Engine {
         &mut self,
         now: Time,
         batch: impl Iterator<Item = (&'a Passage, &'a mut [u8])>,
+        wait: Duration,
     ) -> usize {
         match self {
             Self::Alone(alone) => alone.receive_batch(now, batch),
             Self::Member(worker) => {
+                worker.set_own_wait(wait);
                 worker.receive_batch(now, batch.map(|(passage, bytes)| (passage.from, bytes)))
             }
         }

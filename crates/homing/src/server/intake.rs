@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use homing_udp::{Datagrams, RecvBatch, Socket};
 use tokio::io::Interest;
@@ -29,6 +29,8 @@ pub(super) struct Intake {
     /// Indexed by `long_runs`.
     batches: [RecvBatch; 2],
     long_runs: bool,
+    last_read: Instant,
+    wait: Duration,
 }
 
 impl Intake {
@@ -41,11 +43,13 @@ impl Intake {
             readable: true,
             batches: SLOTS.map(RecvBatch::new),
             long_runs: false,
+            last_read: Instant::now(),
+            wait: Duration::ZERO,
         })
     }
 
-    /// The next few datagrams, if any have come.
-    pub fn turn(&mut self) -> Datagrams<'_> {
+    /// The next few datagrams, if any have come, and the longest that they may have waited.
+    pub fn turn(&mut self) -> (Datagrams<'_>, Duration) {
         self.headroom.on_turn(self.socket.get_ref());
         if !self.is_mid_batch() {
             if let run_len @ 1.. = self.batches[usize::from(self.long_runs)].mean_run_len() {
@@ -53,7 +57,8 @@ impl Intake {
             }
             self.read();
         }
-        self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES)
+        let wait = self.wait + self.last_read.elapsed();
+        (self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES), wait)
     }
 
     /// Some of what was read has not been handed out.
@@ -95,6 +100,11 @@ impl Intake {
             self.socket.try_io(Interest::READABLE, read)
         };
         self.readable = !outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        // A batch that emptied the socket began to gather after the read before it.
+        self.wait = std::mem::replace(&mut self.last_read, Instant::now()).elapsed();
+        if self.readable {
+            self.wait += self.socket.get_ref().last_wait().unwrap_or_default();
+        }
     }
 }
 
