@@ -12,7 +12,6 @@ mod crowd;
 mod packets;
 mod pinning;
 mod shared;
-mod shedding;
 mod sockets;
 mod state_file;
 mod steering;

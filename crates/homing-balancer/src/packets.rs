@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use homing_fleet::{Action, Forwarder, Time};
 use homing_route::tunnel::HEADER_LEN;
-use homing_udp::{Envelope, RecvBatch, Room, SendBatch, Sent, Socket};
+use homing_udp::{Envelope, Framing, RecvBatch, Room, SendBatch, Sent, Shedding, Socket};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -16,10 +16,11 @@ use crate::control::Input;
 use crate::counters::Tally;
 use crate::crowd::Crowd;
 use crate::shared::Shared;
-use crate::shedding::Shedding;
 
 const RECV_SLOTS: usize = 64;
 
+/// The wait in its socket that a thread past its capacity aims at.
+const TARGET_WAIT: Duration = Duration::from_millis(20);
 /// Datagrams or runs to take from one socket before sending. The further a thread falls behind,
 /// the longer the runs that each worker gets and the less a packet costs, until the burst
 /// outgrows the processor's cache.
@@ -90,7 +91,7 @@ impl PacketThread {
             forwarder,
             control,
             crowd: Crowd::default(),
-            shedding: Shedding::new(),
+            shedding: Shedding::new(TARGET_WAIT),
             received: RecvBatch::resident(RECV_SLOTS),
         }
     }
@@ -151,11 +152,14 @@ impl PacketThread {
     fn review_load(&mut self, tally: &Tally) {
         let socket = &self.public.socket;
         let wait = || socket.last_wait().unwrap_or_default();
-        if self.shedding.review(self.shared.now(), wait) {
+        if self
+            .shedding
+            .review(self.shared.now() - homing_fleet::Time::ZERO, wait)
+        {
             let sieve = self.shedding.sieve();
             // Without its sieve the thread still forwards, from a longer queue.
             let _ = match &sieve {
-                Some(sieve) => socket.set_sieve(sieve),
+                Some(sieve) => socket.set_sieve(sieve, Framing::Bare),
                 None => socket.remove_sieve(),
             };
             tally.set_sieve(sieve);

@@ -7,11 +7,13 @@
 
 mod recv;
 mod send;
+mod shedding;
 mod sieve;
 mod socket;
 mod sys;
 
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use send::{Envelope, Room, SendBatch, Sent};
-pub use sieve::{Class, Sieve};
+pub use shedding::Shedding;
+pub use sieve::{Class, Framing, Sieve};
 pub use socket::{Options, Socket};

@@ -6,8 +6,8 @@
 use std::io;
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN, BPF_MISC,
-    BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF,
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
+    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
@@ -17,6 +17,15 @@ use crate::Socket;
 const LARGE: usize = 1000;
 const UDP_HEADER_LEN: u32 = 8;
 const LONG_HEADER: u8 = 0x80;
+/// Where a long header gives the length of its destination ID, and that of the IDs that we issue.
+const ID_LEN_AT: u32 = 5;
+const ISSUED_ID_LEN: u32 = 17;
+
+/// The parts of the tunnel's header that a sieve reads. The kind is 0 for a phone's datagram.
+const TUNNEL_HEADER_LEN: usize = 50;
+const TUNNEL_KIND: (u32, u32) = (1, 0xfc);
+const TUNNEL_CLIENT_PORT_AT: u32 = 6;
+const TUNNEL_CLIENT_IP_END_AT: u32 = 20;
 
 /// What a QUIC datagram is for, as far as its length and its first byte tell. The most urgent is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,47 +60,91 @@ pub struct Sieve {
     pub shares: [f32; 3],
     /// Where the arcs begin, from 0 to 1.
     pub start: f32,
+    /// The part of the handshakes' arc that is open to a client that has not yet been answered.
+    pub newcomers: f32,
+}
+
+/// Where the QUIC packet lies in a datagram, and where its sender is named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    Bare,
+    /// Behind Homing's tunnel header. Messages between nodes always pass.
+    Tunnel,
+}
+
+impl Framing {
+    pub const fn packet_at(self) -> usize {
+        match self {
+            Self::Bare => 0,
+            Self::Tunnel => TUNNEL_HEADER_LEN,
+        }
+    }
 }
 
 impl Sieve {
+    /// The least share of senders that it lets in, of any kind.
+    pub fn least_share(&self) -> f32 {
+        let [small, handshake, bulk] = self.shares;
+        small.min(handshake * self.newcomers).min(bulk)
+    }
+
     /// A classic BPF program, which sees a datagram from its UDP header on.
-    fn program(&self) -> [SockFilter; 20] {
+    fn program(&self, framing: Framing) -> Vec<SockFilter> {
         let op = |code: u32, value: u32| SockFilter::new(code as u16, 0, 0, value);
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
             SockFilter::new((BPF_JMP | test) as u16, skip_if_so, skip_if_not, value)
         };
         let [small, handshake, bulk] = self.shares.map(|share| (share * 65_536.0) as u32);
         let start = ((self.start * 65_536.0) as u32) << 16;
-        [
-            // An IPv4 source address, or the end of an IPv6 one's prefix; and the source port.
-            op(BPF_LD | BPF_W | BPF_ABS, (SKF_NET_OFF + 12) as u32),
+        let newcomer = (handshake as f32 * self.newcomers) as u32;
+        let packet = UDP_HEADER_LEN + framing.packet_at() as u32;
+        let (mut program, ip_at, port_at) = match framing {
+            // An IPv4 source address, or the end of an IPv6 one's prefix.
+            Framing::Bare => (Vec::new(), (SKF_NET_OFF + 12) as u32, 0),
+            Framing::Tunnel => (
+                vec![
+                    op(BPF_LD | BPF_B | BPF_ABS, UDP_HEADER_LEN + TUNNEL_KIND.0),
+                    branch(BPF_JSET, TUNNEL_KIND.1, 0, 1),
+                    op(BPF_RET, u32::MAX),
+                ],
+                UDP_HEADER_LEN + TUNNEL_CLIENT_IP_END_AT,
+                UDP_HEADER_LEN + TUNNEL_CLIENT_PORT_AT,
+            ),
+        };
+        program.extend([
+            op(BPF_LD | BPF_W | BPF_ABS, ip_at),
             op(BPF_MISC | BPF_TAX, 0),
-            op(BPF_LD | BPF_H | BPF_ABS, 0),
+            op(BPF_LD | BPF_H | BPF_ABS, port_at),
             op(BPF_ALU | BPF_XOR | BPF_X, 0),
             op(BPF_ALU | BPF_MUL, 0x9e37_79b9),
             op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),
             op(BPF_LD | BPF_W | BPF_LEN, 0),
-            branch(BPF_JGE, UDP_HEADER_LEN + LARGE as u32, 2, 0),
+            branch(BPF_JGE, packet + LARGE as u32, 2, 0),
             op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, small, 7, 6),
-            op(BPF_LD | BPF_B | BPF_ABS, UDP_HEADER_LEN),
-            branch(BPF_JSET, LONG_HEADER.into(), 0, 2),
+            branch(BPF_JGE, small, 11, 10),
+            op(BPF_LD | BPF_B | BPF_ABS, packet),
+            branch(BPF_JSET, LONG_HEADER.into(), 0, 6),
+            op(BPF_LD | BPF_B | BPF_ABS, packet + ID_LEN_AT),
+            branch(BPF_JEQ, ISSUED_ID_LEN, 2, 0),
+            op(BPF_MISC | BPF_TXA, 0),
+            branch(BPF_JGE, newcomer, 5, 4),
             op(BPF_MISC | BPF_TXA, 0),
             branch(BPF_JGE, handshake, 3, 2),
             op(BPF_MISC | BPF_TXA, 0),
             branch(BPF_JGE, bulk, 1, 0),
             op(BPF_RET, u32::MAX),
             op(BPF_RET, 0),
-        ]
+        ]);
+        program
     }
 }
 
 impl Socket {
     /// Replaces the socket's sieve. What it drops counts among the [`kernel_drops`](Self::kernel_drops).
-    pub fn set_sieve(&self, sieve: &Sieve) -> io::Result<()> {
-        SockRef::from(self).attach_filter(&sieve.program())
+    pub fn set_sieve(&self, sieve: &Sieve, framing: Framing) -> io::Result<()> {
+        SockRef::from(self).attach_filter(&sieve.program(framing))
     }
 
     /// Takes every datagram again.

@@ -162,6 +162,12 @@ impl Socket {
         Ok(info[libc::SK_MEMINFO_DROPS as usize])
     }
 
+    /// Says whether datagrams may arrive joined (GRO), as they do at first. Those that are queued
+    /// joined when it is turned off are read as one, and so lost.
+    pub fn set_joining(&self, is_on: bool) -> io::Result<()> {
+        set_option(&self.inner, SOL_UDP, libc::UDP_GRO, is_on.into())
+    }
+
     /// How long ago the datagram that was last received had arrived. The first call asks the kernel
     /// to note arrivals from then on. A step of the system's clock spoils one reading.
     pub fn last_wait(&self) -> io::Result<Duration> {

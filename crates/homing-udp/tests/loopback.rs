@@ -2,7 +2,7 @@ use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use homing_udp::{Class, Envelope, Options, RecvBatch, SendBatch, Sieve, Socket};
+use homing_udp::{Class, Envelope, Framing, Options, RecvBatch, SendBatch, Sieve, Socket};
 
 fn bind(address: &str, options: Options) -> Socket {
     Socket::bind(address.parse().unwrap(), options).unwrap()
@@ -235,7 +235,12 @@ fn a_sieve_lets_in_whole_senders_by_class() {
         assert_eq!(datagrams.map(Class::of), Class::ALL);
         // For each class, the senders that got both of their datagrams through, and no other did.
         let let_in = |shares, start| {
-            receiver.set_sieve(&Sieve { shares, start }).unwrap();
+            let sieve = Sieve {
+                shares,
+                start,
+                newcomers: 1.0,
+            };
+            receiver.set_sieve(&sieve, Framing::Bare).unwrap();
             datagrams.map(|datagram| {
                 let dropped = receiver.kernel_drops().unwrap();
                 for sender in senders.iter().flat_map(|sender| [sender; 2]) {

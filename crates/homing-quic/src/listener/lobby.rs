@@ -17,6 +17,7 @@ use crate::{DropReason, Ecn, IdIssuer, Route, Time};
 const MAX_WAITING_BYTES: usize = 2048 * MIN_DATAGRAM;
 /// A client sends its first packet again after little more than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// A lobby whose first packet has waited this long has more than it can serve.
 const BACKED_UP: Duration = Duration::from_millis(50);
 /// About a millisecond's work, which is what a session's packet may wait behind.
 const A_TURN: usize = 8;
@@ -121,6 +122,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         self.lobby = Some(lobby);
         self.has_waiting_handshakes() && self.governor.affords(HANDSHAKE_PACKETS)
+    }
+
+    /// Whether first packets come faster than they are served, so that fewer should be read.
+    pub fn is_lobby_backed_up(&self, now: Time) -> bool {
+        let first = self.lobby.as_ref().and_then(|lobby| lobby.waiting.front());
+        first.is_some_and(|it| now - it.came > BACKED_UP)
     }
 
     pub(super) fn has_waiting_handshakes(&self) -> bool {

@@ -16,6 +16,8 @@ pub(super) struct Backend {
     pub engine: Engine,
     pub moves: MoveTimes,
     pub send_failures: u64,
+    /// See `Shedder::least_share`.
+    pub least_share: f32,
     /// `None` once the worker has stopped, which frees its port.
     pub socket: Option<Arc<Socket>>,
     /// Plants a deadline that is always due.
@@ -29,6 +31,7 @@ impl Backend {
             engine,
             moves: MoveTimes::default(),
             send_failures: 0,
+            least_share: 1.0,
             socket: Some(socket),
             #[cfg(test)]
             is_timer_stuck: false,
@@ -42,6 +45,8 @@ impl Backend {
             stats.add_tunnel(worker.stats());
             stats.epoch = stats.epoch.max(worker.report().epoch);
         }
+        let shed = (100.0 * (1.0 - self.least_share)).ceil() as u8;
+        stats.shed_percent = stats.shed_percent.max(shed);
         stats.send_failures += self.send_failures;
         let drops = self.socket.as_ref().and_then(|it| it.kernel_drops().ok());
         stats.kernel_drops += u64::from(drops.unwrap_or(0));

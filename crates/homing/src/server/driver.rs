@@ -14,6 +14,7 @@ use super::engine::Engine;
 use super::headroom::PAUSE;
 use super::intake::Intake;
 use super::nap::Nap;
+use super::shedder::Shedder;
 use super::sockets::Sockets;
 use super::{WorkerFailed, Workers};
 use crate::Session;
@@ -39,6 +40,7 @@ pub(super) struct Driver {
     intake: Intake,
     alarm: Alarm,
     nap: Nap,
+    shedder: Shedder,
     deadline: Time,
     state: State,
     /// What `dispatch` found under the lock, to be acted on outside it.
@@ -59,6 +61,7 @@ impl Driver {
         let hub = workers.hubs[index].clone();
         let nap = Nap::install(&mut runtime, hub.clock, beat);
         let runtime = runtime.enable_io().enable_time().build()?;
+        let framing = hub.state.lock().core.engine.framing();
         let entered = runtime.enter();
         let driver = Self {
             workers: workers.clone(),
@@ -68,6 +71,7 @@ impl Driver {
             sockets,
             alarm: Alarm::new(hub.clock),
             nap,
+            shedder: Shedder::new(framing),
             deadline: Time::ZERO,
             state: State::Starting,
             woken: Vec::new(),
@@ -142,7 +146,9 @@ impl Driver {
         let (hub, (turn, wait)) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
-        let batch = turn.into_iter_mut();
+        let batch = turn
+            .into_iter_mut()
+            .inspect(|(_, bytes)| self.shedder.took(bytes));
         let served = state.core.engine.receive_batch(now, batch, wait);
         self.nap.note(
             now,
@@ -170,7 +176,11 @@ impl Driver {
         let caught_up = !(self.intake.is_mid_batch() || self.intake.is_readable());
         let waiting = engine.listener_mut().admit_waiting(now, caught_up);
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
-        self.deadline = if more { now } else { engine.next_timeout() };
+        let is_lobby_backed_up = engine.listener().is_lobby_backed_up(now);
+        (self.shedder).review(now, &self.sockets.main(), is_lobby_backed_up);
+        let next = engine.next_timeout().min(self.shedder.deadline());
+        self.deadline = if more { now } else { next };
+        state.core.least_share = self.shedder.least_share();
         #[cfg(test)]
         if state.core.is_timer_stuck {
             self.deadline = Time::ZERO;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use homing_fleet::{State, Worker};
 use homing_quic::{IdIssuer, Listener, ServerConfig, Time};
-use homing_udp::{Envelope, Passage};
+use homing_udp::{Envelope, Framing, Passage};
 
 use super::alone::Alone;
 use super::sockets::Sockets;
@@ -26,6 +26,13 @@ impl Engine {
         match self {
             Self::Alone(alone) => &mut alone.listener,
             Self::Member(worker) => worker.listener_mut(),
+        }
+    }
+
+    pub fn framing(&self) -> Framing {
+        match self {
+            Self::Alone(_) => Framing::Bare,
+            Self::Member(_) => Framing::Tunnel,
         }
     }
 

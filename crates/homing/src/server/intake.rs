@@ -58,7 +58,10 @@ impl Intake {
             self.read();
         }
         let wait = self.wait + self.last_read.elapsed();
-        (self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES), wait)
+        (
+            self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES),
+            wait,
+        )
     }
 
     /// Some of what was read has not been handed out.

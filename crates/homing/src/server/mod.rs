@@ -10,6 +10,7 @@ mod intake;
 mod keeper;
 mod nap;
 mod qlog;
+mod shedder;
 mod sockets;
 mod sources;
 mod stats;

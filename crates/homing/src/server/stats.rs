@@ -32,7 +32,9 @@ pub struct ServerStats {
     /// The spare connection IDs that a sample of the sessions hold between them.
     pub sampled_spare_ids: u64,
     pub sampled_sessions: u64,
-    /// Datagrams that found a worker's socket full.
+    /// The largest share of senders, of any kind, that a worker's socket turns away.
+    pub shed_percent: u8,
+    /// Datagrams that found a worker's socket full, or were turned away by it.
     pub kernel_drops: u64,
     /// Datagrams that the kernel refused to send.
     pub send_failures: u64,

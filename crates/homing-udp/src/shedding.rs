@@ -6,13 +6,10 @@
 
 use std::time::Duration;
 
-use homing_fleet::Time;
-use homing_udp::{Class, Sieve};
+use crate::{Class, Sieve};
 
 /// How long the thread measures before it decides.
 const PERIOD: Duration = Duration::from_millis(20);
-/// The wait in the queue that it aims at. With none the thread would idle at times.
-const TARGET: Duration = Duration::from_millis(20);
 /// The time in which it corrects a small difference from that.
 const CALM: Duration = Duration::from_millis(160);
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
@@ -25,10 +22,14 @@ const LEAST_SHARE: f32 = 1.0 / 256.0;
 const TURN: Duration = Duration::from_secs(1);
 const OPEN: [f32; 3] = [1.0; 3];
 
-pub(crate) struct Shedding {
+/// Its times are counted from any origin.
+pub struct Shedding {
+    target: Duration,
+    /// The share of newcomers for the sieve's next change.
+    newcomers: f32,
     sieve: Sieve,
     /// When the sieve last changed. Datagrams that came earlier say nothing of its effect.
-    changed: Time,
+    changed: Duration,
     period: Period,
     growth: u8,
     /// Datagrams a second that the thread took when it lately had a queue, or more if it has since.
@@ -37,20 +38,24 @@ pub(crate) struct Shedding {
 
 #[derive(Default)]
 struct Period {
-    began: Time,
+    began: Duration,
     first_wait: Duration,
     /// By class.
     taken: [u32; 3],
 }
 
 impl Shedding {
-    pub fn new() -> Self {
+    /// `target` is the wait in the queue that it aims at. With none the thread would idle at times.
+    pub fn new(target: Duration) -> Self {
         Self {
+            target,
+            newcomers: 1.0,
             sieve: Sieve {
                 shares: OPEN,
                 start: 0.0,
+                newcomers: 1.0,
             },
-            changed: Time::ZERO,
+            changed: Duration::ZERO,
             period: Period::default(),
             growth: 0,
             capacity: 0.0,
@@ -59,7 +64,12 @@ impl Shedding {
 
     /// The sieve that the socket should have, if any.
     pub fn sieve(&self) -> Option<Sieve> {
-        (self.sieve.shares != OPEN).then_some(self.sieve)
+        (self.sieve.least_share() < 1.0).then_some(self.sieve)
+    }
+
+    /// Sets [`Sieve::newcomers`], from the next `review` on.
+    pub fn limit_newcomers(&mut self, share: f32) {
+        self.newcomers = share;
     }
 
     #[inline]
@@ -69,7 +79,7 @@ impl Shedding {
 
     /// Call it after each turn, with how long the last datagram taken had been in the balancer.
     /// It says whether the sieve has changed.
-    pub fn review(&mut self, now: Time, wait: impl FnOnce() -> Duration) -> bool {
+    pub fn review(&mut self, now: Duration, wait: impl FnOnce() -> Duration) -> bool {
         let lasted = now - self.period.began;
         if lasted < PERIOD {
             return false;
@@ -82,7 +92,7 @@ impl Shedding {
             taken: [0; 3],
         };
         let period = std::mem::replace(&mut self.period, next);
-        let grew = wait > TARGET && wait > period.first_wait;
+        let grew = wait > self.target && wait > period.first_wait;
         self.growth = if grew {
             self.growth.saturating_add(1)
         } else {
@@ -90,10 +100,11 @@ impl Shedding {
         };
         let taken = period.taken.iter().sum::<u32>().max(1) as f32;
         let rate = taken / lasted.as_secs_f32();
-        let was_busy = wait.min(period.first_wait) > TARGET / 2;
+        let was_busy = wait.min(period.first_wait) > self.target / 2;
         self.capacity = rate.max(self.capacity * if was_busy { FADING } else { 1.0 });
         let is_news = now - self.changed >= wait + PERIOD / 2;
-        if !is_news || self.sieve().is_none() && self.growth < GROWTH_PERIODS {
+        let is_needed = self.sieve.shares != OPEN || self.growth >= GROWTH_PERIODS;
+        if !is_news || !(is_needed || self.newcomers.min(self.sieve.newcomers) < 1.0) {
             return false;
         }
         // What it took in this period had arrived over a shorter time, if the queue grew.
@@ -101,9 +112,13 @@ impl Shedding {
         let arrived_over = arrived_over.max(lasted / 100).as_secs_f32();
         // The next decision comes when the queue has been served, so it should be short by then.
         let backlog = wait.as_secs_f32() * (lasted.as_secs_f32() / arrived_over).max(1.0);
-        let shorten = (TARGET + CALM).as_secs_f32() / (backlog + CALM.as_secs_f32());
-        self.share_out(period.taken, self.capacity * arrived_over * shorten);
-        let narrowest = self.sieve.shares.into_iter().filter(|it| *it > LEAST_SHARE);
+        let shorten = (self.target + CALM).as_secs_f32() / (backlog + CALM.as_secs_f32());
+        if is_needed {
+            self.share_out(period.taken, self.capacity * arrived_over * shorten);
+        }
+        self.sieve.newcomers = self.newcomers;
+        let narrowest =
+            (self.sieve.shares.into_iter().chain([self.newcomers])).filter(|it| *it > LEAST_SHARE);
         let step = narrowest.fold(1.0, f32::min) * (now - self.changed).div_duration_f32(TURN);
         self.sieve.start = (self.sieve.start + step).fract();
         self.changed = now;
@@ -133,6 +148,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const TARGET: Duration = Duration::from_millis(20);
     /// Datagrams that the thread forwards in a millisecond.
     const CAPACITY: usize = 100;
     const DATAGRAMS: [&[u8]; 3] = [&[0x40; 100], &[0xc0; 1200], &[0x40; 1200]];
@@ -140,8 +156,8 @@ mod tests {
     /// A thread and its socket, on a virtual clock.
     struct Model {
         shedding: Shedding,
-        queue: VecDeque<(Time, usize)>,
-        now: Time,
+        queue: VecDeque<(Duration, usize)>,
+        now: Duration,
         random: fastrand::Rng,
     }
 
@@ -154,9 +170,9 @@ mod tests {
     impl Model {
         fn new(seed: u64) -> Self {
             Self {
-                shedding: Shedding::new(),
+                shedding: Shedding::new(TARGET),
                 queue: VecDeque::new(),
-                now: Time::ZERO,
+                now: Duration::ZERO,
                 random: fastrand::Rng::with_seed(seed),
             }
         }

@@ -1,0 +1,79 @@
+//! Has the kernel turn phones away from a worker that is past its capacity.
+//!
+//! The governor stops uploads well before this acts. What is left to shed is first packets that the
+//! lobby has no time for, and at last some phones' moves and messages, so that the others' are
+//! answered while their senders still wait.
+
+use std::time::Duration;
+
+use homing_quic::Time;
+use homing_udp::{Framing, Shedding, Socket};
+
+/// The wait in the socket that it aims at. The governor has stopped uploads by then.
+const TARGET: Duration = Duration::from_millis(50);
+const PERIOD: Duration = Duration::from_millis(50);
+/// What the share of newcomers is multiplied by in each period: while the lobby is backed up, and
+/// while it is not.
+const NARROWING: f32 = 0.8;
+const WIDENING: f32 = 1.15;
+const LEAST_NEWCOMERS: f32 = 1.0 / 256.0;
+
+pub(super) struct Shedder {
+    shedding: Shedding,
+    framing: Framing,
+    newcomers: f32,
+    next_period: Time,
+}
+
+impl Shedder {
+    pub fn new(framing: Framing) -> Self {
+        Self {
+            shedding: Shedding::new(TARGET),
+            framing,
+            newcomers: 1.0,
+            next_period: Time::ZERO,
+        }
+    }
+
+    #[inline]
+    pub fn took(&mut self, datagram: &[u8]) {
+        let packet = datagram.get(self.framing.packet_at()..);
+        self.shedding.took(packet.unwrap_or_default());
+    }
+
+    /// The least share of senders that the socket takes, of any class.
+    pub fn least_share(&self) -> f32 {
+        self.shedding.sieve().map_or(1.0, |it| it.least_share())
+    }
+
+    /// When to call `review` if no datagram comes.
+    pub fn deadline(&self) -> Time {
+        self.shedding
+            .sieve()
+            .map_or(Time::NEVER, |_| self.next_period)
+    }
+
+    pub fn review(&mut self, now: Time, socket: &Socket, is_lobby_backed_up: bool) {
+        if now >= self.next_period {
+            self.next_period = now + PERIOD;
+            let factor = if is_lobby_backed_up {
+                NARROWING
+            } else {
+                WIDENING
+            };
+            self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
+            self.shedding.limit_newcomers(self.newcomers);
+        }
+        let wait = || socket.last_wait().unwrap_or_default();
+        if self.shedding.review(now - Time::ZERO, wait) {
+            // A sieve sees datagrams that arrive joined as one, so they must come singly.
+            let sieve = self.shedding.sieve();
+            // Without its sieve the worker still serves, from a longer queue.
+            let _ = socket.set_joining(sieve.is_none());
+            let _ = match sieve {
+                Some(sieve) => socket.set_sieve(&sieve, self.framing),
+                None => socket.remove_sieve(),
+            };
+        }
+    }
+}
