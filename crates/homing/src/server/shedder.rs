@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use homing_quic::Time;
-use homing_udp::{Framing, Shedding, Socket};
+use homing_udp::{Class, Framing, Shedding, Sieve, Socket};
 
 /// The wait in the socket that it aims at. The governor has stopped uploads by then.
 const TARGET: Duration = Duration::from_millis(50);
@@ -67,7 +67,7 @@ impl Shedder {
         let wait = || socket.last_wait().unwrap_or_default();
         if self.shedding.review(now - Time::ZERO, wait) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
-            let sieve = self.shedding.sieve();
+            let sieve = self.shedding.sieve().map(let_backlogs_in);
             // Without its sieve the worker still serves, from a longer queue.
             let _ = socket.set_joining(sieve.is_none());
             let _ = match sieve {
@@ -76,4 +76,13 @@ impl Shedder {
             };
         }
     }
+}
+
+/// Uploads have stopped, so most full packets hold small messages that have piled up. Shutting
+/// those out would leave their senders probing for ever.
+fn let_backlogs_in(mut sieve: Sieve) -> Sieve {
+    let small = sieve.shares[Class::Small as usize];
+    let bulk = &mut sieve.shares[Class::Bulk as usize];
+    *bulk = bulk.max(small / 2.0);
+    sieve
 }
