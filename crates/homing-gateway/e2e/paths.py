@@ -19,7 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from rig import Fleet, check, shell, start_fleet, wait_until
-from roaming import LOCAL, PUBLIC_IP, SUBNETS, Laptop
+from roaming import LOCAL, PUBLIC_IP, Laptop
 
 NAME = "fleet.test"
 PUBLIC_IPV6 = "2001:db8::1"
@@ -140,10 +140,8 @@ def a_default_route_that_leads_nowhere_is_not_taken_until_it_answers(
     world: World,
 ) -> str:
     world.fleet(PUBLIC_IP)
-    enter = world.laptop.enter
+    world.laptop.join("cell", metric=700)
     shell(f"""
-        {enter} ip link set cell up
-        {enter} ip route add default via {SUBNETS["cell"]}.1 metric 700
         ip rule add pref 1 table local
         ip rule del pref 0
         ip rule add pref 0 iif to-wifi to {PUBLIC_IP} blackhole

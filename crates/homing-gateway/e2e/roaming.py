@@ -44,10 +44,10 @@ class Laptop:
                 {self.enter} ip address add {subnet}.2/24 dev {name}
             """)
 
-    def join(self, name: str) -> None:
+    def join(self, name: str, metric: int = 0) -> None:
         shell(f"""
             {self.enter} ip link set {name} up
-            {self.enter} ip route add default via {SUBNETS[name]}.1
+            {self.enter} ip route add default via {SUBNETS[name]}.1 metric {metric}
         """)
 
     def leave(self, name: str) -> None:

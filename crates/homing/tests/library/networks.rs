@@ -249,7 +249,7 @@ async fn every_address_of_a_name_is_tried() {
     let config = homing::tls::server_config(vec![stranger.cert.der().clone()], key, b"test");
     let _untrusted = Server::bind((host(14), port).into(), config.unwrap(), echo).unwrap();
 
-    for answer in [&[11, 12, 13, 14, 15][..], &[11, 15]] {
+    for answer in [&[11, 12, 13, 14, 15][..], &[14, 15]] {
         let answer: Vec<_> = answer.iter().copied().map(host).collect();
         let client = named_client(port, &Lan::new(V4, &answer));
         let dial = async { while client.session().await.is_err() {} };

@@ -1,0 +1,100 @@
+// A driver's app that takes commands on its input and prints what happens. job.py drives it.
+
+import com.sun.jna.Library
+import com.sun.jna.Native
+import homing.*
+import java.io.File
+import java.net.InetAddress
+import kotlinx.coroutines.*
+
+interface Libc : Library {
+    fun setsockopt(descriptor: Int, level: Int, option: Int, value: String, length: Int): Int
+}
+
+/** On Android, a `Network` does both of these jobs. */
+class Device(private val name: String) : NetworkAccess {
+    private val libc = Native.load("c", Libc::class.java)
+
+    override fun bind(descriptor: Int) {
+        val (socketLevel, bindToDevice) = 1 to 25
+        check(libc.setsockopt(descriptor, socketLevel, bindToDevice, name, name.length) == 0)
+    }
+
+    override fun resolve(host: String) = InetAddress.getAllByName(host).map { it.hostAddress }
+}
+
+class Login(private val file: File) : TokenProvider {
+    override suspend fun token(): String = withContext(Dispatchers.IO) {
+        file.readText().trim().also { println("token") }
+    }
+}
+
+fun CoroutineScope.untilShutdown(step: suspend () -> Unit) = launch {
+    try {
+        while (true) step()
+    } catch (_: HomingException.ShutDown) {}
+}
+
+/** Sends `data` to an echo service on a plain stream, and says what came back. */
+suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): String = coroutineScope {
+    val client = StreamClient(settings, "homing/tcp", networks)
+    try {
+        client.openStream().use { stream ->
+            val writer = launch { stream.write(data); stream.finish() }
+            var back = ByteArray(0)
+            while (true) back += stream.read() ?: break
+            writer.join()
+            if (back.contentEquals(data)) "same" else "different"
+        }
+    } catch (error: HomingException.NoSession) {
+        if (error.ending is Ending.Tls) "untrusted" else throw error
+    } finally {
+        client.shutdown()
+    }
+}
+
+fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
+    val (address, folder, tokenFile) = arguments
+    val networks = Networks()
+    val settings = Settings(address, serverName = "localhost")
+    val courier = Courier(settings, folder, Login(File(tokenFile)), networks)
+
+    untilShutdown { println("update ${courier.nextUpdate().decodeToString()}") }
+    untilShutdown {
+        val (delivery, refusal) = courier.nextPhotoOutcome()
+        println(if (refusal == null) "receipt $delivery" else "refused $delivery ${refusal.name.lowercase()}")
+    }
+    untilShutdown {
+        when (val event = courier.nextEvent()) {
+            is LinkEvent.Connected -> println("connected ${event.session}")
+            is LinkEvent.Moved -> println("moved ${event.network}")
+            is LinkEvent.StandbyReady -> println("standby ${event.network}")
+            else -> System.err.println(event)
+        }
+    }
+
+    while (true) {
+        val words = (withContext(Dispatchers.IO) { readlnOrNull() } ?: break).split(" ")
+        try {
+            when (words[0]) {
+                "up" -> networks.up(words[1], words[2].toInt(), Device(words[1]))
+                "down" -> networks.down(words[1])
+                "wake" -> networks.wake()
+                "ping" -> courier.ping(words[1].encodeToByteArray())
+                "photo" -> {
+                    courier.queuePhoto(words[1], File(words[2]).readBytes())
+                    println("queued ${words[1]}")
+                }
+                "list" -> println("waiting ${courier.queuedPhotos().joinToString(",")}")
+                "echo" -> {
+                    val (data, roots, identity) = words.drop(1).map(::File)
+                    val own = settings.copy(roots = roots.readText(), identity = identity.readText())
+                    println("echo ${echo(own, networks, data.readBytes())}")
+                }
+            }
+        } catch (_: HomingException.InvalidInput) {
+            println("invalid ${words[0]}")
+        }
+    }
+    courier.shutdown()
+}

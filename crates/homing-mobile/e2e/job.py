@@ -1,0 +1,290 @@
+"""A phone and the Python dispatcher do the courier's whole job while things go wrong.
+
+    job.py HOMING APP...
+
+The fleet is the stock binary, with NATS and Garage. The app takes commands on its input and prints
+what happens, in whichever language it is written. `run` builds it, and gives this its namespaces.
+"""
+
+import asyncio
+import json
+import os
+import random
+import re
+import shlex
+import signal
+import socketserver
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing
+from http.client import HTTPConnection
+from pathlib import Path
+
+import nats
+from rig import check, shell, start_fleet, wait_until
+from roaming import PUBLIC_IP, SUBNETS, Laptop
+
+ROOT = Path(__file__).resolve().parents[3]
+NATS = "nats://127.0.0.1:4222"
+DRIVER = "ann"
+ROUTE = f"route for {DRIVER}"
+# A photo takes half a second to go up, so every fault meets one on its way.
+PHOTO_BYTES, UPLINK = 500_000, "8mbit"
+
+
+class Program:
+    """A process, and the lines that it and its earlier runs have printed."""
+
+    def __init__(self, name: str, *argv: str) -> None:
+        self.name, self.argv = name, argv
+        self.lines: list[str] = []
+        self.start()
+
+    def start(self) -> None:
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(self.argv, stdin=pipe, stdout=pipe, text=True)
+        self.reader = threading.Thread(target=self.read, daemon=True)
+        self.reader.start()
+
+    def read(self) -> None:
+        for line in self.process.stdout or []:
+            print(f"{self.name}: {line}", end="", file=sys.stderr)
+            self.lines.append(line.rstrip("\n"))
+
+    def tell(self, *commands: str) -> None:
+        for command in commands:
+            print(command, file=self.process.stdin, flush=True)
+
+    def said(self, prefix: str) -> list[str]:
+        lines = [line for line in self.lines if line.startswith(f"{prefix} ")]
+        return [line.removeprefix(f"{prefix} ") for line in lines]
+
+    def expect(self, line: str, since: int = 0) -> None:
+        wait_until(lambda: line in self.lines[since:], f"{self.name} to say {line!r}")
+
+    def ask(self, command: str, answer: str) -> None:
+        since = len(self.lines)
+        self.tell(command)
+        self.expect(answer, since)
+
+
+class Echo(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        while data := self.request.recv(65536):
+            self.request.sendall(data)
+
+
+async def push(updates: list[str]) -> None:
+    """Pushes each update until the phone has read it, with a new sequence only once one is void."""
+    client = await nats.connect(NATS)
+    for update in updates:
+        result, sequence = "superseded", 0
+        while result != "read":
+            if result == "superseded":
+                sequence = time.time_ns() // 1000
+            headers = {"Homing-Sequence": str(sequence)}
+            try:
+                subject = f"homing.update.{DRIVER}"
+                answer = await client.request(
+                    subject, update.encode(), 3, headers=headers
+                )
+                result = json.loads(answer.data)["result"]
+            except nats.errors.Error:
+                result = "unknown"
+            await asyncio.sleep(0.05)
+    await client.close()
+
+
+def sessions_of(admin: str) -> int:
+    with closing(HTTPConnection(admin)) as connection:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    (sessions,) = re.findall(r"^homing_sessions (\d+)$", metrics, re.MULTILINE)
+    return int(sessions)
+
+
+class Job:
+    def __init__(self, homing: str, app: list[str], folder: Path) -> None:
+        self.homing, self.folder, self.files = homing, folder, folder / "fleet"
+        self.updates: list[str] = []
+        self.pings: list[str] = []
+        self.photos: dict[str, bytes] = {}
+        self.start_services()
+        self.token = folder / "token"
+        self.token.write_text("not a token")
+        # The courier is given no roots, so it must find the fleet's among the platform's.
+        launch = f"{self.make_networks()} env SSL_CERT_FILE={self.files}/ca.pem"
+        arguments = ["fleet.test:443", str(folder / "phone"), str(self.token)]
+        self.phone = Program("phone", *shlex.split(launch), *app, *arguments)
+
+    def start_services(self) -> None:
+        (self.folder / "hosts").write_text(
+            f"127.0.0.1 localhost\n{PUBLIC_IP} fleet.test\n"
+        )
+        shell(f"""
+            ip link set lo up
+            ip address add {PUBLIC_IP} dev lo
+            mount --bind {self.folder}/hosts /etc/hosts
+        """)
+        subprocess.Popen(["nats-server", "--addr", "127.0.0.1"])
+        store = [sys.executable, str(ROOT / "crates/homing-store/e2e/services.py")]
+        subprocess.Popen([*store, "garage", self.folder / "store", "--nodes", "1"])
+        options = self.folder / "store/options"
+        wait_until(options.exists, "the store")
+        self.store = options.read_text().split()
+        service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Echo)
+        service.daemon_threads = True
+        threading.Thread(target=service.serve_forever, daemon=True).start()
+        forward = f"--forward=127.0.0.1:{service.server_address[1]}"
+        listen = f"--listen={PUBLIC_IP}:443"
+        start_fleet(
+            self.homing, self.files, listen, forward, f"--nats={NATS}", *self.store
+        )
+        dispatcher = str(ROOT / "examples/dispatcher.py")
+        self.dispatcher = Program("dispatcher", sys.executable, dispatcher, NATS)
+        self.dispatcher.expect("listening")
+
+    def make_networks(self) -> str:
+        self.device = Laptop()
+        for metric, name in enumerate(SUBNETS):
+            shell(
+                f"{self.device.enter} tc qdisc add dev {name} root tbf rate {UPLINK} burst 32k latency 100ms"
+            )
+            self.device.join(name, metric)
+        return self.device.enter
+
+    def command(self, *words: str) -> bytes:
+        config = f"--config={self.files}/homing.toml"
+        return subprocess.check_output([self.homing, *words, config, *self.store])
+
+    def file(self, data: bytes) -> Path:
+        path = self.folder / os.urandom(8).hex()
+        path.write_bytes(data)
+        return path
+
+    def work_through(self, fault: Callable[[], None]) -> None:
+        """Starts three photos, makes the fault, and then waits for those and more pings and updates."""
+        name, started = fault.__name__, time.monotonic()
+        for number in range(3):
+            delivery = f"{name}-{number}"
+            photo = self.photos[delivery] = random.Random(delivery).randbytes(
+                PHOTO_BYTES
+            )
+            self.phone.ask(f"photo {delivery} {self.file(photo)}", f"queued {delivery}")
+        time.sleep(0.2)
+        unconfirmed = len(self.photos) - len(self.phone.said("receipt"))
+        fault()
+        messages = [f"{name}-{number}" for number in range(10)]
+        self.phone.tell(*(f"ping {ping}" for ping in messages))
+        asyncio.run(asyncio.wait_for(push(messages), 60))
+        self.pings += messages
+        self.updates += messages
+        self.phone.expect(f"update {messages[-1]}")
+        for ping in messages:
+            self.dispatcher.expect(f"ping {DRIVER} {ping}")
+        for delivery in self.photos:
+            self.phone.expect(f"receipt {delivery}")
+            self.dispatcher.expect(f"photo {DRIVER} {delivery}")
+        print(
+            f"{name}: {unconfirmed} photos were under way, and all was done in {time.monotonic() - started:.1f} s"
+        )
+
+    def log_in(self) -> None:
+        self.phone.tell("up wifi 2", "up cell 1")
+        self.phone.expect("token")
+        self.token.write_bytes(self.command("token", DRIVER))
+        self.dispatcher.expect(f"route {DRIVER} read")
+
+    def wifi_is_lost(self) -> None:
+        self.device.leave("wifi")
+        self.phone.ask("down wifi", "moved cell")
+
+    def wifi_returns(self) -> None:
+        self.device.join("wifi")
+        self.phone.ask("up wifi 2", "moved wifi")
+
+    def wifi_goes_silent(self) -> None:
+        since = len(self.phone.lines)
+        shell("tc qdisc add dev to-wifi root pfifo limit 0")
+        self.phone.expect("moved cell", since)
+
+    def backend_is_killed(self) -> None:
+        """Another backend takes over, and this one stays dead."""
+        nodes = json.loads((self.files / "fleet.json").read_text())["nodes"]
+        sessions = {
+            node["pid"]: sessions_of(node["argv"][node["argv"].index("--admin") + 1])
+            for node in nodes
+            if node["role"] == "backend"
+        }
+        os.kill(max(sessions, key=lambda pid: sessions[pid]), signal.SIGKILL)
+
+    def app_is_killed(self) -> None:
+        self.phone.process.kill()
+        self.phone.reader.join()
+        self.phone.start()
+        self.phone.tell("up wifi 2", "up cell 1", "wake")
+
+    def try_streams_and_mistakes(self) -> None:
+        data = self.file(random.Random(0).randbytes(PHOTO_BYTES))
+        chain, key = (self.files / name for name in ("client.pem", "client.key"))
+        identity = self.file(chain.read_bytes() + key.read_bytes())
+        self.phone.ask(f"echo {data} {self.files}/ca.pem {identity}", "echo same")
+        self.phone.ask(f"echo {data} {chain} {identity}", "echo untrusted")
+        self.phone.ask(f"photo {'x' * 65} {data}", "invalid photo")
+        taken = next(iter(self.photos))
+        self.phone.ask(f"photo {taken} {data}", f"refused {taken} conflict")
+
+    def check_everything(self) -> None:
+        self.phone.ask("list", "waiting ")
+        since = len(self.dispatcher.lines)
+        assert self.phone.process.stdin
+        self.phone.process.stdin.close()
+        check(self.phone.process.wait(60) == 0, "the app did not shut down cleanly")
+        self.dispatcher.expect(f"departed {DRIVER}", since)
+
+        updates = self.phone.said("update")
+        own = [update for update in updates if update != ROUTE]
+        check(own == self.updates, f"updates were not read once and in order: {own}")
+        routes = self.dispatcher.said(f"route {DRIVER}").count("read")
+        check(
+            updates.count(ROUTE) == routes, "a route was not read as often as reported"
+        )
+        pings = self.dispatcher.said(f"ping {DRIVER}")
+        check(
+            list(dict.fromkeys(pings)) == self.pings,
+            f"pings were lost or out of order: {pings}",
+        )
+        check(
+            self.phone.said("receipt") == list(self.photos),
+            "a receipt came twice or out of turn",
+        )
+        for delivery, photo in self.photos.items():
+            stored = self.command("photos", "read", DRIVER, delivery)
+            check(stored == photo, f"the store has other bytes for {delivery}")
+        print(
+            f"phone: {len(own)} updates and {routes} routes were read once, {len(self.pings)} pings arrived"
+            f" ({len(pings) - len(self.pings)} twice), and {len(self.photos)} photos are in the store"
+        )
+
+
+def main(homing: str, app: list[str], folder: Path) -> None:
+    job = Job(homing, app, folder)
+    job.log_in()
+    session = job.phone.said("connected")[-1]
+    for move in job.wifi_is_lost, job.wifi_returns, job.wifi_goes_silent:
+        job.work_through(move)
+    shell("tc qdisc del dev to-wifi root")
+    job.work_through(job.backend_is_killed)
+    check(job.phone.said("connected")[-1] != session, "the wrong backend was killed")
+    job.work_through(job.app_is_killed)
+    job.try_streams_and_mistakes()
+    job.check_everything()
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        main(sys.argv[1], sys.argv[2:], Path(scratch))

@@ -1,0 +1,1 @@
+../../homing-gateway/e2e/roaming.py

@@ -1,0 +1,21 @@
+//! The courier and plain streams, for Kotlin and Swift.
+//!
+//! The application reports the phone's networks to one [`Networks`], and gives that to a
+//! [`Courier`] or a [`StreamClient`]. Everything runs on one background thread.
+
+mod courier;
+mod error;
+mod link;
+mod networks;
+mod runtime;
+mod settings;
+mod streams;
+
+pub use courier::{Courier, PhotoOutcome, TokenProvider};
+pub use error::{Ending, HomingError, PhotoRefusal};
+pub use link::LinkEvent;
+pub use networks::{NetworkAccess, Networks};
+pub use settings::Settings;
+pub use streams::{ByteStream, StreamClient};
+
+uniffi::setup_scaffolding!();

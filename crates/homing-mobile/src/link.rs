@@ -1,0 +1,175 @@
+//! What a courier and a stream client have in common: a client, its paths and its events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing::{Client, ClientEvent, PathEvent, PathId};
+use parking_lot::Mutex;
+use tokio::sync::{broadcast, watch};
+
+use crate::networks::Reported;
+use crate::runtime::{RUNTIME, apart, in_place};
+use crate::{Ending, HomingError, Networks, Settings};
+
+/// How long a shutdown waits for finished streams and the close to reach the fleet.
+const GOODBYE: Duration = Duration::from_secs(2);
+
+/// News for a status line or a log. The library needs no answer to any of it.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Enum)]
+pub enum LinkEvent {
+    /// `session` is the name that the backend's log uses.
+    Connected {
+        session: String,
+    },
+    Closed {
+        session: String,
+        ending: Ending,
+    },
+    /// A handshake failed, and another follows.
+    DialFailed {
+        ending: Ending,
+    },
+    /// `network` is the name that the application gave. The default route's is empty.
+    Moved {
+        network: String,
+    },
+    StandbyReady {
+        network: String,
+    },
+    Unresponsive {
+        network: String,
+    },
+}
+
+pub(crate) struct Link {
+    /// It is `None` after a shutdown.
+    client: watch::Sender<Option<Client>>,
+    paths: Mutex<Vec<(String, PathId)>>,
+    events: tokio::sync::Mutex<broadcast::Receiver<ClientEvent>>,
+}
+
+impl Link {
+    pub fn open(
+        settings: Settings,
+        protocol: &[u8],
+        networks: Option<Arc<Networks>>,
+    ) -> Result<Arc<Self>, HomingError> {
+        let (destination, _entered) = (settings.destination(protocol)?, RUNTIME.enter());
+        let client = match networks {
+            Some(_) => Client::without_path(destination),
+            None => Client::new(destination),
+        };
+        let client = client.map_err(HomingError::invalid)?;
+        let link = Arc::new(Self {
+            events: client.events().into(),
+            client: watch::Sender::new(Some(client)),
+            paths: Mutex::default(),
+        });
+        networks.inspect(|networks| networks.attach(&link));
+        Ok(link)
+    }
+
+    pub fn client(&self) -> Result<Client, HomingError> {
+        self.client.borrow().clone().ok_or(HomingError::ShutDown)
+    }
+
+    /// Moves to the first of `up`. What is gone is reported last, so that a move has somewhere to go.
+    pub fn use_networks(&self, up: &[Reported], standby: bool) {
+        let Ok(client) = self.client() else { return };
+        let mut paths = self.paths.lock();
+        let mut gone = std::mem::take(&mut *paths);
+        for network in up {
+            paths.push(
+                match gone.iter().position(|(name, _)| *name == network.name) {
+                    Some(index) => gone.swap_remove(index),
+                    None => (network.name.clone(), client.add_network(network.clone())),
+                },
+            );
+        }
+        if let Some((_, best)) = paths.first() {
+            client.switch_to(*best);
+        }
+        if let Some((_, second)) = paths.get(1).filter(|_| standby) {
+            client.stand_by(*second);
+        }
+        gone.into_iter()
+            .for_each(|(_, path)| client.path_lost(path));
+    }
+
+    /// Runs a call, and ends it at a shutdown. Swift cannot cancel one in any other way.
+    pub async fn run<T, E: Into<HomingError>>(
+        &self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, HomingError> {
+        let mut client = self.client.subscribe();
+        let is_shut_down = async { drop(client.wait_for(Option::is_none).await) };
+        tokio::select! {
+            biased;
+            () = is_shut_down => Err(HomingError::ShutDown),
+            outcome = in_place(call) => outcome.map_err(Into::into),
+        }
+    }
+
+    pub async fn next_event(self: &Arc<Self>) -> Result<LinkEvent, HomingError> {
+        let link = self.clone();
+        self.run(apart(async move {
+            let mut events = link.events.lock().await;
+            loop {
+                match events.recv().await.map(|event| link.describe(event)) {
+                    Ok(Some(event)) => return Ok(event),
+                    Err(broadcast::error::RecvError::Closed) => return Err(HomingError::ShutDown),
+                    _ => {}
+                }
+            }
+        }))
+        .await
+    }
+
+    pub async fn shutdown(&self) {
+        if let Some(client) = self.client.send_replace(None) {
+            let _ =
+                in_place(async { tokio::time::timeout(GOODBYE, client.shutdown()).await }).await;
+        }
+    }
+
+    /// Why no session could be opened, with what the network said if it said anything.
+    pub fn dial_failure(&self, reason: homing::CloseReason) -> Ending {
+        let cause = self.client().ok().and_then(|client| client.path_error());
+        match (reason.into(), cause) {
+            (Ending::Unreachable { .. }, Some(cause)) => Ending::Unreachable {
+                reason: cause.to_string(),
+            },
+            (ending, _) => ending,
+        }
+    }
+
+    fn describe(&self, event: ClientEvent) -> Option<LinkEvent> {
+        let name = |local| {
+            let paths = self.paths.lock();
+            let path = paths.iter().find(|(_, path)| *path == PathId(local));
+            path.map(|(name, _)| name.clone()).unwrap_or_default()
+        };
+        Some(match event {
+            ClientEvent::Connected(id) => LinkEvent::Connected {
+                session: format!("{id:?}"),
+            },
+            ClientEvent::Closed(id, reason) => LinkEvent::Closed {
+                session: format!("{id:?}"),
+                ending: reason.into(),
+            },
+            ClientEvent::DialFailed(reason) => LinkEvent::DialFailed {
+                ending: self.dial_failure(reason),
+            },
+            ClientEvent::Path(PathEvent::Moved { local, .. }) => LinkEvent::Moved {
+                network: name(local),
+            },
+            ClientEvent::Path(PathEvent::StandbyReady { local }) => LinkEvent::StandbyReady {
+                network: name(local),
+            },
+            ClientEvent::Path(PathEvent::Unresponsive { local }) => LinkEvent::Unresponsive {
+                network: name(local),
+            },
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! Where the fleet is, and whom to trust.
+
+use std::sync::Arc;
+
+use homing::Destination;
+use rustls::client::WantsClientCert;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier};
+
+use crate::HomingError;
+
+type Failure = Box<dyn std::error::Error>;
+type Builder<State> = ConfigBuilder<ClientConfig, State>;
+
+#[derive(Clone, uniffi::Record)]
+pub struct Settings {
+    /// The fleet's name or address, with a port, such as `fleet.example:443`.
+    pub address: String,
+    /// The name in the fleet's certificate, if that is not the address's host.
+    #[uniffi(default = None)]
+    pub server_name: Option<String>,
+    /// Certificates in PEM to trust in place of the platform's roots.
+    #[uniffi(default = None)]
+    pub roots: Option<String>,
+    /// A client certificate's chain and private key in PEM, for a fleet that demands one.
+    #[uniffi(default = None)]
+    pub identity: Option<String>,
+}
+
+impl Settings {
+    pub(crate) fn destination(self, protocol: &[u8]) -> Result<Destination, HomingError> {
+        self.parse(protocol).map_err(HomingError::invalid)
+    }
+
+    fn parse(self, protocol: &[u8]) -> Result<Destination, Failure> {
+        if !(1..=255).contains(&protocol.len()) {
+            return Err("a protocol's name has 1 to 255 bytes".into());
+        }
+        let tls = ClientConfig::builder_with_provider(homing::tls::provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?;
+        let tls = match &self.roots {
+            Some(roots) => {
+                let mut store = RootCertStore::empty();
+                certificates(roots, "roots")?
+                    .into_iter()
+                    .try_for_each(|root| store.add(root))?;
+                tls.with_root_certificates(store)
+            }
+            None => trust_the_platform(tls)?,
+        };
+        let mut tls = match &self.identity {
+            Some(pem) => {
+                let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
+                let key = key.map_err(|_| "the identity holds no private key")?;
+                tls.with_client_auth_cert(certificates(pem, "identity")?, key)?
+            }
+            None => tls.with_no_client_auth(),
+        };
+        tls.alpn_protocols = vec![protocol.to_vec()];
+        let mut destination = Destination::with_tls(&self.address, Arc::new(tls))?;
+        if let Some(name) = self.server_name {
+            destination.server_name = name.try_into()?;
+        }
+        Ok(destination)
+    }
+}
+
+fn certificates(pem: &str, field: &str) -> Result<Vec<CertificateDer<'static>>, Failure> {
+    let found: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    match found.is_empty() {
+        true => Err(format!("there is no PEM certificate in {field}").into()),
+        false => Ok(found),
+    }
+}
+
+#[cfg(not(target_os = "android"))]
+fn trust_the_platform(tls: Builder<WantsVerifier>) -> Result<Builder<WantsClientCert>, Failure> {
+    use rustls_platform_verifier::BuilderVerifierExt;
+    Ok(tls.with_platform_verifier()?)
+}
+
+/// Android's own verifier can be reached only through JNI, so its roots are read from their
+/// folder. Android 14 moved them into a module that is updated apart from the system.
+#[cfg(target_os = "android")]
+fn trust_the_platform(tls: Builder<WantsVerifier>) -> Result<Builder<WantsClientCert>, Failure> {
+    let folders = [
+        "/apex/com.android.conscrypt/cacerts",
+        "/system/etc/security/cacerts",
+    ];
+    let read = |folder: &str| {
+        rustls_native_certs::load_certs_from_paths(None, Some(folder.as_ref())).certs
+    };
+    let roots = folders
+        .into_iter()
+        .map(read)
+        .find(|roots| !roots.is_empty());
+    let mut store = RootCertStore::empty();
+    store.add_parsable_certificates(roots.ok_or("this system has no trusted roots")?);
+    Ok(tls.with_root_certificates(store))
+}

@@ -1,0 +1,161 @@
+//! Plain streams, for a protocol of the application's own.
+
+use std::future::poll_fn;
+use std::io::IoSlice;
+use std::sync::Arc;
+
+use homing::{RecvStream, SendStream, StreamError};
+use parking_lot::Mutex;
+
+use crate::link::Link;
+use crate::runtime::apart;
+use crate::{HomingError, LinkEvent, Networks, Settings};
+
+/// Opens streams to a fleet. They survive a change of network, and end with their backend.
+#[derive(uniffi::Object)]
+pub struct StreamClient(Arc<Link>);
+
+/// A stream in both directions. Releasing it before `finish` resets it.
+#[derive(uniffi::Object)]
+pub struct ByteStream {
+    link: Arc<Link>,
+    send: Half<SendStream>,
+    recv: Half<RecvStream>,
+}
+
+/// Callers take turns, and `abort` can still reach the stream while one of them waits.
+struct Half<S> {
+    stream: Mutex<S>,
+    turn: tokio::sync::Mutex<()>,
+    aborted: tokio::sync::Notify,
+}
+
+#[uniffi::export]
+impl StreamClient {
+    /// `alpn` names the protocol, such as `homing/tcp` for a forwarded TCP service. Without
+    /// `networks`, it uses the default route.
+    #[uniffi::constructor(default(networks = None))]
+    pub fn new(
+        settings: Settings,
+        alpn: String,
+        networks: Option<Arc<Networks>>,
+    ) -> Result<Self, HomingError> {
+        Link::open(settings, alpn.as_bytes(), networks).map(Self)
+    }
+
+    /// A new stream on the newest session, which is dialled first if need be.
+    pub async fn open_stream(&self) -> Result<ByteStream, HomingError> {
+        let (link, client) = (self.0.clone(), self.0.client()?);
+        self.0
+            .run(apart(async move {
+                let session = client.session().await.map_err(|it| link.dial_failure(it))?;
+                let (send, recv) = session.open_bi().await.map_err(StreamError::Closed)?;
+                // An empty write announces the stream, for services that speak first.
+                _ = session.with_connection(|connection| connection.write(send.id(), &[]));
+                Ok(ByteStream::new(link, (send, recv)))
+            }))
+            .await
+    }
+
+    /// The next stream that a backend opens. The client stays connected while this waits.
+    pub async fn accept_stream(&self) -> Result<ByteStream, HomingError> {
+        let (link, client) = (self.0.clone(), self.0.client()?);
+        self.0.run(apart(async move {
+            let mut session = client.session().await.map_err(|it| link.dial_failure(it))?;
+            loop {
+                session = tokio::select! {
+                    biased;
+                    Ok(halves) = session.accept_bi() => return Ok(ByteStream::new(link, halves)),
+                    next = client.session_after(&session) => next,
+                };
+            }
+        }))
+        .await
+    }
+
+    /// The next event. Only the latest 16 are kept.
+    pub async fn next_event(&self) -> Result<LinkEvent, HomingError> {
+        self.0.next_event().await
+    }
+
+    /// Ends every call that is waiting. The session closes once its streams are released too.
+    pub async fn shutdown(&self) {
+        self.0.shutdown().await;
+    }
+}
+
+#[uniffi::export]
+impl ByteStream {
+    /// Returns once all of `data` is queued. A call that is cancelled may have queued a part.
+    pub async fn write(&self, data: Vec<u8>) -> Result<(), HomingError> {
+        let mut rest = &data[..];
+        let write = poll_fn(|cx| {
+            let mut send = self.send.stream.lock();
+            while !rest.is_empty() {
+                rest =
+                    &rest[std::task::ready!(send.poll_write_parts(cx, &[IoSlice::new(rest)]))?..];
+            }
+            Ok(()).into()
+        });
+        self.link.run(self.send.in_turn(write)).await
+    }
+
+    /// Ends the stream, and returns once the backend's transport has every byte.
+    pub async fn finish(&self) -> Result<(), HomingError> {
+        let finish = async {
+            self.send.stream.lock().finish()?;
+            let stopped = poll_fn(|cx| self.send.stream.lock().poll_stopped(cx)).await?;
+            stopped.map_or(Ok(()), |code| Err(StreamError::Stopped(code)))
+        };
+        self.link.run(self.send.in_turn(finish)).await
+    }
+
+    /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end.
+    pub async fn read(&self) -> Result<Option<Vec<u8>>, HomingError> {
+        let mut data = Vec::new();
+        let mut take = |piece: &[u8]| {
+            data.extend_from_slice(piece);
+            piece.len()
+        };
+        let read = poll_fn(|cx| self.recv.stream.lock().poll_read_with(cx, &mut take));
+        let read = self.link.run(self.recv.in_turn(read)).await?;
+        Ok(read.map(|_| data))
+    }
+
+    /// Abandons both directions, tells the backend `code`, and ends the calls that are waiting.
+    pub fn abort(&self, code: u32) {
+        self.send.stream.lock().reset(code.into());
+        self.recv.stream.lock().stop(code.into());
+        self.send.aborted.notify_waiters();
+        self.recv.aborted.notify_waiters();
+    }
+}
+
+impl ByteStream {
+    fn new(link: Arc<Link>, (send, recv): (SendStream, RecvStream)) -> Self {
+        let (send, recv) = (Half::new(send), Half::new(recv));
+        Self { link, send, recv }
+    }
+}
+
+impl<S> Half<S> {
+    fn new(stream: S) -> Self {
+        Self {
+            stream: stream.into(),
+            turn: ().into(),
+            aborted: tokio::sync::Notify::new(),
+        }
+    }
+
+    async fn in_turn<T>(
+        &self,
+        call: impl Future<Output = Result<T, StreamError>>,
+    ) -> Result<T, StreamError> {
+        let _turn = self.turn.lock().await;
+        tokio::select! {
+            biased;
+            () = self.aborted.notified() => Err(StreamError::Ended),
+            outcome = call => outcome,
+        }
+    }
+}

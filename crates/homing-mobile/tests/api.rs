@@ -1,0 +1,208 @@
+//! The objects that Kotlin and Swift get, called from Rust. `e2e/run` calls them from those languages.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use homing::{Server, Session};
+use homing_mobile::*;
+use tokio::io::AsyncWriteExt;
+
+/// A server that opens a stream of its own, and echoes the client's until they begin with `!`.
+fn start_server() -> (Server, Settings) {
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let key = identity.signing_key.serialize_der().try_into().unwrap();
+    let config = homing::tls::server_config(vec![identity.cert.der().clone()], key, b"test");
+    let serve = |session: Session| async move {
+        let (mut greeting, _unread) = session.open_bi().await.unwrap();
+        greeting.write_all(b"hello").await.unwrap();
+        while let Ok((mut send, mut recv)) = session.accept_bi().await {
+            tokio::spawn(async move {
+                let mut first = None;
+                let peek = |piece: &[u8]| {
+                    first = piece.first().copied();
+                    0
+                };
+                if recv.read_with(peek).await.is_ok() && first == Some(b'!') {
+                    return send.reset(7);
+                }
+                let _ = tokio::io::copy(&mut recv, &mut send).await;
+                let _ = send.finish();
+            });
+        }
+    };
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), config.unwrap(), serve).unwrap();
+    let settings = Settings {
+        address: format!("localhost:{}", server.local_addr().port()),
+        server_name: None,
+        roots: Some(identity.cert.pem()),
+        identity: None,
+    };
+    (server, settings)
+}
+
+fn connect(settings: Settings) -> StreamClient {
+    StreamClient::new(settings, "test".into(), None).unwrap()
+}
+
+/// A network that counts its sockets.
+#[derive(Default)]
+struct Loopback(AtomicU32);
+
+impl NetworkAccess for Loopback {
+    fn bind(&self, _: i32) -> Result<(), HomingError> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn resolve(&self, _: String) -> Result<Vec<String>, HomingError> {
+        Ok(vec!["not an address".into(), "127.0.0.1".into()])
+    }
+}
+
+struct NoToken;
+
+#[async_trait::async_trait]
+impl TokenProvider for NoToken {
+    async fn token(&self) -> Result<String, HomingError> {
+        Err(HomingError::ShutDown)
+    }
+}
+
+#[tokio::test]
+async fn a_stream_follows_the_most_preferred_network() {
+    let ((_server, settings), networks) = (start_server(), Arc::new(Networks::new(false)));
+    let [wifi, cell] = [(); 2].map(|()| Arc::new(Loopback::default()));
+    networks.up("cell".into(), 1, cell.clone());
+    networks.up("wifi".into(), 2, wifi.clone());
+    let client = StreamClient::new(settings, "test".into(), Some(networks.clone())).unwrap();
+    let stream = client.open_stream().await.unwrap();
+    assert_eq!(
+        cell.0.load(Ordering::Relaxed),
+        0,
+        "no standby was asked for"
+    );
+
+    let moves: [(&str, &dyn Fn()); 4] = [
+        ("cell", &|| networks.up("cell".into(), 3, cell.clone())),
+        ("wifi", &|| networks.down("cell".into())),
+        ("cell", &|| networks.up("cell".into(), 3, cell.clone())),
+        ("wifi", &|| networks.up("cell".into(), 1, cell.clone())),
+    ];
+    for (network, report) in moves {
+        report();
+        let moved = LinkEvent::Moved {
+            network: network.into(),
+        };
+        while client.next_event().await.unwrap() != moved {}
+        stream.write(vec![1]).await.unwrap();
+        assert_eq!(stream.read().await, Ok(Some(vec![1])));
+    }
+    stream.finish().await.unwrap();
+    assert_eq!(stream.read().await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_stream_that_the_backend_opens_is_accepted() {
+    let (_server, settings) = start_server();
+    let client = connect(settings);
+    let stream = client.accept_stream().await.unwrap();
+    assert_eq!(stream.read().await, Ok(Some(b"hello".to_vec())));
+}
+
+#[tokio::test]
+async fn waiting_reads_end_with_a_reset_an_abort_or_a_shutdown() {
+    let (_server, settings) = start_server();
+    let client = connect(settings);
+    let stream = client.open_stream().await.unwrap();
+    stream.write(b"!".to_vec()).await.unwrap();
+    assert_eq!(
+        stream.read().await,
+        Err(HomingError::StreamAborted { code: 7 })
+    );
+
+    let stream = client.open_stream().await.unwrap();
+    let (read, ()) = tokio::join!(biased; stream.read(), async { stream.abort(1) });
+    assert_eq!(read, Err(HomingError::StreamEnded));
+    assert_eq!(stream.write(vec![1]).await, Err(HomingError::StreamEnded));
+
+    let stream = client.open_stream().await.unwrap();
+    let read = async move { stream.read().await };
+    let (read, ()) = tokio::join!(biased; read, client.shutdown());
+    assert_eq!(read, Err(HomingError::ShutDown));
+    assert_eq!(
+        client.open_stream().await.err(),
+        Some(HomingError::ShutDown)
+    );
+}
+
+#[tokio::test]
+async fn the_platforms_roots_do_not_trust_a_stranger() {
+    let (_server, settings) = start_server();
+    let refused = connect(Settings {
+        roots: None,
+        ..settings
+    })
+    .open_stream()
+    .await
+    .err();
+    let is_tls = matches!(
+        refused,
+        Some(HomingError::NoSession {
+            ending: Ending::Tls { .. }
+        })
+    );
+    assert!(is_tls, "{refused:?}");
+}
+
+#[test]
+fn wrong_settings_are_refused_at_once() {
+    let (_server, good) = start_server();
+    let mistakes: [fn(&mut Settings); 4] = [
+        |it| it.address = "https://fleet.example".into(),
+        |it| it.server_name = Some("a b".into()),
+        |it| it.roots = Some("/path/to/ca.pem".into()),
+        |it| it.identity = it.roots.clone(),
+    ];
+    let is_refused = |settings, alpn: &str| {
+        let error = StreamClient::new(settings, alpn.into(), None).err();
+        matches!(error, Some(HomingError::InvalidInput { .. }))
+    };
+    for (number, make_mistake) in mistakes.into_iter().enumerate() {
+        let mut settings = good.clone();
+        make_mistake(&mut settings);
+        assert!(is_refused(settings, "test"), "mistake {number}");
+    }
+    assert!(is_refused(good, ""));
+    assert!(
+        Networks::new(true)
+            .interface_up("no such".into(), 0)
+            .is_err()
+    );
+}
+
+#[tokio::test]
+async fn a_shutdown_frees_the_folder_with_its_photos() {
+    let ((_server, settings), folder) = (start_server(), tempfile::tempdir().unwrap());
+    let offline = Arc::new(Networks::new(true));
+    let open = || {
+        let folder = folder.path().to_str().unwrap().into();
+        Courier::new(
+            settings.clone(),
+            folder,
+            Arc::new(NoToken),
+            Some(offline.clone()),
+        )
+    };
+    let first = open().unwrap();
+    first
+        .queue_photo("parcel".into(), vec![1; 1000])
+        .await
+        .unwrap();
+    assert!(matches!(open().err(), Some(HomingError::Storage { .. })));
+
+    let (update, outcome, ()) =
+        tokio::join!(biased; first.next_update(), first.next_photo_outcome(), first.shutdown());
+    assert_eq!(update, Err(HomingError::ShutDown));
+    assert_eq!(outcome, Err(HomingError::ShutDown));
+    assert_eq!(open().unwrap().queued_photos(), Ok(vec!["parcel".into()]));
+}
