@@ -17,7 +17,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
 /// How long a first handshake goes unanswered before another joins it, from another port.
 const FIRST_STAGGER: Duration = Duration::from_millis(350);
 /// How many handshakes make one of the first two races, and one of the later ones.
-const RACERS: [u8; 2] = [4, 2];
+const RACERS: [u8; 2] = [4, 1];
 /// A session that ends sooner counts as a failure, so that a server that turns the application
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);

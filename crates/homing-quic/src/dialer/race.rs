@@ -210,7 +210,7 @@ impl Dialer {
         self.end_race(now, None);
         let timed_out = reason == CloseReason::HandshakeTimeout;
         let mut pause = self.backoff.pause_after_failure(timed_out);
-        if let Some(since) = self.silent_since.filter(|_| self.backoff.timeouts() > 2) {
+        if let Some(since) = self.silent_since.filter(|_| self.backoff.timeouts() >= 2) {
             pause = pause.max((now - since).min(LONGEST_SILENT_PAUSE));
         }
         self.goal = Goal::DialAt(now + pause);

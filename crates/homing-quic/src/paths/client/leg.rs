@@ -107,6 +107,10 @@ impl Leg {
         self.tries > 1
     }
 
+    pub fn is_third_try(&self) -> bool {
+        self.tries == 3
+    }
+
     /// Whether it may carry small packets only. Its challenges are then padded, and nothing but
     /// the arrival of a full packet shows that it works.
     pub fn may_be_narrow(&self) -> bool {

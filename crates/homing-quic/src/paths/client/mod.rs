@@ -330,6 +330,10 @@ impl ClientPaths {
         } else {
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
             let probe = leg.take_probe(false, context);
+            // The fault may be the backend's, and only the active path's silence can show that.
+            if let Some(active) = self.active.as_mut().filter(|_| leg.is_third_try()) {
+                active.challenge_by(now);
+            }
             (leg.local, leg.id, probe.with_copies(false))
         };
         Some((self.destination_of(local, id?), probe))

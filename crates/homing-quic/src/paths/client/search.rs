@@ -22,7 +22,7 @@ const CROWDED_WAIT: Duration = Duration::from_secs(4);
 /// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
 const QUICK_ROUNDS: u8 = 3;
 const QUICK_PORTS: usize = 2;
-const LONGEST_GAP: Duration = Duration::from_secs(4);
+const LONGEST_GAP: Duration = Duration::from_secs(8);
 /// From this round on, counting from 1, a standby path that has answered takes over.
 const STANDBY_ROUND: u8 = 2;
 /// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
