@@ -210,3 +210,17 @@ fn no_replay_over_1200_ms_old_gets_a_reply_whenever_the_last_packet_came() {
         assert_eq!(world.network.totals[&address].1, 0, "{pause} ms");
     }
 }
+
+#[test]
+fn a_replay_to_another_address_of_the_server_does_not_turn_the_replies() {
+    let mut world = Setup::new(60).connect();
+    world.echo(32);
+    let (remote, mut replay) = (world.address(0), world.phone.last_sent.clone());
+    let route = Route { remote, local: 7 };
+    (world.server.listener).receive(world.now, route, Ecn::NotEct, &mut replay);
+    assert_eq!(world.server.session().route().local, 0);
+
+    let mut fresh = world.phone.session.forge(world.now, &[1]);
+    (world.server.listener).receive(world.now, route, Ecn::NotEct, &mut fresh);
+    assert_eq!(world.server.session().route().local, 7);
+}

@@ -391,3 +391,35 @@ fn a_move_just_after_the_last_timed_challenge_is_still_challenged() {
     world.phone.local = local;
     assert!(world.run_until(50, World::has_followed).is_some());
 }
+
+/// Makes soft moves on paths of 350 ms, each of which lasts 2 s after it is left.
+fn flap(world: &mut World, moves: u32, gap_ms: u64) {
+    for _ in 0..moves {
+        let newest = world.soft_move(350);
+        if let Some(gone) = newest.checked_sub(1 + (2000 / gap_ms) as u32) {
+            world.network.links[gone as usize].up = false;
+        }
+        world.run(gap_ms);
+    }
+}
+
+#[test]
+fn the_last_of_six_hundred_quick_soft_moves_keeps_the_handover_bound() {
+    let mut world = Setup::new(350).connect();
+    for _ in 0..600 {
+        world.phone.send(0, 32);
+        flap(&mut world, 1, 50);
+    }
+    world.soft_move(350);
+    assert!(world.echo(32) <= 2 * 350 + 200);
+    assert_eq!(world.phone.session.stats().id_waits, 0);
+}
+
+#[test]
+fn an_upload_keeps_moving_while_paths_flap_faster_than_they_answer() {
+    let mut world = Setup::new(350).connect();
+    flap(&mut world, 20, 300);
+    world.phone.send(0, 200_000);
+    flap(&mut world, 50, 300);
+    assert!(world.phone.is_echoed(), "{}", world.phone.flows[0].echoed);
+}

@@ -1,0 +1,197 @@
+//! How a phone gets round a failed balancer, network or backend, on a path of 40 ms.
+
+use std::time::Duration;
+
+use super::world::fleet::{CELL, Fleet, WIFI, path};
+use crate::dialer::SessionNumber;
+use crate::*;
+
+const FIRST: Option<SessionNumber> = Some(SessionNumber(0));
+
+fn with_standby() -> Fleet {
+    let mut fleet = Fleet::connect();
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    fleet.run(1000);
+    fleet
+}
+
+fn runs_on(fleet: &Fleet, name: u32) -> bool {
+    let session = fleet.dialer.session(SessionNumber(0));
+    session.is_some_and(|session| session.route().local == name)
+}
+
+#[test]
+fn a_dead_balancer_costs_one_wait_and_one_round_trip() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(250, finished).is_some());
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(70, finished).is_some());
+    fleet.run(1000);
+    let stats = fleet.first().stats();
+    assert_eq!((stats.ports_tried, stats.spare_ids), (2, 27));
+    assert!(fleet.events.len() == 2, "{:?}", fleet.events);
+}
+
+#[test]
+fn a_move_onto_a_dead_balancer_finishes_by_another_port() {
+    for is_hard in [false, true] {
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|port, _| port == CELL);
+        if is_hard {
+            fleet.dialer.path_lost(fleet.now, WIFI);
+        }
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        assert!(fleet.run_until(175, |it| runs_on(it, CELL)).is_some());
+    }
+}
+
+#[test]
+fn a_handshake_that_meets_a_dead_balancer_is_outrun_by_another() {
+    let mut fleet = Fleet::dial();
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    let connected = fleet.run_until(450, |fleet| fleet.dialer.current().is_some());
+    assert!(connected.is_some());
+    assert_eq!(fleet.dialer.connections().count(), 1);
+}
+
+#[test]
+fn a_working_path_draws_no_further_port() {
+    let mut fleet = Fleet::connect();
+    for len in [1, 200, 60_000] {
+        let finished = fleet.write(len);
+        assert!(fleet.await_event(1000, finished).is_some());
+    }
+    fleet.run(60_000);
+    assert_eq!(fleet.first().stats().ports_tried, 0);
+}
+
+#[test]
+fn silent_wifi_gives_way_to_the_standby_path_until_it_answers_again() {
+    let mut fleet = with_standby();
+    fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(400, finished).is_some());
+    assert!(fleet.has_raised(Event::Path(PathEvent::Unresponsive { local: WIFI })));
+    fleet.run(30_000);
+    assert!(runs_on(&fleet, CELL) && !fleet.has_raised(Event::Silent));
+    fleet.loses = Box::new(|_, _| false);
+    assert!(fleet.run_until(1100, |it| runs_on(it, WIFI)).is_some());
+}
+
+#[test]
+fn a_path_that_stops_carrying_full_packets_is_treated_as_dead() {
+    let mut fleet = with_standby();
+    fleet.loses = Box::new(|port, len| path_of(port) == WIFI && len >= 1200);
+    let photo = fleet.write(60_000);
+    for _ in 0..30 {
+        fleet.write(10);
+        fleet.run(100);
+    }
+    assert!(fleet.has_raised(photo));
+    assert!(fleet.has_raised(Event::Path(PathEvent::Unresponsive { local: WIFI })));
+    fleet.run(10_000);
+    assert!(runs_on(&fleet, CELL));
+    fleet.loses = Box::new(|_, _| false);
+    assert!(fleet.run_until(1100, |it| runs_on(it, WIFI)).is_some());
+}
+
+#[test]
+fn a_narrow_path_with_no_standby_is_reported_and_still_carries_small_messages() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, len| len >= 1200);
+    fleet.write(60_000);
+    let unresponsive = Event::Path(PathEvent::Unresponsive { local: WIFI });
+    assert!(fleet.await_event(4000, unresponsive).is_some());
+    fleet.run(20_000);
+    assert!(fleet.first().stats().ports_tried < 20);
+    let finished = fleet.write(10);
+    assert!(fleet.await_event(100, finished).is_some());
+}
+
+#[test]
+fn a_vanished_backend_is_replaced_in_a_second_and_its_session_closed_within_fifteen() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    assert!(fleet.run_until(1000, |it| it.dialer.current() > FIRST).is_some());
+    assert!(fleet.first().is_silent());
+    let closed = fleet.await_event(13_000, Event::Closed).unwrap();
+    assert!(closed > 10_000);
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
+}
+
+#[test]
+fn a_backend_that_is_silent_for_eight_seconds_at_a_time_keeps_its_session() {
+    for first_silence in (2000..=8000).step_by(500) {
+        let mut fleet = Fleet::connect();
+        for silence in [first_silence, 8000, 8000] {
+            fleet.cut_off[0] = true;
+            let finished = fleet.write(200);
+            fleet.run(silence);
+            fleet.cut_off[0] = false;
+            fleet.run(1000);
+            assert!(fleet.has_raised(finished), "{first_silence}");
+        }
+        assert!(fleet.first().is_established() && fleet.has_raised(Event::Heard));
+    }
+}
+
+#[test]
+fn lost_coverage_does_not_count_against_a_silent_backend() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    let finished = fleet.write(200);
+    fleet.run(2000);
+    fleet.loses = Box::new(|_, _| true);
+    fleet.run(100_000);
+    // The backend pauses again just as coverage returns.
+    fleet.loses = Box::new(|_, _| false);
+    fleet.run(8000);
+    fleet.cut_off[0] = false;
+    assert!(fleet.await_event(1000, finished).is_some());
+}
+
+#[test]
+fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| path_of(port) != 99);
+    let (before, finished) = (fleet.sent, fleet.write(200));
+    fleet.run(60_000);
+    assert!(fleet.sent - before < 110, "{}", fleet.sent - before);
+    for name in (0..=16).chain([99]).collect::<Vec<_>>().windows(2) {
+        fleet.dialer.path_lost(fleet.now, name[0]);
+        fleet.dialer.migrate(fleet.now, path(name[1]));
+        fleet.run(2000);
+    }
+    assert!(fleet.has_raised(finished));
+    assert_eq!(fleet.dialer.current(), FIRST);
+}
+
+#[test]
+fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
+    let sent_in_three_seconds = |load| {
+        let mut fleet = Fleet::connect();
+        let now = fleet.now;
+        fleet.first().set_fleet_load(now, load);
+        fleet.loses = Box::new(|_, _| true);
+        let before = fleet.sent;
+        fleet.write(200);
+        fleet.run(3000);
+        (fleet.sent - before, fleet.dialer.connections().count())
+    };
+    assert_eq!(sent_in_three_seconds(Load::Full), (3, 1));
+    assert!(sent_in_three_seconds(Load::Busy).0 > 10);
+}
+
+#[test]
+fn a_session_that_expired_in_sleep_closes_on_waking_and_the_next_is_dialled_at_once() {
+    let mut fleet = Fleet::connect();
+    fleet.now += Duration::from_secs(190);
+    fleet.dialer.wake(fleet.now);
+    assert_eq!(fleet.await_event(1, Event::Closed), Some(1));
+    fleet.dialer.release(fleet.now, SessionNumber(0));
+    fleet.dialer.dial(fleet.now);
+    assert!(fleet.run_until(85, |it| it.dialer.current() > FIRST).is_some());
+}

@@ -1,0 +1,159 @@
+//! A dialer with further ports, and two backends behind balancers that can fail.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::{PUBLIC, Setup};
+use crate::dialer::{DialerEvent, SessionNumber};
+use crate::*;
+
+const ONE_WAY: Duration = Duration::from_millis(20);
+pub const WIFI: u32 = 0;
+pub const CELL: u32 = 1;
+
+/// Says whether a datagram of this length, from or to this port, is lost.
+type Fault = Box<dyn Fn(u32, usize) -> bool>;
+
+pub struct Fleet {
+    pub now: Time,
+    pub dialer: Dialer,
+    pub backends: [Listener<LocalIssuer>; 2],
+    /// The backend that new sessions are placed on.
+    pub placed_on: usize,
+    pub cut_off: [bool; 2],
+    pub loses: Fault,
+    pub events: Vec<DialerEvent>,
+    /// The datagrams that the phone has sent.
+    pub sent: u32,
+    /// Arrival, port, whether it goes to the fleet, and the datagram.
+    wire: VecDeque<(Time, u32, bool, Vec<u8>)>,
+    ports_by_id: HashMap<Vec<u8>, u32>,
+    owners: HashMap<u32, usize>,
+}
+
+pub fn path(name: u32) -> Path {
+    Path {
+        name,
+        network: name,
+        has_ports: true,
+    }
+}
+
+impl Fleet {
+    /// The phone is on Wi-Fi, and has sent nothing yet.
+    pub fn dial() -> Self {
+        let setup = Setup::new(40);
+        let mut dialer = Dialer::new(setup.client_config().into(), [1; 32]);
+        dialer.migrate(Time::ZERO, path(WIFI));
+        dialer.dial(Time::ZERO);
+        let backend = |seed| {
+            let issuer = LocalIssuer::new([seed; 32]);
+            Listener::new(Time::ZERO, setup.server.clone(), issuer, [seed; 32])
+        };
+        Self {
+            now: Time::ZERO,
+            dialer,
+            backends: [2, 3].map(backend),
+            placed_on: 0,
+            cut_off: [false; 2],
+            loses: Box::new(|_, _| false),
+            events: Vec::new(),
+            sent: 0,
+            wire: VecDeque::new(),
+            ports_by_id: HashMap::new(),
+            owners: HashMap::new(),
+        }
+    }
+
+    /// Session 0 is open on backend 0, and quiet. The next will be placed on backend 1.
+    pub fn connect() -> Self {
+        let mut fleet = Self::dial();
+        fleet.run(2000);
+        assert_eq!(fleet.dialer.current(), Some(SessionNumber(0)));
+        (fleet.placed_on, fleet.events) = (1, Vec::new());
+        fleet
+    }
+
+    pub fn first(&mut self) -> &mut Connection {
+        self.dialer.session_mut(SessionNumber(0)).unwrap()
+    }
+
+    /// Writes a whole stream on session 0, and returns the event that its acknowledgement raises.
+    pub fn write(&mut self, len: usize) -> Event {
+        let session = self.first();
+        let stream = session.open(Dir::Bidi).unwrap();
+        assert_eq!(session.write(stream, &vec![0; len]), Ok(len));
+        session.finish(stream).unwrap();
+        Event::Finished(stream)
+    }
+
+    /// The milliseconds until session 0 raises this event.
+    pub fn await_event(&mut self, limit_ms: u64, event: Event) -> Option<u64> {
+        self.run_until(limit_ms, |fleet| fleet.has_raised(event))
+    }
+
+    pub fn has_raised(&self, event: Event) -> bool {
+        (self.events).contains(&DialerEvent::Session(SessionNumber(0), event))
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        self.run_until(ms, |_| false);
+    }
+
+    pub fn run_until(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) -> Option<u64> {
+        (1..=limit_ms).find(|_| {
+            self.step();
+            done(self)
+        })
+    }
+
+    fn step(&mut self) {
+        self.now += Duration::from_millis(1);
+        let (now, mut buffer) = (self.now, [0; MAX_DATAGRAM]);
+        while let Some((_, port, up, mut bytes)) = self.wire.pop_front_if(|it| it.0 <= now) {
+            let (remote, local) = match up {
+                true => (SocketAddr::from((port.to_be_bytes(), 5000)), port),
+                false => (PUBLIC, port),
+            };
+            let route = Route { remote, local };
+            if up {
+                // The number of the phone's connection comes first, in place of a routable ID.
+                let number = u32::from(bytes.remove(0));
+                let owner = *self.owners.entry(number).or_insert(self.placed_on);
+                if !self.cut_off[owner] {
+                    self.backends[owner].receive(now, route, Ecn::NotEct, &mut bytes);
+                }
+            } else if self.dialer.uses_path(port) {
+                _ = self.dialer.receive(now, route, Ecn::NotEct, &mut bytes);
+            }
+        }
+        if self.dialer.next_timeout().is_some_and(|at| at <= now) {
+            self.dialer.handle_timeout(now);
+        }
+        (self.events).extend(std::iter::from_fn(|| self.dialer.poll_event()));
+        while let Some((number, sent)) = self.dialer.poll_transmit(now, &mut buffer) {
+            let (port, datagram) = (sent.route.local, &buffer[..sent.len]);
+            self.sent += 1;
+            if datagram[0] & 0x80 == 0 {
+                let id = datagram[1..=SERVER_ID_LEN].to_vec();
+                let first_port = *self.ports_by_id.entry(id).or_insert(port);
+                assert_eq!(first_port, port, "one ID on two ports");
+            }
+            if !(self.loses)(port, sent.len) {
+                let bytes = [&[number.0 as u8], datagram].concat();
+                self.wire.push_back((now + ONE_WAY, port, true, bytes));
+            }
+        }
+        for (backend, cut_off) in self.backends.iter_mut().zip(self.cut_off) {
+            backend.handle_timeout(now);
+            while backend.poll_event().is_some() {}
+            while let Some(Transmit { route, len }) = backend.poll_transmit(now, &mut buffer) {
+                if !cut_off && !(self.loses)(route.local, len) {
+                    let bytes = buffer[..len].to_vec();
+                    (self.wire).push_back((now + ONE_WAY, route.local, false, bytes));
+                }
+            }
+        }
+    }
+}
