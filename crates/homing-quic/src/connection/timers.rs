@@ -221,7 +221,11 @@ impl Connection {
         self.recovery.on_probe_timeout();
         if space == Space::Data {
             self.with_client_paths(now, ClientPaths::on_probe_timeout);
-            let count = if self.is_crowded(now) || self.is_silent() { 1 } else { 2 };
+            let count = if self.is_crowded(now) || self.is_silent() {
+                1
+            } else {
+                2
+            };
             return self.owe_probes(now, space, if is_bare { 0 } else { count });
         }
         // A handshake's flight is short, so all of it goes again.
