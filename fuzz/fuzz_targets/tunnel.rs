@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey, TunnelKeys};
-use homing_route::{BackendRange, KeyTable, Route, route};
+use homing_route::{BackendRange, KeyTable, Decision, route};
 
 static ID_KEYS: LazyLock<KeyTable> =
     LazyLock::new(|| KeyTable::new(9, |_, epoch| Some([epoch as u8; 16])));
@@ -45,7 +45,7 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
 
     let range = BackendRange::new(Ipv4Addr::LOCALHOST.into(), 32, 7000..=7000).unwrap();
     assert!(
-        !matches!(route(datagram, &*ID_KEYS, &range), Route::Owner { .. }),
+        !matches!(route(datagram, &*ID_KEYS, &range), Decision::Owner { .. }),
         "an ID was guessed"
     );
 });

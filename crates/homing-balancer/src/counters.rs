@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use homing_fleet::balancer::DropReason;
+use homing_fleet::balancer::Discard;
 use homing_udp::{Class, Sent, Sieve};
 
 use crate::shared::Shared;
@@ -56,8 +56,8 @@ impl Counters {
                 ("xdp_no_next_hop_packets", kernel.no_next_hop),
             ]);
         }
-        let by_reason = |reason: DropReason| {
-            let in_kernel = if reason == DropReason::InvalidId {
+        let by_reason = |reason: Discard| {
+            let in_kernel = if reason == Discard::InvalidId {
                 kernel.invalid_id
             } else {
                 0
@@ -67,7 +67,7 @@ impl Counters {
                 sum(&|tally| tally.dropped(reason)) + in_kernel,
             )
         };
-        let mut dropped = DropReason::ALL.map(by_reason).to_vec();
+        let mut dropped = Discard::ALL.map(by_reason).to_vec();
         let mut sockets = shared.sockets.lock();
         dropped.extend([
             ("public_queue_full", sockets.public.kernel_drops()),
@@ -115,7 +115,7 @@ pub(crate) struct Tally {
     pub to_phone: Direction,
     pub resets: Counter,
     pub control_queue_full: Counter,
-    dropped: [Counter; DropReason::ALL.len()],
+    dropped: [Counter; Discard::ALL.len()],
     /// By class, the bits of the share that is turned away.
     shed: [AtomicU32; 3],
 }
@@ -136,7 +136,7 @@ impl Tally {
         f32::from_bits(self.shed[class as usize].load(Relaxed))
     }
 
-    pub fn dropped(&self, reason: DropReason) -> &Counter {
+    pub fn dropped(&self, reason: Discard) -> &Counter {
         &self.dropped[reason as usize]
     }
 }

@@ -21,4 +21,4 @@ pub use id::{
 #[cfg(feature = "aes")]
 pub use keys::{IdKey, KeyTable};
 pub use range::{BackendRange, RangeError};
-pub use route::{DropReason, MIN_INITIAL_LEN, MIN_SHORT_LEN, Route, route};
+pub use route::{Decision, MIN_INITIAL_LEN, MIN_SHORT_LEN, Unroutable, route};

@@ -15,7 +15,7 @@ const VERSION_1: [u8; 4] = [0, 0, 0, 1];
 const VERSION_NEGOTIATION: [u8; 4] = [0; 4];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route<'a> {
+pub enum Decision<'a> {
     /// The ID is valid, and names its owner.
     Owner {
         decoded: Decoded,
@@ -27,11 +27,11 @@ pub enum Route<'a> {
     New {
         first_id: &'a [u8],
     },
-    Drop(DropReason),
+    Drop(Unroutable),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DropReason {
+pub enum Unroutable {
     /// Too short for what its header says that it is, or of a type that only servers send.
     Malformed,
     /// The packet needs an ID that a backend issued, and its ID is not one.
@@ -41,10 +41,10 @@ pub enum DropReason {
 /// Decides where `datagram` goes. Only its first packet counts: those coalesced with it have the
 /// same ID (RFC 9000 §12.2).
 #[inline(always)]
-pub fn route<'a>(datagram: &'a [u8], keys: &impl IdKeys, range: &BackendRange) -> Route<'a> {
+pub fn route<'a>(datagram: &'a [u8], keys: &impl IdKeys, range: &BackendRange) -> Decision<'a> {
     let owner = |id: &'a [u8], long_header| {
         let wire_id = id.try_into().ok()?;
-        Some(Route::Owner {
+        Some(Decision::Owner {
             decoded: decode(wire_id, keys, range)?,
             wire_id,
             long_header,
@@ -52,7 +52,7 @@ pub fn route<'a>(datagram: &'a [u8], keys: &impl IdKeys, range: &BackendRange) -
     };
     match *datagram {
         [first, ..] if first & LONG_HEADER == 0 && datagram.len() >= MIN_SHORT_LEN => {
-            owner(&datagram[1..=ID_LEN], false).unwrap_or(Route::Drop(DropReason::InvalidId))
+            owner(&datagram[1..=ID_LEN], false).unwrap_or(Decision::Drop(Unroutable::InvalidId))
         }
         [first, a, b, c, d, id_len, ref rest @ ..]
             if first & LONG_HEADER != 0
@@ -63,11 +63,11 @@ pub fn route<'a>(datagram: &'a [u8], keys: &impl IdKeys, range: &BackendRange) -
             let may_open = [a, b, c, d] != VERSION_1 || first & LONG_TYPE == INITIAL;
             match owner(id, true) {
                 Some(route) => route,
-                None if !may_open => Route::Drop(DropReason::InvalidId),
-                None if datagram.len() < MIN_INITIAL_LEN => Route::Drop(DropReason::Malformed),
-                None => Route::New { first_id: id },
+                None if !may_open => Decision::Drop(Unroutable::InvalidId),
+                None if datagram.len() < MIN_INITIAL_LEN => Decision::Drop(Unroutable::Malformed),
+                None => Decision::New { first_id: id },
             }
         }
-        _ => Route::Drop(DropReason::Malformed),
+        _ => Decision::Drop(Unroutable::Malformed),
     }
 }

@@ -1,7 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use homing_route::{
-    BackendRange, DropReason, Id, IdKey, IdKeys, KeyTable, Owner, RangeError, Route, route,
+    BackendRange, Decision, Id, IdKey, IdKeys, KeyTable, Owner, RangeError, Unroutable, route,
 };
 
 fn key_bytes(second_secret: bool, epoch: u32) -> [u8; 16] {
@@ -187,7 +187,7 @@ fn each_kind_of_packet_takes_its_route() {
     ];
     for (index, (datagram, expected)) in cases.iter().enumerate() {
         let taken = match route(datagram, &table, &range) {
-            Route::Owner {
+            Decision::Owner {
                 decoded,
                 long_header,
                 ..
@@ -195,9 +195,9 @@ fn each_kind_of_packet_takes_its_route() {
                 assert_eq!(decoded.id, id);
                 if long_header { "owner, long" } else { "owner" }
             }
-            Route::New { .. } => "new",
-            Route::Drop(DropReason::Malformed) => "malformed",
-            Route::Drop(DropReason::InvalidId) => "invalid",
+            Decision::New { .. } => "new",
+            Decision::Drop(Unroutable::Malformed) => "malformed",
+            Decision::Drop(Unroutable::InvalidId) => "invalid",
         };
         assert_eq!(taken, *expected, "case {index}");
     }
@@ -208,7 +208,10 @@ fn random_bytes_never_find_an_owner() {
     let (table, mut rng) = (table(20), fastrand::Rng::with_seed(1));
     for _ in 0..200_000 {
         let datagram: Vec<u8> = (0..rng.usize(..64)).map(|_| rng.u8(..)).collect();
-        assert!(matches!(route(&datagram, &table, &range()), Route::Drop(_)));
+        assert!(matches!(
+            route(&datagram, &table, &range()),
+            Decision::Drop(_)
+        ));
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use homing_quic::{Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{Decoded, ID_LEN, Owner, Route};
+use homing_route::{Decision, Decoded, ID_LEN, Owner};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,11 +35,11 @@ pub enum Action {
     },
     /// Give the datagram to [`Balancer::handle_datagram`](super::Balancer::handle_datagram).
     Control,
-    Drop(DropReason),
+    Drop(Discard),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum DropReason {
+pub enum Discard {
     Malformed,
     InvalidId,
     WrongMac,
@@ -55,7 +55,7 @@ pub enum DropReason {
     RetiredSecret,
 }
 
-impl DropReason {
+impl Discard {
     pub const ALL: [Self; 8] = [
         Self::Malformed,
         Self::InvalidId,
@@ -176,7 +176,7 @@ impl Forwarder {
         let (header, len) = match Header::open(&self.view.keys.tunnel, buffer) {
             Ok((header, payload)) => (header, payload.len()),
             Err(OpenError::WrongMac) => return Action::Drop(self.refuse(from, buffer)),
-            Err(OpenError::Malformed) => return Action::Drop(DropReason::Malformed),
+            Err(OpenError::Malformed) => return Action::Drop(Discard::Malformed),
         };
         self.sightings.epoch = self.sightings.epoch.max(header.epoch);
         match header.kind {
@@ -199,23 +199,23 @@ impl Forwarder {
                     self.sightings.heard.insert(from);
                 }
                 if len == 0 {
-                    return Action::Drop(DropReason::SignOfLife);
+                    return Action::Drop(Discard::SignOfLife);
                 }
                 to_phone(&header, header.ecn, len)
             }
-            Kind::ToBackend => Action::Drop(DropReason::Malformed),
+            Kind::ToBackend => Action::Drop(Discard::Malformed),
         }
     }
 
     #[cold]
-    fn refuse(&mut self, from: SocketAddr, datagram: &[u8]) -> DropReason {
+    fn refuse(&mut self, from: SocketAddr, datagram: &[u8]) -> Discard {
         let Some(retired) = retired::recognise(&self.view.keys.secrets, datagram) else {
-            return DropReason::WrongMac;
+            return Discard::WrongMac;
         };
         if self.sightings.retired.len() < MAX_RETIRED_SIGHTINGS {
             self.sightings.retired.insert(from, retired);
         }
-        DropReason::RetiredSecret
+        Discard::RetiredSecret
     }
 
     #[inline]
@@ -230,21 +230,21 @@ impl Forwarder {
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
         let routed = view.route(packet);
         let id = match routed {
-            Route::Owner { wire_id, .. } => wire_id,
-            Route::New { first_id } => first_id,
-            Route::Drop(homing_route::DropReason::InvalidId) => {
+            Decision::Owner { wire_id, .. } => wire_id,
+            Decision::New { first_id } => first_id,
+            Decision::Drop(homing_route::Unroutable::InvalidId) => {
                 if let [..0x80, rest @ ..] = packet {
                     self.sightings.unopened = rest.first_chunk().copied();
                 }
-                return Action::Drop(DropReason::InvalidId);
+                return Action::Drop(Discard::InvalidId);
             }
-            Route::Drop(_) => return Action::Drop(DropReason::Malformed),
+            Decision::Drop(_) => return Action::Drop(Discard::Malformed),
         };
         if !self.guard.admit(now, id, header.client, packet) {
-            return Action::Drop(DropReason::Flood);
+            return Action::Drop(Discard::Flood);
         }
         let to = match routed {
-            Route::Owner {
+            Decision::Owner {
                 decoded,
                 wire_id,
                 long_header,
@@ -262,11 +262,11 @@ impl Forwarder {
                         )
                     })
                     .flatten()
-                    .map_or(Action::Drop(DropReason::DeadOwner), |len| {
+                    .map_or(Action::Drop(Discard::DeadOwner), |len| {
                         to_phone(&header, 0, len)
                     });
             }
-            Route::Owner { decoded, .. } => match view.reach.get(&decoded.id.owner.worker) {
+            Decision::Owner { decoded, .. } => match view.reach.get(&decoded.id.owner.worker) {
                 Some(Reach::Relay(peer)) if !relayed => {
                     header.kind = Kind::Relayed;
                     *peer
@@ -280,7 +280,7 @@ impl Forwarder {
             },
             _ => match view.place(id) {
                 Some(worker) => worker,
-                None => return Action::Drop(DropReason::NoBackend),
+                None => return Action::Drop(Discard::NoBackend),
             },
         };
         header.seal_in_place(&view.keys.tunnel.current, buffer);

@@ -24,7 +24,7 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::BackendRange;
 
-pub use self::forwarder::{Action, DropReason, Forwarder, Sightings};
+pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::view::View;
 use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
 use crate::node::Node;

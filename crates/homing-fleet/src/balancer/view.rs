@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
-use homing_route::{BackendRange, KeyTable, Owner, Route, route};
+use homing_route::{BackendRange, Decision, KeyTable, Owner, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::members::{Member, Members};
@@ -94,16 +94,16 @@ impl View {
     }
 
     #[inline(always)]
-    pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Route<'a> {
+    pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Decision<'a> {
         let routed = route(packet, &self.keys.ids, &self.range);
         match (routed, &self.stranded) {
-            (Route::Owner { .. }, _) | (_, None) => routed,
+            (Decision::Owner { .. }, _) | (_, None) => routed,
             (_, Some(keys)) => self.route_under(keys, packet),
         }
     }
 
     #[cold]
-    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Route<'a> {
+    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
         route(packet, &keys.ids, &self.range)
     }
 

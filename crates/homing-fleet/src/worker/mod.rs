@@ -220,7 +220,7 @@ impl Worker {
     fn reset(&mut self, route: Route, packet: &[u8]) {
         let keys = &self.node.keys;
         let token = match homing_route::route(packet, &keys.ids, &self.config.range) {
-            homing_route::Route::Owner {
+            homing_route::Decision::Owner {
                 decoded, wire_id, ..
             } if decoded.id.owner.worker == self.listener.issuer().owner().worker => {
                 keys.reset_token(decoded.attempt, wire_id)

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use homing_fleet::balancer::DropReason;
+use homing_fleet::balancer::Discard;
 use homing_fleet::{Action, Event, State, Wait};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 
@@ -389,8 +389,5 @@ fn sessions_that_began_while_the_epoch_was_lost_outlive_its_return() {
     assert_eq!(rig.dropped, 0);
 
     rig.run(secs(10));
-    assert_eq!(
-        rig.arrive(0, from, &old),
-        Action::Drop(DropReason::InvalidId)
-    );
+    assert_eq!(rig.arrive(0, from, &old), Action::Drop(Discard::InvalidId));
 }

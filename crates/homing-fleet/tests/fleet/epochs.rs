@@ -1,14 +1,14 @@
 //! Rotating the key, and replacing the fleet secret.
 
 use homing_fleet::admin::decode_id;
-use homing_fleet::balancer::DropReason;
+use homing_fleet::balancer::Discard;
 use homing_fleet::{Action, Event, Secrets, State, Wait};
 use homing_quic::CloseReason;
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
 
 fn routes(rig: &mut Rig, packet: &[u8]) -> bool {
-    rig.arrive(0, rig.phones[0].address(0), packet) != Action::Drop(DropReason::InvalidId)
+    rig.arrive(0, rig.phones[0].address(0), packet) != Action::Drop(Discard::InvalidId)
 }
 
 fn set_secrets_everywhere(rig: &mut Rig, secrets: &Secrets) {

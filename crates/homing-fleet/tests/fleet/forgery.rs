@@ -1,6 +1,6 @@
 //! What a node does with altered, misdirected and replayed datagrams.
 
-use homing_fleet::balancer::DropReason;
+use homing_fleet::balancer::Discard;
 use homing_fleet::{Action, Event, Secrets, State};
 use homing_quic::IdIssuer;
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
@@ -103,7 +103,7 @@ fn assert_random_ids_do_not_route(count: u64) {
         let action = rig.balancers[0]
             .forwarder
             .phone_packet(rig.now, from, PUBLIC, 0, &mut buffer);
-        assert_eq!(action, Action::Drop(DropReason::InvalidId));
+        assert_eq!(action, Action::Drop(Discard::InvalidId));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use homing::{Client, DefaultRoute, Network, PathId};
 
-use super::route::Route;
+use super::route::HostRoute;
 
 /// Asking the kernel for its routes catches a lost link, a new address and a changed default route
 /// alike. The interval is spent out of a handover's 200 ms.
@@ -15,7 +15,7 @@ const ROUTE_CHECK: Duration = Duration::from_millis(50);
 
 /// The routes to all of the fleet's addresses, as they were at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Uplink(BTreeSet<Route>);
+struct Uplink(BTreeSet<HostRoute>);
 
 /// Moves the client whenever the routes change. The path that last worked stays as the standby
 /// until the new one answers, since a network can take the default route and lead nowhere.
@@ -57,13 +57,13 @@ fn lose(client: &Client, way: Option<(Uplink, PathId)>) {
 
 impl Uplink {
     fn to(servers: &[SocketAddr]) -> io::Result<Self> {
-        let routes = servers.iter().map(|server| Route::to(server.ip()));
+        let routes = servers.iter().map(|server| HostRoute::to(server.ip()));
         let routes: io::Result<_> = routes.filter_map(Result::transpose).collect();
         routes.map(Self)
     }
 
-    fn route_for(&self, server: SocketAddr) -> Option<Route> {
-        let newest = Route::to(server.ip()).ok().flatten();
+    fn route_for(&self, server: SocketAddr) -> Option<HostRoute> {
+        let newest = HostRoute::to(server.ip()).ok().flatten();
         let mut routes = self.0.iter().copied();
         let of_family = routes.find(|route| route.source.is_ipv6() == server.is_ipv6());
         newest.filter(|route| self.0.contains(route)).or(of_family)

@@ -14,13 +14,13 @@ const ATTRIBUTES: usize = HEADER + 12;
 
 /// The way that packets leave this machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Route {
+pub(super) struct HostRoute {
     pub source: IpAddr,
     /// A route to one of this machine's own addresses has none.
     interface: Option<NonZeroU32>,
 }
 
-impl Route {
+impl HostRoute {
     /// The route that the kernel would choose now, if it has one.
     pub fn to(server: IpAddr) -> io::Result<Option<Self>> {
         let (family, address) = match server {
@@ -79,7 +79,7 @@ impl Route {
 
 /// A route's sockets keep to it when the default route changes, so they cannot carry an old
 /// connection ID onto a new network.
-impl Network for Route {
+impl Network for HostRoute {
     fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
         let mut address = SocketAddr::new(self.source, 0);
         if let SocketAddr::V6(address) = &mut address {

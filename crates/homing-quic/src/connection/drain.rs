@@ -9,7 +9,7 @@ use crate::wire::varint::Writer;
 use crate::{Event, Time};
 
 /// The server's last answers must arrive within its grace period, even if a NAT rebinds first.
-const LAST_KEEP_ALIVE: u64 = 500_000;
+const LAST_KEEP_ALIVE: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Drain {

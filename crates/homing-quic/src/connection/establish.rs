@@ -1,6 +1,7 @@
 //! Starting a session, and the steps by which its handshake completes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::quic::{self, Keys, Version};
 use rustls::{HandshakeKind, Side};
@@ -228,7 +229,7 @@ impl Connection {
         self.load.is_understood = head_start > 0;
         self.recovery.set_peer_limits(peer, &self.config);
         self.idle
-            .set_peer_timeout(peer.idle_timeout_ms.saturating_mul(1000));
+            .set_peer_timeout(Duration::from_millis(peer.idle_timeout_ms));
         self.peer_ids.set_first_token(peer.reset_token);
         self.identity.alpn = tls.alpn_protocol().unwrap_or_default().into();
         self.identity.resumed = tls.handshake_kind() == Some(HandshakeKind::Resumed);

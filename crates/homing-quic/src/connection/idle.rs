@@ -1,19 +1,20 @@
 //! The idle timeout, and the packets that a client sends into silence (RFC 9000 §10.1).
 
+use std::time::Duration;
+
 use crate::recovery::{SentLog, SentPacket};
-use crate::time::micros;
 use crate::{Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
 /// If a client has sent none between these two times after an unacknowledged one, it sends one.
-const RESET_WINDOW: (u64, u64) = (650_000, 900_000);
+const RESET_WINDOW: (Duration, Duration) = (Duration::from_millis(650), Duration::from_millis(900));
 /// A silence longer than this is an outage, and is left to the probe timeouts.
-pub(super) const OUTAGE: u64 = 2_000_000;
+pub(super) const OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Idle {
-    timeout: u64,
-    keep_alive: u64,
+    timeout: Duration,
+    keep_alive: Duration,
     since: Time,
     sent_since_receive: bool,
     is_client: bool,
@@ -28,14 +29,14 @@ impl Idle {
     pub fn new(now: Time, config: &TransportConfig, is_client: bool) -> Self {
         Self {
             timeout: if config.idle_timeout.is_zero() {
-                u64::MAX
+                Duration::MAX
             } else {
-                micros(config.idle_timeout)
+                config.idle_timeout
             },
             keep_alive: config
                 .keep_alive
                 .filter(|_| is_client)
-                .map_or(u64::MAX, micros),
+                .unwrap_or(Duration::MAX),
             since: now,
             sent_since_receive: false,
             is_client,
@@ -45,20 +46,20 @@ impl Idle {
         }
     }
 
-    pub fn set_peer_timeout(&mut self, timeout: u64) {
-        if timeout > 0 {
+    pub fn set_peer_timeout(&mut self, timeout: Duration) {
+        if !timeout.is_zero() {
             self.timeout = self.timeout.min(timeout);
         }
-        if self.keep_alive != u64::MAX {
+        if self.keep_alive != Duration::MAX {
             self.keep_alive = self.keep_alive.min(self.timeout / 2);
         }
     }
 
-    pub fn ping_at_least_every(&mut self, gap: u64) {
+    pub fn ping_at_least_every(&mut self, gap: Duration) {
         self.keep_alive = self.keep_alive.min(gap);
     }
 
-    pub fn timeout(&self) -> u64 {
+    pub fn timeout(&self) -> Duration {
         self.timeout
     }
 
@@ -83,12 +84,12 @@ impl Idle {
         }
     }
 
-    pub fn deadline(&self, probe_timeout: u64) -> Time {
-        self.since.after(self.timeout.max(3 * probe_timeout))
+    pub fn deadline(&self, probe_timeout: Duration) -> Time {
+        self.since + self.timeout.max(3 * probe_timeout)
     }
 
     pub fn ping_at(&self) -> Time {
-        self.last_sent.after(self.keep_alive).min(self.stall_check)
+        (self.last_sent + self.keep_alive).min(self.stall_check)
     }
 
     /// When a packet must leave for a dead backend's reset to answer. It need hold only padding:
@@ -102,10 +103,10 @@ impl Idle {
             return Time::NEVER;
         }
         let followed_up = |packet: &SentPacket| {
-            packet.time.after(RESET_WINDOW.0) <= self.last_sent.max(self.last_probe)
+            packet.time + RESET_WINDOW.0 <= self.last_sent.max(self.last_probe)
         };
         log.packets
             .get(log.packets.partition_point(followed_up))
-            .map_or(Time::NEVER, |packet| packet.time.after(RESET_WINDOW.1))
+            .map_or(Time::NEVER, |packet| packet.time + RESET_WINDOW.1)
     }
 }

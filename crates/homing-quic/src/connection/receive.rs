@@ -1,6 +1,7 @@
 //! From a datagram to its packets, and from each frame to the part that it is for.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::Connection;
 use crate::frame::{Ack, Frame, Frames};
@@ -202,7 +203,7 @@ impl Connection {
         received.insert(now, numbers, envelope.ecn, eliciting, rtt);
         let active = self.paths.active();
         if active.is_some_and(|active| active.route.remote == envelope.route.remote) {
-            self.on_peer_heard(now, silence);
+            self.on_peer_heard(now, Duration::from_micros(silence));
         }
     }
 

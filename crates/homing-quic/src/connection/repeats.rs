@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Connection;
 use crate::frame::Ack;
-use crate::paths::{Probe, Repeat, Schedule};
+use crate::paths::{PathFrames, Repeat, Schedule};
 use crate::recovery::{Fate, SentFrames};
 use crate::{Space, Time};
 
@@ -13,7 +13,7 @@ const COPIES_KEPT: usize = 8;
 
 impl Connection {
     /// When to send copies of the 1-RTT packet that was just sealed.
-    pub(super) fn repeat_last(&self, now: Time, repeated: bool, probe: &Probe) -> Repeat {
+    pub(super) fn repeat_last(&self, now: Time, repeated: bool, probe: &PathFrames) -> Repeat {
         let copies = self.config.move_copies.saturating_sub(1);
         if !repeated || copies == 0 || self.is_crowded(now) {
             return Repeat::default();

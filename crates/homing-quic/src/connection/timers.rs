@@ -128,7 +128,7 @@ impl Connection {
 
     /// A fresh packet has come by the active path. After an outage, what it has not acknowledged is
     /// lost, and may be filling the window.
-    pub(super) fn on_peer_heard(&mut self, now: Time, silence: u64) {
+    pub(super) fn on_peer_heard(&mut self, now: Time, silence: Duration) {
         if self.is_crowded(now) {
             return;
         }
@@ -140,7 +140,8 @@ impl Connection {
     }
 
     fn idle_deadline(&self) -> Time {
-        self.idle.deadline(self.recovery.probe_timeout(Space::Data))
+        let probe_timeout = self.recovery.probe_timeout(Space::Data);
+        self.idle.deadline(Duration::from_micros(probe_timeout))
     }
 
     fn ping_at(&self) -> Time {

@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Destination, Paths, Probe, Repeat};
+use crate::paths::{Cargo, Destination, PathFrames, Paths, Repeat};
 use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -109,7 +109,7 @@ impl Connection {
         let mut probe = if complete {
             self.with_paths(now, Paths::take_active_probe)
         } else {
-            Probe::default()
+            PathFrames::default()
         };
         let plan = if complete {
             self.plan(now, active.route, &probe)
@@ -168,7 +168,7 @@ impl Connection {
         )
     }
 
-    fn plan(&mut self, now: Time, route: Route, probe: &Probe) -> Plan {
+    fn plan(&mut self, now: Time, route: Route, probe: &PathFrames) -> Plan {
         self.recovery
             .set_pressed(self.fleet_load(now) > Load::Normal);
         self.recovery.on_bytes_received(self.bytes_received);
@@ -247,7 +247,7 @@ impl Connection {
         now: Time,
         out: &mut Writer<'_>,
         plan: Plan,
-        probe: &Probe,
+        probe: &PathFrames,
         source: Option<&dyn IdSource>,
     ) -> Contents {
         probe.write(out);
@@ -307,7 +307,7 @@ impl Connection {
         now: Time,
         buffer: &mut [u8],
         to: Destination,
-        probe: &Probe,
+        probe: &PathFrames,
         source: Option<&dyn IdSource>,
     ) -> Option<Transmit> {
         let id = self.peer_ids.get(to.id)?;

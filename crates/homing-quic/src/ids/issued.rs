@@ -3,6 +3,8 @@
 //! They are reserved in blocks and kept as bits, so a deep pool costs a few bytes. An ID and its
 //! token are minted again whenever a frame needs them.
 
+use std::time::Duration;
+
 use smallvec::{SmallVec, smallvec};
 
 use crate::recovery::{SentFrame, SentFrames};
@@ -11,13 +13,13 @@ use crate::wire::varint::{Writer, varint_len};
 use crate::{ErrorCode, ID_BLOCK, ResetToken, SERVER_ID_LEN, Serial, Time, TransportError};
 
 /// A client that retires IDs as fast as it can gets one per this many microseconds.
-const ISSUE_INTERVAL: u64 = 20_000;
-const ISSUE_BURST: u64 = 128;
+const ISSUE_INTERVAL: Duration = Duration::from_millis(20);
+const ISSUE_BURST: u32 = 128;
 /// Old IDs are forgotten this long after a client is seen to have moved on to new ones.
-const STRAGGLERS: u64 = 3_000_000;
+const STRAGGLERS: Duration = Duration::from_secs(3);
 /// A retirement may overtake a move's packets on a slower path, so a spent block still leads to its
 /// session for this long.
-const LATE_PACKETS: u64 = 1_000_000;
+const LATE_PACKETS: Duration = Duration::from_secs(1);
 
 /// The listener's side of issuing, for one session.
 pub(crate) trait IdSource {
@@ -164,7 +166,7 @@ impl IssuedIds {
 
     /// Fills the pool, and gives back the blocks that are spent. In a renewal, the
     /// client has `patience` microseconds to retire the older IDs.
-    pub fn refill(&mut self, now: Time, source: &mut dyn IdSource, patience: u64) {
+    pub fn refill(&mut self, now: Time, source: &mut dyn IdSource, patience: Duration) {
         if self.refill_at.is_none_or(|at| at > now) {
             return;
         }
@@ -174,7 +176,7 @@ impl IssuedIds {
         self.renewal_due &= self.is_outdated(generation);
         if self.renewal_due && self.retire_by.is_none() && self.add_block(source) {
             self.retire_prior_to = self.next_sequence;
-            (self.retire_by, self.moved_on) = (Some(now.after(patience)), false);
+            (self.retire_by, self.moved_on) = (Some(now + patience), false);
             (self.issue_clock, self.renewal_due) = (Time::ZERO, false);
         }
         for _ in self.held_from(self.retire_prior_to)..self.pool {
@@ -182,9 +184,9 @@ impl IssuedIds {
                 .blocks
                 .last()
                 .is_none_or(|block| block.issued == ID_BLOCK || block.base.generation < generation);
-            let too_fast = self.issue_clock > now.after(ISSUE_BURST * ISSUE_INTERVAL);
+            let too_fast = self.issue_clock > now + ISSUE_BURST * ISSUE_INTERVAL;
             if too_fast || (full && !self.add_block(source)) {
-                self.refill_at = Some(now.after(ISSUE_INTERVAL));
+                self.refill_at = Some(now + ISSUE_INTERVAL);
                 break;
             }
             let block = self
@@ -195,7 +197,7 @@ impl IssuedIds {
             block.unsent |= 1 << block.issued;
             block.issued += 1;
             self.next_sequence += 1;
-            self.issue_clock = self.issue_clock.max(now).after(ISSUE_INTERVAL);
+            self.issue_clock = self.issue_clock.max(now) + ISSUE_INTERVAL;
         }
         self.give_back_spent(now, source);
     }
@@ -259,7 +261,7 @@ impl IssuedIds {
             self.retire_by = None;
         } else if (self.retire_prior_to..self.next_sequence).contains(&carrier) {
             self.moved_on = true;
-            self.retire_by = self.retire_by.min(Some(now.after(STRAGGLERS)));
+            self.retire_by = self.retire_by.min(Some(now + STRAGGLERS));
         }
         Ok(())
     }
@@ -319,7 +321,7 @@ impl IssuedIds {
         self.blocks.retain(|block| {
             if block.held == 0 && Some(block.base) != newest && !block.is_released() {
                 source.release(block.base);
-                block.forget_at = now.after(LATE_PACKETS);
+                block.forget_at = now + LATE_PACKETS;
             }
             let keep = now < block.forget_at;
             if !keep {

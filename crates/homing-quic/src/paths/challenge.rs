@@ -5,17 +5,19 @@
 //! its own round trip, and names its path, and no number of forged addresses can crowd a real one out.
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
 use siphasher::sip::SipHasher24;
 
 use crate::Time;
 
+/// The unit of a challenge's time, in microseconds.
 const TICK: u64 = 256;
 const TICK_MASK: u64 = 0x7fff;
 const HASH_BITS: u32 = 48;
 /// A new address may be sent only probes (P7), so this bit is how it hears of the server's load.
 pub(crate) const FLEET_IS_FULL: u64 = 1;
-const LIFETIME: u64 = 6_000_000;
+const LIFETIME: Duration = Duration::from_secs(6);
 
 /// Why a challenge was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,7 +63,7 @@ impl SessionKey {
         let tick = now.as_micros() / TICK;
         let age = tick.wrapping_sub(data >> HASH_BITS) & TICK_MASK;
         let sent = Time::from_micros(tick.checked_sub(age)? * TICK);
-        (age * TICK <= LIFETIME
+        (now - sent <= LIFETIME
             && self.challenge(sent, Purpose::of(data), path) == data & !FLEET_IS_FULL)
             .then_some(sent)
     }
@@ -79,7 +81,7 @@ mod tests {
         assert_eq!(key.verify(sent.after(700_000), data, 1), Some(sent));
         assert_eq!(key.verify(sent.after(700_000), data, 2), None);
         assert_eq!(SessionKey([8; 16]).verify(sent, data, 1), None);
-        assert_eq!(key.verify(sent.after(LIFETIME + TICK), data, 1), None);
+        assert_eq!(key.verify(sent.after(TICK) + LIFETIME, data, 1), None);
         assert_eq!(
             key.verify(sent.after((TICK_MASK + 1) * TICK), data, 1),
             None

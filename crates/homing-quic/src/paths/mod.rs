@@ -87,7 +87,7 @@ impl Arrival {
 
 /// The path frames that one packet should carry, and how.
 #[derive(Debug, Default)]
-pub(crate) struct Probe {
+pub(crate) struct PathFrames {
     pub challenge: Option<u64>,
     pub responses: ProbeData,
     /// Pad the datagram to 1,200 bytes, if its budget allows.
@@ -102,7 +102,7 @@ pub(crate) struct Probe {
     pub with_ids: bool,
 }
 
-impl Probe {
+impl PathFrames {
     pub fn is_empty(&self) -> bool {
         self.challenge.is_none() && self.responses.is_empty()
     }
@@ -276,12 +276,15 @@ impl Paths {
     }
 
     /// What the next packet on the active path must carry.
-    pub fn take_active_probe(&mut self, context: &mut Context<'_>) -> Probe {
+    pub fn take_active_probe(&mut self, context: &mut Context<'_>) -> PathFrames {
         either!(self, paths => paths.take_active_probe(context))
     }
 
     /// The next probe that is due on any other path.
-    pub fn take_other_probe(&mut self, context: &mut Context<'_>) -> Option<(Destination, Probe)> {
+    pub fn take_other_probe(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Option<(Destination, PathFrames)> {
         either!(self, paths => paths.take_other_probe(context))
     }
 

@@ -8,7 +8,7 @@ use super::challenge::Purpose;
 use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
-use super::{Arrival, Cargo, Change, Context, Destination, Probe, ProbeData};
+use super::{Arrival, Cargo, Change, Context, Destination, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
@@ -190,11 +190,11 @@ impl ServerPaths {
         Change::default()
     }
 
-    pub(super) fn take_active_probe(&mut self, context: &mut Context<'_>) -> Probe {
+    pub(super) fn take_active_probe(&mut self, context: &mut Context<'_>) -> PathFrames {
         let now = context.now;
-        let mut probe = Probe {
+        let mut probe = PathFrames {
             responses: std::mem::take(&mut self.owed),
-            ..Probe::default()
+            ..PathFrames::default()
         };
         if self.check_at <= now {
             probe.challenge = Some(context.challenge(Purpose::Check, self.route.remote));
@@ -212,7 +212,7 @@ impl ServerPaths {
     pub(super) fn take_other_probe(
         &mut self,
         context: &mut Context<'_>,
-    ) -> Option<(Destination, Probe)> {
+    ) -> Option<(Destination, PathFrames)> {
         let now = context.now;
         let Some(index) = self
             .candidates
@@ -239,7 +239,7 @@ impl ServerPaths {
         let last_chance =
             last_chance(rtt, context.crowded).filter(|_| context.homing && drawn.is_some());
         let responses = std::mem::take(&mut candidate.owed);
-        let probe = Probe {
+        let probe = PathFrames {
             challenge: drawn.map(|_| context.challenge(Purpose::Move, candidate.route.remote)),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
             padded: !context.homing && candidate.original && !responses.is_empty(),

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use homing_fleet::balancer::DropReason;
+use homing_fleet::balancer::Discard;
 use homing_fleet::{Action, State};
 use homing_quic::{IdIssuer, SERVER_ID_LEN};
 use homing_route::tunnel::HEADER_LEN;
@@ -296,7 +296,7 @@ impl Fleet {
                 // Relayed: the peer's decision shows in whether the session is answered.
                 _ => return,
             },
-            Action::Drop(DropReason::InvalidId) => None,
+            Action::Drop(Discard::InvalidId) => None,
             _ => return,
         };
         if chosen.is_some_and(owns) {

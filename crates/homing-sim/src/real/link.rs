@@ -37,11 +37,11 @@ impl AddAssign for Traffic {
 }
 
 pub struct Link {
-    route: Route,
+    route: Way,
     traffic: Traffic,
 }
 
-enum Route {
+enum Way {
     Direct(Box<Direct>),
     Trunk(Mail),
 }
@@ -69,7 +69,7 @@ impl Link {
         let route = match trunk {
             None => {
                 let socket = Arc::new(bind(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0))?);
-                Route::Direct(Box::new(Direct {
+                Way::Direct(Box::new(Direct {
                     senders: Senders::start(&plan.scenario, layout.shards, &socket),
                     socket,
                     incoming: RecvBatch::new(BATCH),
@@ -82,7 +82,7 @@ impl Link {
             Some(trunk) => {
                 let shard = shard as u16;
                 let (up, down) = trunk.join(shard);
-                Route::Trunk(Mail {
+                Way::Trunk(Mail {
                     shard,
                     up,
                     down,
@@ -101,11 +101,11 @@ impl Link {
         self.traffic.up += 1;
         self.traffic.up_bytes += datagram.len() as u64;
         match &mut self.route {
-            Route::Direct(direct) => {
+            Way::Direct(direct) => {
                 let to = direct.publics[balancer as usize];
                 direct.outgoing.push(envelope(from, to), &[datagram]);
             }
-            Route::Trunk(mail) => {
+            Way::Trunk(mail) => {
                 let entry = Entry {
                     ip: from,
                     shard: mail.shard,
@@ -119,11 +119,11 @@ impl Link {
 
     pub fn flush(&mut self) {
         match &mut self.route {
-            Route::Direct(direct) => {
+            Way::Direct(direct) => {
                 direct.senders.take(&mut direct.outgoing);
                 self.traffic.dropped += direct.socket.send(&mut direct.outgoing).failed
             }
-            Route::Trunk(mail) => mail.up.post(&mut mail.outgoing),
+            Way::Trunk(mail) => mail.up.post(&mut mail.outgoing),
         }
     }
 
@@ -136,7 +136,7 @@ impl Link {
             take(to, datagram);
         };
         match &mut self.route {
-            Route::Direct(direct) => {
+            Way::Direct(direct) => {
                 // An error leaves the batch empty.
                 let _ = direct.socket.recv(&mut direct.incoming);
                 for datagram in direct.incoming.iter_mut() {
@@ -146,7 +146,7 @@ impl Link {
                 }
                 direct.incoming.is_full()
             }
-            Route::Trunk(mail) => {
+            Way::Trunk(mail) => {
                 mail.down.collect(&mut mail.incoming);
                 bundle::entries(&mail.incoming).for_each(|entry| take(entry.ip, entry.datagram));
                 false
@@ -155,7 +155,7 @@ impl Link {
     }
 
     pub fn finish(mut self) -> Traffic {
-        if let Route::Direct(direct) = self.route {
+        if let Way::Direct(direct) = self.route {
             self.traffic.dropped += direct.senders.finish();
             self.traffic.dropped += u64::from(direct.socket.kernel_drops().unwrap_or(0));
         }

@@ -22,7 +22,7 @@ use self::destination::Host;
 use self::driver::Driver;
 use self::network::Siblings;
 pub use self::network::{DefaultRoute, Network};
-use self::paths::{Paths, Source};
+use self::paths::{PathSockets, Source};
 use self::phone::Phone;
 use self::socket::PathSocket;
 use crate::Session;
@@ -46,7 +46,7 @@ struct Shared {
 }
 
 /// Makes a path the active or the standby one.
-type GiveRole = fn(&mut Paths, &mut Dialer, Time, PathId) -> bool;
+type GiveRole = fn(&mut PathSockets, &mut Dialer, Time, PathId) -> bool;
 
 /// Names one of a client's paths. It is the `local` of a [`PathEvent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -82,7 +82,7 @@ impl Client {
         let config = destination.nominal_config();
         let (server, patience) = (config.server, config.transport.handshake_timeout);
         let dialer = Dialer::new(Arc::new(config), random_seed());
-        let paths = Paths::new(destination.host.clone(), destination.port);
+        let paths = PathSockets::new(destination.host.clone(), destination.port);
         let clock = Clock::start();
         let hub = Hub::new(clock, Phone::new(clock.now(), dialer, paths));
         let (alive, running) = watch::channel(());
@@ -153,17 +153,17 @@ impl Client {
     /// Moves to a new path, made from a bound socket. When the client wants another port there, it
     /// binds one to the same address, interface and routing mark, if the process may.
     pub fn migrate(&self, socket: UdpSocket) -> io::Result<PathId> {
-        self.add_socket(socket, Paths::switch_to)
+        self.add_socket(socket, PathSockets::switch_to)
     }
 
     /// Makes a standby path from a bound socket, as [`migrate`](Self::migrate) makes an active one.
     pub fn set_standby(&self, socket: UdpSocket) -> io::Result<PathId> {
-        self.add_socket(socket, Paths::stand_by)
+        self.add_socket(socket, PathSockets::stand_by)
     }
 
     /// Moves to a new path on the system's default route.
     pub fn rebind(&self) -> io::Result<PathId> {
-        Ok(self.add_path(DefaultRoute, None, Paths::switch_to))
+        Ok(self.add_path(DefaultRoute, None, PathSockets::switch_to))
     }
 
     /// Says that a path carries nothing any more. Sessions wait for another, up to the idle timeout.

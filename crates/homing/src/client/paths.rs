@@ -22,7 +22,7 @@ const NAMES: u32 = 1 << 24;
 /// Sockets that keep dying are replaced no faster than this, because each costs a connection ID.
 const RENEWAL_GAP: Duration = Duration::from_secs(1);
 
-pub(super) struct Paths {
+pub(super) struct PathSockets {
     host: Host,
     port: u16,
     paths: Vec<Path>,
@@ -83,7 +83,7 @@ impl Lookup {
     }
 }
 
-impl Paths {
+impl PathSockets {
     pub fn new(host: Host, port: u16) -> Self {
         Self {
             latest: Addresses::of(&host),

@@ -8,13 +8,13 @@ use homing_quic::{Connection, Dialer, Event, Time};
 use tokio::sync::broadcast;
 
 use super::ClientEvent;
-use super::paths::Paths;
+use super::paths::PathSockets;
 use crate::clock::SleepWatch;
 use crate::hub::{Core, State};
 
 pub(super) struct Phone {
     pub dialer: Dialer,
-    pub paths: Paths,
+    pub paths: PathSockets,
     pub events: broadcast::Sender<ClientEvent>,
     /// The newest session. The client counts as one of its handles.
     pub held: Option<u32>,
@@ -26,7 +26,7 @@ pub(super) struct Phone {
 }
 
 impl Phone {
-    pub fn new(now: Time, dialer: Dialer, paths: Paths) -> Self {
+    pub fn new(now: Time, dialer: Dialer, paths: PathSockets) -> Self {
         Self {
             dialer,
             paths,

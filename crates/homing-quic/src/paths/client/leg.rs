@@ -6,7 +6,7 @@ use super::Path;
 use super::search::Search;
 use crate::paths::challenge::Purpose;
 use crate::paths::repeats::{UNTIMED_RTT, back_off, last_chance};
-use crate::paths::{Arrival, Context, Probe, ProbeData};
+use crate::paths::{Arrival, Context, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Time};
 
 /// If the path before was slow, retries wait as long as its round trip, up to this. The cause may be
@@ -196,18 +196,18 @@ impl Leg {
         self.id.map_or(Time::NEVER, |_| self.challenge_at)
     }
 
-    pub fn take_probe(&mut self, is_active: bool, context: &mut Context<'_>) -> Probe {
+    pub fn take_probe(&mut self, is_active: bool, context: &mut Context<'_>) -> PathFrames {
         let now = context.now;
         let responses = std::mem::take(&mut self.owed);
         let decisive = responses
             .iter()
             .any(|data| !context.homing || Purpose::of(data) == Purpose::Move);
 
-        let mut probe = Probe {
+        let mut probe = PathFrames {
             responses,
             repeated: decisive && !self.crossed,
             with_copies: decisive,
-            ..Probe::default()
+            ..PathFrames::default()
         };
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::Move, self.local));
@@ -227,13 +227,13 @@ impl Leg {
     }
 
     /// A single challenge, which asks the server for a single answer.
-    pub fn take_check(&mut self, context: &Context<'_>) -> Probe {
+    pub fn take_check(&mut self, context: &Context<'_>) -> PathFrames {
         self.challenge_at = Time::NEVER;
         let challenge = (context.key).challenge(context.now, Purpose::Check, self.local);
-        Probe {
+        PathFrames {
             challenge: Some(challenge),
             padded: !context.homing || self.may_be_narrow(),
-            ..Probe::default()
+            ..PathFrames::default()
         }
     }
 

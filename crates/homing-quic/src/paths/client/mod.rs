@@ -12,7 +12,7 @@ pub(crate) use self::choice::Choice;
 pub use self::choice::{Path, path_of};
 use self::leg::Leg;
 use self::search::Caution;
-use super::{Arrival, Cargo, Change, Context, Destination, Probe};
+use super::{Arrival, Cargo, Change, Context, Destination, PathFrames};
 use crate::recovery::SentFrames;
 use crate::{Event, PathEvent, Route, Time};
 
@@ -289,9 +289,9 @@ impl ClientPaths {
         }
     }
 
-    pub(super) fn take_active_probe(&mut self, context: &mut Context<'_>) -> Probe {
+    pub(super) fn take_active_probe(&mut self, context: &mut Context<'_>) -> PathFrames {
         let Some(leg) = self.active.as_mut().filter(|leg| leg.is_due(context.now)) else {
-            return Probe::default();
+            return PathFrames::default();
         };
         if self.superseded {
             return leg.take_check(context);
@@ -300,7 +300,7 @@ impl ClientPaths {
         if probe.challenge.is_some() {
             leg.await_answer(self.caution, context);
         }
-        Probe {
+        PathFrames {
             with_ack: true,
             with_copies: probe.with_copies || probe.challenge.is_some(),
             ..probe
@@ -310,7 +310,7 @@ impl ClientPaths {
     pub(super) fn take_other_probe(
         &mut self,
         context: &mut Context<'_>,
-    ) -> Option<(Destination, Probe)> {
+    ) -> Option<(Destination, PathFrames)> {
         let now = context.now;
         // This ends every bout of sending, so the packets that have just left are counted.
         self.await_acknowledgement(context);
