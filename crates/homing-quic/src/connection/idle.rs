@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::recovery::{SentLog, SentPacket};
+use crate::recovery::SentLog;
 use crate::{Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
@@ -102,11 +102,18 @@ impl Idle {
         if !self.is_client {
             return Time::NEVER;
         }
-        let followed_up = |packet: &SentPacket| {
-            packet.time + RESET_WINDOW.0 <= self.last_sent.max(self.last_probe)
-        };
-        log.packets
-            .get(log.packets.partition_point(followed_up))
-            .map_or(Time::NEVER, |packet| packet.time + RESET_WINDOW.1)
+        let packets = &log.packets;
+        let first = packets.partition_point(|packet| self.is_followed_up(packet.time));
+        (packets.get(first)).map_or(Time::NEVER, |packet| packet.time + RESET_WINDOW.1)
+    }
+
+    /// The same for an unanswered challenge. No timeout watches that, so a ping follows it.
+    pub fn ping_after_challenge(&self, sent: Option<Time>) -> Time {
+        let waiting = sent.filter(|&sent| !self.is_followed_up(sent));
+        waiting.map_or(Time::NEVER, |sent| sent + RESET_WINDOW.1)
+    }
+
+    fn is_followed_up(&self, question: Time) -> bool {
+        question + RESET_WINDOW.0 <= self.last_sent.max(self.last_probe)
     }
 }

@@ -23,7 +23,7 @@ enum Timer {
     Drain,
     /// A challenge or a round of a search is due, or a candidate address expires.
     Paths,
-    /// A client keeps its NAT binding, or asks after a download that has stopped.
+    /// A client keeps its NAT binding, or asks after a stopped download or a challenge.
     Ping,
     /// A packet counts as lost, or a probe is due.
     Recovery,
@@ -145,11 +145,12 @@ impl Connection {
     }
 
     fn ping_at(&self) -> Time {
-        if self.confirmed && !self.ping_owed {
-            self.idle.ping_at()
-        } else {
-            Time::NEVER
+        if !self.confirmed || self.ping_owed {
+            return Time::NEVER;
         }
+        let challenge = self.paths.as_client().and_then(ClientPaths::open_challenge);
+        let challenge = challenge.filter(|&sent| !self.is_crowded(sent));
+        (self.idle.ping_at()).min(self.idle.ping_after_challenge(challenge))
     }
 
     pub(super) fn follow_up_at(&self) -> Time {

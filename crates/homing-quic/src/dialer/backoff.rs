@@ -14,10 +14,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Silence after which a first handshake is given up: its backend may have died midway.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
-/// How long a first handshake goes unanswered before another joins it, from another port.
-const FIRST_STAGGER: Duration = Duration::from_millis(350);
-/// How many handshakes make one of the first two races, and one of the later ones.
-const RACERS: [u8; 2] = [4, 1];
+/// How long a handshake goes unanswered before another joins it, in the first race and the second.
+/// Later ones have a single handshake.
+const STAGGERS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(800)];
 /// A session that ends sooner counts as a failure, so that a server that turns the application
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);
@@ -79,10 +78,9 @@ impl Backoff {
         FIRST_PATIENCE * (1 << self.timeouts.min(2))
     }
 
-    /// How long after handshake number `racers` of a race the next one starts, if one does.
-    pub fn stagger(&self, racers: u8) -> Option<Duration> {
-        let most = RACERS[usize::from(self.timeouts >= 2)];
-        (racers < most).then(|| FIRST_STAGGER * (1 << self.timeouts.min(2)))
+    /// How long after one handshake of a race the next starts, if any does.
+    pub fn stagger(&self) -> Option<Duration> {
+        STAGGERS.get(usize::from(self.timeouts)).copied()
     }
 
     pub fn connected(&mut self, now: Time) {

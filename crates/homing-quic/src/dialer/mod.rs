@@ -1,6 +1,7 @@
 //! A client that outlives its sessions: it remembers the paths, dials, and dials again.
 
 mod backoff;
+mod false_alarms;
 mod race;
 #[cfg(all(test, feature = "server"))]
 mod tests;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use self::backoff::Backoff;
+use self::false_alarms::FalseAlarms;
 use self::race::Goal;
 use self::vigil::Vigil;
 use crate::paths::Choice;
@@ -53,6 +55,7 @@ pub struct Dialer {
     goal: Goal,
     /// When the current session went silent, if that is why another is wanted.
     silent_since: Option<Time>,
+    false_alarms: FalseAlarms,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
     /// The rates that earlier sessions have found.
@@ -89,6 +92,7 @@ impl Dialer {
             backoff: Backoff::new(seed),
             goal: Goal::Satisfied,
             silent_since: None,
+            false_alarms: FalseAlarms::default(),
             next_number: 0,
             failure: None,
             networks: Networks::default(),
@@ -327,10 +331,16 @@ impl Dialer {
         };
         match (current.is_silent(), self.silent_since, self.goal) {
             (true, None, Goal::Satisfied) => {
-                self.backoff.forgive();
-                (self.goal, self.silent_since) = (Goal::DialAt(now), Some(now));
+                let due = now + self.false_alarms.delay(now);
+                if !self.false_alarms.any(now) {
+                    self.backoff.forgive();
+                }
+                (self.goal, self.silent_since) = (Goal::DialAt(due), Some(now));
             }
-            (false, Some(_), _) => self.stop_dialing(now),
+            (false, Some(_), _) => {
+                self.false_alarms.record(now);
+                self.stop_dialing(now);
+            }
             _ => {}
         }
     }
@@ -340,7 +350,9 @@ impl Dialer {
         for index in 0..self.slots.len() {
             let slot = &mut self.slots[index];
             if slot.role != Role::Former || !slot.connection.is_silent() {
-                slot.vigil = None;
+                if slot.vigil.take().is_some() && slot.connection.is_established() {
+                    self.false_alarms.record(now);
+                }
                 continue;
             }
             slot.connection.supersede();

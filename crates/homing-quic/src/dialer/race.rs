@@ -91,14 +91,21 @@ impl Dialer {
 
     /// A handshake cannot change paths, and the old path's failures say nothing of the new one.
     pub(super) fn dial_afresh(&mut self, now: Time) {
-        if !matches!(self.goal, Goal::Satisfied) {
-            self.end_race(now, None);
-            self.backoff.forgive();
-            let pause = self.silent_since.map_or(Duration::ZERO, |_| FIRST_CLAIM);
-            self.silent_since = self.silent_since.map(|_| now);
-            self.goal = Goal::DialAt(now + pause);
-            self.pursue_goal(now);
-        }
+        let planned = match self.goal {
+            Goal::Satisfied => return,
+            Goal::DialAt(at) => at,
+            Goal::Racing(_) | Goal::Restart => now,
+        };
+        self.end_race(now, None);
+        self.goal = Goal::DialAt(match self.silent_since {
+            // The silent session tries the new path for itself, so the back-off goes on.
+            Some(_) => planned.max(now + FIRST_CLAIM),
+            None => {
+                self.backoff.forgive();
+                now
+            }
+        });
+        self.pursue_goal(now);
     }
 
     /// Ends every handshake but the winner. One that was never answered ends without a word.
@@ -118,11 +125,11 @@ impl Dialer {
     }
 
     fn start_handshake(&mut self, now: Time, mut race: Race) {
-        // A race's third handshake goes by the other path, and the next race begins there.
+        // A race's second handshake goes by the other path, and the next race begins there.
         let turn = self
             .backoff
             .timeouts()
-            .wrapping_add((race.racers == 2).into());
+            .wrapping_add((race.racers == 1).into());
         let Some(path) = self.choice.for_dial(turn) else {
             if race.racers > 0 {
                 race.next_racer_at = Time::NEVER;
@@ -153,17 +160,22 @@ impl Dialer {
             vigil: None,
         });
         race.racers += 1;
-        // A full fleet is slow to answer every handshake, and a second would only join the queue.
-        let crowded = self
-            .slots
-            .iter()
-            .any(|slot| slot.connection.is_crowded(now));
-        let stagger = self
-            .backoff
-            .stagger(race.racers)
-            .filter(|_| path.has_ports && !crowded);
+        let has_room = path.has_ports && race.racers < self.most_racers(now);
+        let stagger = self.backoff.stagger().filter(|_| has_room);
         race.next_racer_at = stagger.map_or(Time::NEVER, |stagger| now + stagger);
         self.goal = Goal::Racing(race);
+    }
+
+    /// A full fleet is slow to answer every handshake, and another would only join the queue. So
+    /// handshakes race most where a dead node is likeliest: a session that worked has gone silent.
+    fn most_racers(&self, now: Time) -> u8 {
+        let crowded = self.slots.iter().any(|it| it.connection.is_crowded(now));
+        match self.silent_since {
+            _ if crowded || self.false_alarms.any(now) => 1,
+            Some(_) => 3,
+            None if self.backoff.has_failed() => 1,
+            None => 2,
+        }
     }
 
     /// The port that is known to work, or else the path's first. After silence or a failure, a

@@ -51,7 +51,7 @@ fn a_move_onto_a_dead_balancer_finishes_by_another_port() {
 fn a_handshake_that_meets_a_dead_balancer_is_outrun_by_another() {
     let mut fleet = Fleet::dial();
     fleet.loses = Box::new(|port, _| port == WIFI);
-    let connected = fleet.run_until(450, |fleet| fleet.dialer.current().is_some());
+    let connected = fleet.run_until(600, |fleet| fleet.dialer.current().is_some());
     assert!(connected.is_some());
     assert_eq!(fleet.dialer.connections().count(), 1);
 }

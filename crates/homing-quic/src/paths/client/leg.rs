@@ -41,6 +41,8 @@ pub(super) struct Leg {
     pub search: Option<Search>,
     /// How often full packets have been lost since one arrived, and when that last happened.
     pub full_losses: (u8, Time),
+    /// When its latest challenge was sent, until an answer comes.
+    pub open_challenge: Option<Time>,
     /// When the latest challenge that it has had an answer to was sent.
     pub answered_for: Time,
     /// It is a further port that is no longer needed, so its answer counts for nothing.
@@ -73,6 +75,7 @@ impl Leg {
             former_rtt: Duration::ZERO,
             search: None,
             full_losses: (0, Time::ZERO),
+            open_challenge: None,
             answered_for: Time::ZERO,
             is_called_off: false,
             tries: 0,
@@ -127,7 +130,9 @@ impl Leg {
         let now = context.now;
         let responses = arrival.responses.iter();
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
-        let asked = asked.max().filter(|_| !self.is_called_off);
+        let asked = asked.max();
+        self.open_challenge.take_if(|_| asked.is_some());
+        let asked = asked.filter(|_| !self.is_called_off);
         let rtt = asked.map(|asked| now - asked);
         if let Some(rtt) = rtt {
             self.answered_for = asked.unwrap_or(self.answered_for);
@@ -211,6 +216,7 @@ impl Leg {
         };
         if self.challenge_at <= now {
             probe.challenge = Some(context.key.challenge(now, Purpose::Move, self.local));
+            self.open_challenge = Some(now);
             probe.repeated |= self.tries == 0;
             self.challenge_at = now + self.retry_wait(is_active, context.crowded);
             self.tries = self.tries.saturating_add(1);
@@ -228,7 +234,7 @@ impl Leg {
 
     /// A single challenge, which asks the server for a single answer.
     pub fn take_check(&mut self, context: &Context<'_>) -> PathFrames {
-        self.challenge_at = Time::NEVER;
+        (self.challenge_at, self.open_challenge) = (Time::NEVER, Some(context.now));
         let challenge = (context.key).challenge(context.now, Purpose::Check, self.local);
         PathFrames {
             challenge: Some(challenge),

@@ -156,6 +156,13 @@ impl ClientPaths {
         active.search.is_some_and(is_young) && self.trials.iter().any(is_tried)
     }
 
+    /// When the latest unanswered challenge was sent, of the active leg or of a search that has ended.
+    pub fn open_challenge(&self) -> Option<Time> {
+        let called_off = self.trials.iter().filter(|trial| trial.is_called_off);
+        let legs = called_off.chain(self.active.as_ref().filter(|_| !self.superseded));
+        legs.filter_map(|leg| leg.open_challenge).max()
+    }
+
     /// Takes the standby leg if it has answered a challenge that the active one's silence drew.
     pub(super) fn take_relief(&mut self, context: &mut Context<'_>) -> Option<Leg> {
         let active = self.active.as_mut()?;
