@@ -18,8 +18,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "crates/homing-store/e2e"))
-from fleet import Fleet  # type: ignore[import-not-found]  # noqa: E402
-from services import Garage, Minio  # type: ignore[import-not-found]  # noqa: E402
+from fleet import Fleet  # type: ignore[import-not-found]
+from services import Garage, Minio  # type: ignore[import-not-found]
 
 
 def cpu_seconds(pid: int | None) -> float:
@@ -32,7 +32,11 @@ def cpu_seconds(pid: int | None) -> float:
 
 
 def peak_megabytes(pid: int) -> float:
-    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 / 1e6
+    return (
+        int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0])
+        * 1024
+        / 1e6
+    )
 
 
 def measure(argv: list[str], pid: int | None) -> tuple[float, float]:
@@ -48,42 +52,86 @@ def compare(kind: str, homing: Path, args: argparse.Namespace) -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         options, store = [], [str(folder)]
         if kind != "folder":
-            service = stack.enter_context((Garage if kind == "garage" else Minio)(folder / kind))
+            service = stack.enter_context(
+                (Garage if kind == "garage" else Minio)(folder / kind)
+            )
             service.create()
-            options, store = service.options(), [f"http://127.0.0.1:{service.ports[0]}", str(service.keys)]
+            options, store = (
+                service.options(),
+                [f"http://127.0.0.1:{service.ports[0]}", str(service.keys)],
+            )
         shape = ["--backends=1", "--balancers=1", f"--threads={args.threads}"]
-        fleet = stack.enter_context(Fleet(homing, folder / "fleet", shape + options, args.phones))
+        fleet = stack.enter_context(
+            Fleet(homing, folder / "fleet", shape + options, args.phones)
+        )
         backend = fleet.backends[0]["pid"]
         bare = [fleet.load, "write", *store, f"--writers={args.phones}"]
-        clients = {"bare client": ([*bare, "--writes=put"], None), "backend": (fleet.phones(), backend)}
+        clients = {
+            "bare client": ([*bare, "--writes=put"], None),
+            "backend": (fleet.phones(), backend),
+        }
+        if kind == "folder":
+            clients["the backend's writes alone"] = ([*bare, "--writes=homing"], None)
         if kind == "garage":
             clients["bare, a put and a copy"] = ([*bare, "--writes=put-and-copy"], None)
-            clients["bare, an empty put and a put"] = ([*bare, "--writes=empty-and-put"], None)
+            clients["bare, an empty put and a put"] = (
+                [*bare, "--writes=empty-and-put"],
+                None,
+            )
         runs = defaultdict(list)
         for repeat in range(args.repeats):
             for number, (name, (argv, pid)) in enumerate(clients.items()):
-                runs[name].append(measure([*argv, f"--seconds={args.seconds}", f"--series={repeat}-{number}-"], pid))
+                runs[name].append(
+                    measure(
+                        [
+                            *argv,
+                            f"--seconds={args.seconds}",
+                            f"--series={repeat}-{number}-",
+                        ],
+                        pid,
+                    )
+                )
         bare_rate = statistics.median(rate for rate, _ in runs["bare client"])
         for name, figures in runs.items():
             rates, cpus = zip(*figures, strict=True)
             rate = statistics.median(rates)
             memory = f"{peak_megabytes(backend):.0f}" if name == "backend" else ""
             spread = f"{rate:.0f} ({min(rates):.0f} to {max(rates):.0f})"
-            print(f"| {kind} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |")
+            print(
+                f"| {kind} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |"
+            )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kinds", nargs="*", default=["folder", "minio", "garage"])
     parser.add_argument("--phones", type=int, default=64)
-    parser.add_argument("--threads", type=int, default=2, help="of the backend and of the balancer")
+    parser.add_argument(
+        "--threads", type=int, default=4, help="of the backend and of the balancer"
+    )
     parser.add_argument("--seconds", type=int, default=6)
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
-    build = ["cargo", "build", "--quiet", "--release", "-p", "homing-cli", "-p", "homing-store", "--bins", "--examples"]
+    build = [
+        "cargo",
+        "build",
+        "--quiet",
+        "--release",
+        "-p",
+        "homing-cli",
+        "-p",
+        "homing-store",
+        "--bins",
+        "--examples",
+    ]
     subprocess.run(build, cwd=ROOT, check=True)
-    homing = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release/homing"
-    print("| Store | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|")
+    homing = (
+        Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+        / "release/homing"
+    )
+    print(
+        "| Store | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|"
+    )
     for kind in args.kinds:
         compare(kind, homing, args)
 

@@ -46,9 +46,15 @@ class Backends:
             self.start(number)
 
     def start(self, number: int) -> None:
-        argv = [*self.fleet.backends[number]["argv"], *self.garage.options(number % 3), f"--state={self.disk(number)}"]
+        argv = [
+            *self.fleet.backends[number]["argv"],
+            *self.garage.options(number % 3),
+            f"--state={self.disk(number)}",
+        ]
         with (self.fleet.folder / f"backend-{number}.log").open("ab") as log:
-            self.processes[number] = subprocess.Popen(argv, stderr=log, group=BACKEND_GROUP + number)
+            self.processes[number] = subprocess.Popen(
+                argv, stderr=log, group=BACKEND_GROUP + number
+            )
 
     def disk(self, number: int) -> Path:
         return self.fleet.folder / f"disk-{number}"
@@ -111,23 +117,41 @@ def judge(outcomes: list[list[str]], stored: dict[tuple[str, str], str]) -> list
     ]
 
 
-def read_back(fleet: Fleet, garage: Garage, node: int, outcomes: list[list[str]]) -> dict[tuple[str, str], str]:
+def read_back(
+    fleet: Fleet, garage: Garage, node: int, outcomes: list[list[str]]
+) -> dict[tuple[str, str], str]:
     asked = "".join({f"{driver} {delivery}\n" for driver, delivery, *_ in outcomes})
-    read = [fleet.load, "read", f"http://127.0.0.1:{garage.ports[node]}", str(garage.keys)]
-    found = map(str.split, subprocess.check_output(read, input=asked, text=True).splitlines())
+    read = [
+        fleet.load,
+        "read",
+        f"http://127.0.0.1:{garage.ports[node]}",
+        str(garage.keys),
+    ]
+    found = map(
+        str.split, subprocess.check_output(read, input=asked, text=True).splitlines()
+    )
     return {(driver, delivery): variant for driver, delivery, variant in found}
 
 
-def run(args: argparse.Namespace, fleet: Fleet, garage: Garage, backends: Backends) -> bool:
+def run(
+    args: argparse.Namespace, fleet: Fleet, garage: Garage, backends: Backends
+) -> bool:
     rng = random.Random(args.seed)
     record = fleet.folder / "outcomes"
-    seconds = args.rounds * len(FAULTS) * (args.fault_seconds + args.calm_seconds) + 2 * args.calm_seconds
+    seconds = (
+        args.rounds * len(FAULTS) * (args.fault_seconds + args.calm_seconds)
+        + 2 * args.calm_seconds
+    )
     with record.open("w") as output:
-        phones = subprocess.Popen([*fleet.phones(), f"--seconds={seconds}", "--race-every=2"], stdout=output)
+        phones = subprocess.Popen(
+            [*fleet.phones(), f"--seconds={seconds}", "--race-every=2"], stdout=output
+        )
     try:
         time.sleep(args.calm_seconds)
         for _ in range(args.rounds):
-            for store_fault, backend_fault in zip(FAULTS, rng.sample(FAULTS, len(FAULTS)), strict=True):
+            for store_fault, backend_fault in zip(
+                FAULTS, rng.sample(FAULTS, len(FAULTS)), strict=True
+            ):
                 node, backend = rng.choice([1, 2]), rng.randrange(BACKENDS)
                 with store_fault(garage, node), backend_fault(backends, backend):
                     time.sleep(args.fault_seconds)
@@ -143,11 +167,19 @@ def run(args: argparse.Namespace, fleet: Fleet, garage: Garage, backends: Backen
     copies = [read_back(fleet, garage, node, outcomes) for node in range(3)]
     wrong = [fault for stored in copies for fault in judge(outcomes, stored)]
     conflicts = sum(outcome[3] == "conflict" for outcome in outcomes)
-    print(*wrong, f"{len(copies[0])} deliveries, {conflicts} of them raced, {len(wrong)} wrong", sep="\n")
+    print(
+        *wrong,
+        f"{len(copies[0])} deliveries, {conflicts} of them raced, {len(wrong)} wrong",
+        sep="\n",
+    )
     assert conflicts > 0, "no race was run"
     loser = next(outcome for outcome in outcomes if outcome[3] == "conflict")
-    assert judge([*outcomes, [*loser[:3], "receipt"]], copies[0]), "a second receipt went unnoticed"
-    assert judge(outcomes, copies[0] | {(loser[0], loser[1]): "missing"}), "a lost photo went unnoticed"
+    assert judge([*outcomes, [*loser[:3], "receipt"]], copies[0]), (
+        "a second receipt went unnoticed"
+    )
+    assert judge(outcomes, copies[0] | {(loser[0], loser[1]): "missing"}), (
+        "a lost photo went unnoticed"
+    )
     return not wrong
 
 
@@ -166,12 +198,16 @@ def main() -> None:
     # Garage is installed while the network is still in reach.
     garage = GroupedGarage(folder / "garage")
     # Python has os.unshare only from 3.12.
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "cannot make a network namespace"
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, (
+        "cannot make a network namespace"
+    )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with garage:
         garage.create()
         options = [f"--backends={BACKENDS}", "--threads=1", *garage.options()]
-        with Fleet(args.homing.resolve(), folder / "fleet", options, args.drivers) as fleet:
+        with Fleet(
+            args.homing.resolve(), folder / "fleet", options, args.drivers
+        ) as fleet:
             backends = Backends(fleet, garage)
             try:
                 passed = run(args, fleet, garage, backends)

@@ -16,6 +16,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Self
 
 TOOLS = Path(__file__).resolve().parents[3] / ".tools"
 REGION = "us-east-1"
@@ -28,8 +29,17 @@ def program(name: str, package: str) -> str:
     if not installed.exists():
         if found := shutil.which(name):
             return found
-        create = ["micromamba", "create", "--yes", "--quiet", "--prefix", str(TOOLS / name)]
-        subprocess.run([*create, "-c", "conda-forge", package], check=True, stdout=sys.stderr)
+        create = [
+            "micromamba",
+            "create",
+            "--yes",
+            "--quiet",
+            "--prefix",
+            str(TOOLS / name),
+        ]
+        subprocess.run(
+            [*create, "-c", "conda-forge", package], check=True, stdout=sys.stderr
+        )
     return str(installed)
 
 
@@ -64,7 +74,7 @@ class Service:
         self.keys.touch(0o600)
         self.keys.write_text(f"{KEY_ID} {SECRET}\n")
 
-    def __enter__(self) -> "Service":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -87,7 +97,9 @@ class Service:
     def spawn(self, node: int, argv: list[str], **environment: str) -> None:
         with (self.folder / f"{node}.log").open("ab") as log:
             env = os.environ | environment
-            self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log, env=env, group=self.group(node))
+            self.processes[node] = subprocess.Popen(
+                argv, stdout=log, stderr=log, env=env, group=self.group(node)
+            )
         until(f"store node {node} to listen", lambda: listens(self.ports[node]))
 
     def kill(self, node: int) -> None:
@@ -108,7 +120,13 @@ class Minio(Service):
         argv = [program("minio", "minio-server"), "server", str(self.folder / "data")]
         self.spawn(
             0,
-            [*argv, "--address", f"127.0.0.1:{self.ports[0]}", "--config-dir", str(self.folder / "config")],
+            [
+                *argv,
+                "--address",
+                f"127.0.0.1:{self.ports[0]}",
+                "--config-dir",
+                str(self.folder / "config"),
+            ],
             MINIO_ROOT_USER=KEY_ID,
             MINIO_ROOT_PASSWORD=SECRET,
             MINIO_BROWSER="off",
@@ -145,13 +163,20 @@ class Garage(Service):
         return [self.garage, "-c", str(self.folder / f"{node}.toml"), *words]
 
     def ask(self, node: int, *words: str) -> str:
-        done = subprocess.run(self.command(node, *words), capture_output=True, text=True, check=False)
+        done = subprocess.run(
+            self.command(node, *words), capture_output=True, text=True, check=False
+        )
         if done.returncode:
             raise RuntimeError(f"garage {' '.join(words[:2])}: {done.stderr}")
         return done.stdout.strip()
 
     def start(self, node: int) -> None:
-        self.spawn(node, self.command(node, "server"), RUST_LOG="warn", TOKIO_WORKER_THREADS="4")
+        self.spawn(
+            node,
+            self.command(node, "server"),
+            RUST_LOG="warn",
+            TOKIO_WORKER_THREADS="4",
+        )
         until(f"Garage node {node}", lambda: listens(self.rpc_ports[node]))
 
     def name(self, node: int) -> str:
@@ -160,7 +185,17 @@ class Garage(Service):
     def admit(self, node: int, *options: str) -> None:
         if node:
             self.ask(0, "node", "connect", self.name(node))
-        self.ask(0, "layout", "assign", "-z", f"z{node}", "-c", "20G", self.name(node)[:16], *options)
+        self.ask(
+            0,
+            "layout",
+            "assign",
+            "-z",
+            f"z{node}",
+            "-c",
+            "20G",
+            self.name(node)[:16],
+            *options,
+        )
 
     def apply(self) -> None:
         self.layout += 1
@@ -186,7 +221,14 @@ class Garage(Service):
                 self.ask(other, "node", "connect", self.name(node))
         self.admit(node, "--replace", old)
         self.apply()
-        self.ask(0, "layout", "skip-dead-nodes", "--version", str(self.layout), "--allow-missing-data")
+        self.ask(
+            0,
+            "layout",
+            "skip-dead-nodes",
+            "--version",
+            str(self.layout),
+            "--allow-missing-data",
+        )
         self.ask(0, "repair", "-a", "--yes", "tables")
         self.ask(0, "repair", "-a", "--yes", "blocks")
 
@@ -198,7 +240,11 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3, help="of Garage")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    with Garage(args.dir, args.nodes) if args.kind == "garage" else Minio(args.dir) as service:
+    with (
+        Garage(args.dir, args.nodes)
+        if args.kind == "garage"
+        else Minio(args.dir) as service
+    ):
         service.create()
         (args.dir / "options.new").write_text("\n".join(service.options()) + "\n")
         (args.dir / "options.new").rename(args.dir / "options")

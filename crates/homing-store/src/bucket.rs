@@ -1,7 +1,7 @@
 //! A store that is an S3 bucket: how to reach it, and how it settles a race for one delivery.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use futures_util::future::join_all;
@@ -145,33 +145,46 @@ impl Races {
             let claims = layout::under(CLAIMS, driver, delivery);
             return claims::put(objects, &key, &claims, photo).await;
         }
-        if objects.create(&key, photo.clone()).await? {
-            return Ok(());
-        }
-        // S3 also refuses a write while another of the same key is unfinished.
-        let unfinished = || io::Error::other("another write of this delivery is under way");
-        claims::compare(&objects.get(&key).await?.ok_or_else(unfinished)?, &photo)
+        let failure = match objects.create(&key, photo.clone()).await {
+            Ok(true) => return Ok(()),
+            // S3 also refuses a write while another of the same key is unfinished.
+            Ok(false) => io::Error::other("another write of this delivery is under way"),
+            // A service may refuse a repeat by hanging up, or because it is full.
+            Err(error) => error,
+        };
+        claims::compare(&objects.get(&key).await?.ok_or(failure)?, &photo)
     }
 }
 
 /// Whether exactly one of several racing creates of a new key succeeds.
 async fn has_one_winner(objects: &Objects, racers: usize) -> io::Result<bool> {
     let key = format!("{CHECKS}/{}", layout::fresh_name());
-    let race = (0..racers).map(|_| objects.create(&key, "race".into()));
+    let race = (0..racers).map(|_| objects.create(&key, PutPayload::new()));
     let outcomes = join_all(race).await;
-    objects.delete(&key).await?;
+    // What is left is swept away with the marks of dead backends.
+    _ = objects.delete(&key).await;
     let count = |won| outcomes.iter().flatten().filter(|&&it| it == won).count();
     Ok(count(true) == 1 && count(false) == racers - 1)
 }
 
 impl Objects {
     /// Writes an object unless its key exists, and says whether it did.
+    ///
+    /// MinIO hangs up after it refuses a write, so the next request on that connection fails at once.
+    /// `object_store` does not repeat a conditional write, though that is safe here.
     async fn create(&self, key: &str, payload: PutPayload) -> io::Result<bool> {
-        let (path, mode) = (layout::path(key)?, PutMode::Create.into());
-        match self.0.put_opts(&path, payload, mode).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
+        let (path, began) = (layout::path(key)?, Instant::now());
+        let mut tries_left = 8;
+        loop {
+            let create = self
+                .0
+                .put_opts(&path, payload.clone(), PutMode::Create.into());
+            match create.await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+                Err(_) if tries_left > 0 && began.elapsed().as_secs() < 1 => tries_left -= 1,
+                Err(error) => return Err(error.into()),
+            }
         }
     }
 

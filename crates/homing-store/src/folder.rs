@@ -13,12 +13,21 @@ use tempfile::NamedTempFile;
 use crate::StoreError;
 use crate::layout::{INCOMING, LABEL, PHOTOS};
 
+/// Uploads are spread over this many directories, since writers in one directory wait for each other.
+const LANES: u8 = 64;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
     pub root: PathBuf,
 }
 
 impl Folder {
+    pub fn new(root: &Path) -> io::Result<Self> {
+        Ok(Self {
+            root: std::path::absolute(root)?,
+        })
+    }
+
     /// Makes the store if need be. A copy of a store becomes a store in its own right.
     pub fn create(&self) -> io::Result<()> {
         let photos = self.root.join(PHOTOS);
@@ -59,17 +68,7 @@ impl Folder {
     pub fn sweep(&self) -> io::Result<()> {
         // A backup may have left out the directory, for being empty.
         self.make_parents(&format!("{INCOMING}/"))?;
-        for entry in fs::read_dir(self.root.join(INCOMING))? {
-            let path = entry?.path();
-            // NFS grants an exclusive lock only on a file that is open for writing.
-            if let Ok(file) = File::options().write(true).open(&path)
-                && file.try_lock().is_ok()
-            {
-                // Another process may have been quicker.
-                _ = fs::remove_file(path);
-            }
-        }
-        Ok(())
+        sweep(&self.root.join(INCOMING))
     }
 
     /// Durably writes something other than a photo, in place of what is there.
@@ -97,8 +96,13 @@ impl Folder {
 
     /// Until it is locked, a process that sweeps may take the file for a dead one's.
     fn new_file(&self) -> io::Result<NamedTempFile> {
+        let lane = self
+            .root
+            .join(INCOMING)
+            .join(fastrand::u8(..LANES).to_string());
+        make_directory(&lane)?;
         loop {
-            let file = NamedTempFile::new_in(self.root.join(INCOMING))?;
+            let file = NamedTempFile::new_in(&lane)?;
             file.as_file().lock()?;
             if file.path().try_exists()? {
                 return Ok(file);
@@ -115,18 +119,27 @@ impl Folder {
     /// Leaves out `v1`, so that a store that is gone stays gone.
     fn make_parents(&self, key: &str) -> io::Result<()> {
         let wanted = self.parents(key).rev().skip(1);
-        for parent in wanted.filter(|parent| *parent != self.root.join(PHOTOS)) {
-            match private().create(parent) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(())
+        let mut wanted = wanted.filter(|parent| *parent != self.root.join(PHOTOS));
+        wanted.try_for_each(|parent| make_directory(&parent))
     }
 
     fn sync_parents(&self, key: &str) -> io::Result<()> {
         self.parents(key).try_for_each(|parent| sync(&parent))
     }
+}
+
+fn sweep(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        // NFS grants an exclusive lock only on a file that is open for writing.
+        match File::options().write(true).open(&path) {
+            // Another process may be quicker to remove it.
+            Ok(file) if file.try_lock().is_ok() => _ = fs::remove_file(path),
+            Err(error) if error.kind() == ErrorKind::IsADirectory => sweep(&path)?,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn label_for(inode: u64) -> String {
@@ -137,6 +150,14 @@ fn private() -> DirBuilder {
     let mut builder = DirBuilder::new();
     builder.mode(0o700);
     builder
+}
+
+/// Looks first, because making a directory locks its parent even if it is there already.
+fn make_directory(path: &Path) -> io::Result<()> {
+    match (!path.exists()).then(|| private().create(path)) {
+        Some(Err(error)) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
 }
 
 fn sync(directory: &Path) -> io::Result<()> {

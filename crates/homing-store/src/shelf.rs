@@ -77,10 +77,10 @@ impl Shelf {
         let (objects, folder) = match &location {
             Location::Bucket(bucket) => (bucket.connect()?, None),
             Location::Folder(root) => {
-                let root = std::path::absolute(root)?;
+                let folder = Folder::new(root)?;
                 let local = LocalFileSystem::new();
-                let rooted = PrefixStore::new(local, prefix_of(&root)?);
-                (Objects(Arc::new(rooted)), Some(Folder { root }))
+                let rooted = PrefixStore::new(local, prefix_of(&folder.root)?);
+                (Objects(Arc::new(rooted)), Some(folder))
             }
         };
         Ok(Self {

@@ -75,9 +75,7 @@ impl PhotoStore {
     /// Creates or opens a folder for a fleet on one machine, and blocks meanwhile. Nothing checks that
     /// backends share it, so a fleet of several machines needs [`new`](Self::new).
     pub fn open(root: &Path) -> io::Result<Self> {
-        let folder = Folder {
-            root: std::path::absolute(root)?,
-        };
+        let folder = Folder::new(root)?;
         if folder.inode().is_err() {
             folder.create()?;
         }

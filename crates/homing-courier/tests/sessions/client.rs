@@ -74,7 +74,7 @@ async fn a_refusal_names_its_cause_and_the_session_goes_on() {
         ]
     );
 
-    std::fs::remove_dir(depot.root.path().join("v1/incoming")).unwrap();
+    std::fs::remove_dir_all(depot.root.path().join("v1/incoming")).unwrap();
     assert_eq!(
         upload(&courier, 4, 900_000).await.unwrap(),
         refused(Refusal::StoreFailed)

@@ -1,4 +1,4 @@
-//! A client of a store that uses none of Homing's code.
+//! A client that goes straight to a store. Only `Writes::Homing` uses any of Homing's code.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use homing_store::PhotoStore;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 
 #[derive(clap::Args)]
 pub struct Store {
@@ -40,6 +41,8 @@ enum Writes {
     Put,
     PutAndCopy,
     EmptyAndPut,
+    /// What a backend does once it holds a photo. It takes a folder.
+    Homing,
 }
 
 impl Store {
@@ -63,17 +66,25 @@ impl Store {
 
 pub async fn write(args: WriteArgs) -> Result<()> {
     let store = args.store.open()?;
+    let is_ours = matches!(args.writes, Writes::Homing);
+    let ours = is_ours.then(|| PhotoStore::open(args.store.place.as_ref()));
+    let ours = ours.transpose()?;
     let end = Instant::now() + Duration::from_secs(args.seconds);
     let writer = |writer| {
         let (store, series, driver) = (store.clone(), args.series.clone(), format!("w{writer}"));
+        let ours = ours.clone();
         tokio::spawn(async move {
             for number in (0..).take_while(|_| Instant::now() < end) {
                 let delivery = format!("{series}{number}");
                 let [first, key] =
                     ["first", "bare"].map(|area| Path::from(format!("{area}/{driver}/{delivery}")));
-                let photo = crate::photo(&driver, &delivery, 0).into();
+                let photo = PutPayload::from(crate::photo(&driver, &delivery, 0));
                 match args.writes {
                     Writes::Put => _ = store.put(&key, photo).await?,
+                    Writes::Homing => {
+                        let ours = ours.as_ref().context("no folder")?;
+                        ours.put(&driver, &delivery, photo.into()).await?;
+                    }
                     Writes::PutAndCopy => {
                         store.put(&first, photo).await?;
                         store.copy(&first, &key).await?;

@@ -20,6 +20,12 @@ fn count(directory: impl AsRef<Path>) -> usize {
     std::fs::read_dir(directory).unwrap().count()
 }
 
+/// How many unfinished photos have a file.
+fn drafts(root: &TempDir) -> usize {
+    let lanes = std::fs::read_dir(root.path().join("v1/incoming")).unwrap();
+    lanes.map(|lane| count(lane.unwrap().path())).sum()
+}
+
 /// Offers all of `bytes`, as a backend's session does.
 async fn offer(upload: &mut Upload, mut bytes: &[u8]) -> Result<(), StoreError> {
     while !bytes.is_empty() {

@@ -8,7 +8,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use homing_store::{Entry, Location, PhotoStore, StoreError};
 
-use crate::{count, finish, new_store, offer, send};
+use crate::{count, drafts, finish, new_store, offer, send};
 
 #[tokio::test]
 async fn a_repeat_is_stored_once_and_a_different_photo_is_refused() {
@@ -40,7 +40,7 @@ async fn of_overlapping_uploads_the_first_to_finish_wins() {
             Err(error) => assert!(!wins && matches!(error, StoreError::Conflict)),
         }
     }
-    assert_eq!(count(root.path().join("v1/incoming")), 0);
+    assert_eq!(drafts(&root), 0);
 }
 
 #[tokio::test]
@@ -115,8 +115,11 @@ async fn a_deleted_store_is_not_made_anew_and_does_not_pass_for_an_empty_one() {
 #[tokio::test]
 async fn opening_removes_leftovers_and_spares_uploads_under_way() {
     let (root, store) = new_store();
-    let leftover = root.path().join("v1/incoming/leftover");
-    fs::write(&leftover, "half").unwrap();
+    fs::create_dir_all(root.path().join("v1/incoming/7")).unwrap();
+    let leftovers = ["v1/incoming/old", "v1/incoming/7/new"].map(|it| root.path().join(it));
+    leftovers
+        .iter()
+        .for_each(|it| fs::write(it, "half").unwrap());
     let writer = tokio::spawn(async move {
         for delivery in 0..50 {
             let mut upload = store.upload("ann", &delivery.to_string());
@@ -129,7 +132,7 @@ async fn opening_removes_leftovers_and_spares_uploads_under_way() {
         tokio::task::yield_now().await;
     }
     writer.await.unwrap();
-    assert!(!leftover.exists());
+    assert!(!leftovers.iter().any(|it| it.exists()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use futures_util::future::{join_all, poll_immediate};
 use homing_store::{Location, PhotoStore, Upload};
 
-use crate::{count, new_store, offer, send, until};
+use crate::{drafts, new_store, offer, send, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -61,10 +61,9 @@ async fn unfinished_photos_leave_memory_and_leave_nothing_when_they_are_dropped(
         store.stats().buffered_bytes == 0
     })
     .await;
-    let incoming = root.path().join("v1/incoming");
-    assert_eq!(count(&incoming), 50);
+    assert_eq!(drafts(&root), 50);
     drop(uploads);
-    until("the files to go", || count(&incoming) == 0).await;
+    until("the files to go", || drafts(&root) == 0).await;
 }
 
 #[tokio::test]

@@ -111,7 +111,7 @@ async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     let backend = Backend::start(root.path());
     backend.becomes(None).await;
     let incoming = root.path().join("v1/incoming");
-    fs::remove_dir(&incoming).unwrap();
+    fs::remove_dir_all(&incoming).unwrap();
     fs::write(&incoming, "").unwrap();
     send(&backend.store, "ann", "1", b"parcel")
         .await
