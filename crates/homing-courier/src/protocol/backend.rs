@@ -193,11 +193,6 @@ impl BackendSession {
         std::mem::take(&mut self.reports)
     }
 
-    /// Whether the phone asked for a load test.
-    pub fn is_under_test(&self) -> bool {
-        self.test.is_some()
-    }
-
     pub fn handle_event(
         &mut self,
         session: &mut Connection,
