@@ -37,6 +37,10 @@ impl Addresses {
         self.answered.iter().chain(others).copied().collect()
     }
 
+    pub fn lists(&self, address: SocketAddr) -> bool {
+        self.queue.contains(&address)
+    }
+
     pub fn tried(&mut self, address: SocketAddr) {
         self.answered = None;
         self.queue.sort_by_key(|it| *it == address);

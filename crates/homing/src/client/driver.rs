@@ -74,7 +74,8 @@ impl Driver {
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
         dispatch(&mut state, now, &mut self.woken);
         let phone = &mut state.core;
-        self.ports.retain(|port| phone.dialer.uses_path(port.local));
+        self.ports
+            .retain(|port| phone.paths.needs(&phone.dialer, port));
         self.dead.retain(|local| phone.dialer.uses_path(*local));
         phone.paths.forget_unused(&phone.dialer);
         self.start_lookups(phone, now);

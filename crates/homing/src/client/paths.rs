@@ -149,6 +149,19 @@ impl PathSockets {
         self.paths.retain(is_needed);
     }
 
+    /// False once a port's socket may be closed. The dialer keeps a path's first port for later
+    /// handshakes, which must not go to an address that the name has left.
+    pub fn needs(&self, dialer: &Dialer, port: &Port) -> bool {
+        let path = self
+            .index_of_port(port.local)
+            .map(|index| &self.paths[index]);
+        let is_stale = path.is_some_and(|it| it.has_ports && !it.addresses.lists(port.server));
+        let mut live = dialer
+            .connections()
+            .filter(|(_, it)| it.close_reason().is_none());
+        dialer.uses_path(port.local) && (!is_stale || live.any(|(_, it)| it.uses_path(port.local)))
+    }
+
     /// The path that a port belongs to, unless it was lost or has started afresh.
     pub fn id_of(&self, local: u32) -> Option<PathId> {
         Some(self.paths[self.index_of_port(local)?].id)

@@ -274,6 +274,12 @@ async fn the_client_follows_its_name_to_a_new_address() {
         let second = client.session_after(&first).await;
         assert_echoes(&mut second.open_bi().await.unwrap(), 100).await;
         assert_eq!(second.peer_address(), new.address);
+
+        // The old address answers again, and is no longer asked.
+        old.drop_where(|_| false);
+        second.close(0, "");
+        let third = client.session_after(&second).await;
+        assert_eq!(third.peer_address(), new.address);
     })
     .await;
 }
