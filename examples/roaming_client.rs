@@ -1,18 +1,12 @@
 //! Talks to `echo_server` on one stream, from a new socket each time.
 
-use homing::Client;
+use homing::{Client, Destination};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let roots = [std::fs::read("echo.der")?.into()];
-    let server = "127.0.0.1:4433".parse()?;
-    let client = Client::new(homing::tls::client_config(
-        server,
-        "localhost",
-        roots,
-        b"echo",
-    )?)?;
+    let client = Client::new(Destination::new("localhost:4433", roots, b"echo")?)?;
     let (mut send, mut recv) = client.session().await?.open_bi().await?;
 
     for stop in 1..=5 {
