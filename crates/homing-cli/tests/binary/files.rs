@@ -145,7 +145,7 @@ async fn check_names_settings_that_cannot_work() {
             "balancer.tunnel=0.0.0.0:4434",
             "not an address that other nodes can send to",
         ),
-        ("fleet.backend_network=fd00::/64", "/96 to /128"),
+        ("fleet.backend_network=fd00::/16", "/32 to /128"),
         ("courier.discard=true", "only under [courier.load]"),
     ] {
         let error = refusal(dir.path(), &["check", "--set", set]).await;

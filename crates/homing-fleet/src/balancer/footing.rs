@@ -23,6 +23,8 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
+    /// When it last heard no worker that could take a session.
+    pub last_without_workers: Time,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
     /// The latest time at which something that it sent is known to have reached another node.
@@ -43,6 +45,10 @@ impl Balancer {
         }
         footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
         footing.was_ever_whole |= whole;
+        let members = self.members.by_address.values();
+        if !(members.filter_map(|it| it.fresh_report(now))).any(|it| it.state.is_serving()) {
+            footing.last_without_workers = now;
+        }
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
         footing.reached = if self.peers.is_only_balancer(now) {

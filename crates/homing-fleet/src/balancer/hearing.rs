@@ -222,7 +222,9 @@ impl Balancer {
             ),
             _ => self.beat_peer(now, sender, true),
         }
-        self.hold_keys(replaced);
+        if let Some((report, heard)) = replaced {
+            self.hold_key(report, heard);
+        }
     }
 
     fn gossip(&mut self, to_newcomer: bool) -> Vec<SocketAddr> {

@@ -8,7 +8,8 @@ use homing_quic::Time;
 use super::Balancer;
 use super::footing::PAUSE;
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::{Event, Report, Wait};
+use crate::timing::MISSING;
+use crate::{Event, Report, Role, Wait};
 
 impl Balancer {
     /// Raises the epoch by one, and gives the new epoch.
@@ -87,15 +88,16 @@ impl Balancer {
         Some(Wait::Held { epoch, secs })
     }
 
-    /// Keeps the keys that lost processes last reported, counting from when each was last heard.
+    /// Keeps the oldest key that a lost process reported, for 200 s from when it was last `heard`.
     /// Holds travel in heartbeats, so they outlast this balancer.
-    pub(super) fn hold_keys(&mut self, lost: impl IntoIterator<Item = (Report, Time)>) {
-        for (report, heard) in lost {
-            let oldest = report.oldest_epoch.unwrap_or(report.epoch);
-            self.node
-                .epoch
-                .hold(oldest, heard + self.config.phone_memory);
-        }
+    pub(super) fn hold_key(&mut self, report: Report, heard: Time) {
+        // A balancer's report is of use only for workers that this one may not know. Its own epoch
+        // is held in any case, so that it does not wake too far behind to route.
+        let adds_nothing = matches!(report.role, Role::Balancer { workers } if workers <= self.census.heard)
+            && heard - self.started > MISSING;
+        let oldest = report.oldest_epoch.filter(|_| !adds_nothing);
+        let until = heard + self.config.phone_memory;
+        self.node.epoch.hold(oldest.unwrap_or(report.epoch), until);
     }
 
     /// Runs every tick.
@@ -112,10 +114,10 @@ impl Balancer {
         let lost = workers
             .chain(peers)
             .filter(|(contact, ..)| !contact.is_heard(now));
-        let lost: Vec<_> = lost
-            .filter_map(|(_, report, heard)| report.zip(heard))
-            .collect();
-        self.hold_keys(lost);
+        let lost = lost.filter_map(|(_, report, heard)| report.zip(heard));
+        for (report, heard) in lost.collect::<Vec<_>>() {
+            self.hold_key(report, heard);
+        }
         // With no running balancer to catch up from, it cannot know of a worker that is silent just
         // now, whose phones may hold any key. Only a new fleet has none.
         if self.fleet_ran && std::mem::take(&mut self.caught_up_alone) {

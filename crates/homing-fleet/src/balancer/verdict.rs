@@ -135,7 +135,9 @@ impl Balancer {
         if present || settled.is_some() {
             member.heard = None;
         }
-        self.hold_keys(report.map(|report| (report, now)));
+        if let Some(report) = report {
+            self.hold_key(report, now);
+        }
     }
 
     fn forget(&mut self, now: Time) {
@@ -175,9 +177,13 @@ impl Member {
                     let lasted = |limit, watched: Option<Time>| {
                         watched.is_some_and(|watched| now - since.max(watched) >= limit)
                     };
+                    // Phones that could get no second session cannot close the first themselves.
+                    let quick = lasted(QUICK_VERDICT, footing.whole_since)
+                        || footing.last_without_workers > since
+                            && lasted(QUICK_VERDICT, footing.fit_since);
                     // A deaf worker may only be overloaded, so it gets the longer wait.
-                    let silent = lasted(QUICK_VERDICT, footing.whole_since) && !self.is_deaf(now)
-                        || lasted(SLOW_VERDICT, footing.fit_since);
+                    let silent =
+                        quick && !self.is_deaf(now) || lasted(SLOW_VERDICT, footing.fit_since);
                     let cause = if closed {
                         Cause::PortClosed
                     } else {

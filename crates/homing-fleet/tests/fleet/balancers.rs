@@ -90,7 +90,7 @@ fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
     rig.balancers[0].life = Life::Paused;
     (0..6).for_each(|_| rig.rotate(1));
     rig.run(secs(24));
-    // It may have known of a worker that no other does.
+    // It must not wake too far behind to route.
     let seventh = rig.balancers[1].core.rotate(rig.now);
     assert!(matches!(seventh, Err(Wait::Held { epoch: 0, .. })));
     rig.assert_flowing();

@@ -457,3 +457,11 @@ fn a_verdict_that_only_an_absent_balancer_remembers_ends_no_later_session() {
     rig.run(secs(3));
     rig.assert_flowing();
 }
+
+#[test]
+fn phones_with_no_other_backend_are_told_within_15_s_though_a_balancer_is_silent() {
+    let mut rig = Rig::busy(4, 1, 8);
+    let phones = rig.phones_of(0);
+    (rig.balancers[0].life, rig.workers[0].life) = (Life::Vanished, Life::Vanished);
+    rig.until(secs(13), "they are reset", |rig| all_reset(rig, &phones));
+}
