@@ -56,6 +56,10 @@ impl Nats {
                 &format!("nats://{cluster}"),
             ])
             .args(["--routes", &self.urls_of(1)])
+            .args([
+                "-c",
+                concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
+            ])
             .args(&self.options)
             .stderr(Stdio::null())
             .kill_on_drop(true)
