@@ -18,7 +18,7 @@ use tempfile::TempDir;
 pub struct Cluster {
     pub nats_urls: Vec<String>,
     nats: Vec<Child>,
-    _fleet: Child,
+    fleet: Child,
     manifest: Value,
     dir: TempDir,
 }
@@ -78,7 +78,7 @@ impl Cluster {
         Ok(Self {
             nats_urls: nats_urls.to_vec(),
             nats,
-            _fleet: fleet,
+            fleet,
             manifest: serde_json::from_slice(&fs::read(manifest)?)?,
             dir,
         })
@@ -133,6 +133,15 @@ impl Cluster {
             backends: backends.iter().map(stat).collect::<Result<_>>()?,
             dispatch_threads_s,
         })
+    }
+}
+
+/// The nodes end with `homing up`, before their folder is removed.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for child in self.nats.iter_mut().chain([&mut self.fleet]) {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The applications that a backend serves, chosen for each session by its ALPN protocol.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use homing::Session;
@@ -12,6 +13,7 @@ use crate::{Program, host, pem};
 
 /// The close code for a session that may not use the application that it asked for.
 pub const REFUSED: u64 = 0x2f;
+const EXPIRED: &str = "the client certificate has expired";
 
 pub struct Applications {
     courier: Option<Arc<CourierService>>,
@@ -54,8 +56,10 @@ impl Applications {
 
     /// Each gets a task of its own, so that a session pays only for its own application's state.
     pub fn serve(&self, session: Session) {
-        if has_outlived_its_certificate(&session) {
-            return session.close(REFUSED, "the client certificate has expired");
+        match certificate_life(&session) {
+            Some(Duration::ZERO) => return session.close(REFUSED, EXPIRED),
+            Some(life) => drop(tokio::spawn(close_after(life, session.clone()))),
+            None => {}
         }
         if let Some(handler) = Program::running().handler(&session.alpn()) {
             return handler(session);
@@ -97,11 +101,18 @@ impl Applications {
     }
 }
 
-/// TLS checks no certificate on resumption, and each ticket earns the next (RFC 8446 §4.6.1).
-fn has_outlived_its_certificate(session: &Session) -> bool {
-    session.client_certificate().is_some_and(|certificate| {
-        pem::expiry_s(&[certificate]).is_ok_and(|expiry_s| expiry_s < host::unix_time() as i64)
-    })
+/// How long the client's certificate has left, if it showed one. TLS checks none on resumption, and
+/// each ticket earns the next (RFC 8446 §4.6.1).
+fn certificate_life(session: &Session) -> Option<Duration> {
+    let expiry_s = pem::expiry_s(&[session.client_certificate()?]).ok()?;
+    let left_s = (expiry_s + 1).saturating_sub_unsigned(host::unix_time());
+    Some(Duration::from_secs(left_s.try_into().unwrap_or(0)))
+}
+
+async fn close_after(life: Duration, session: Session) {
+    if tokio::time::timeout(life, session.closed()).await.is_err() {
+        session.close(REFUSED, EXPIRED);
+    }
 }
 
 pub fn protocols(config: &Config) -> Vec<&'static [u8]> {

@@ -160,7 +160,7 @@ async fn a_node_with_a_damaged_state_file_says_so_and_catches_up() {
 }
 
 #[tokio::test]
-async fn a_ticket_does_not_keep_an_expired_client_certificate_alive() {
+async fn neither_a_ticket_nor_an_open_session_keeps_an_expired_client_certificate_alive() {
     const VALID: Duration = Duration::from_secs(5);
     let service = services::tcp_echo().await.to_string();
     let fleet = Fleet::up(&["--forward", &service]).await;
@@ -175,6 +175,8 @@ async fn a_ticket_does_not_keep_an_expired_client_certificate_alive() {
     let endpoint = stock::endpoint_with(tls.with_client_auth_cert(chain, key.into()).unwrap());
 
     assert!(stock::is_served(&endpoint, fleet.manifest.public).await);
+    let open = stock::session_at(&endpoint, fleet.manifest.public).await;
     tokio::time::sleep(VALID + Duration::from_secs(1)).await;
+    stock::assert_is_closed(&open).await;
     assert!(!stock::is_served(&endpoint, fleet.manifest.public).await);
 }
