@@ -55,7 +55,7 @@ async fn push(client: Client, record: &Record, label: Label) {
     while read.load(Relaxed) + 1 < label.number {
         sleep(RETRY_PAUSE).await;
     }
-    loop {
+    for tries in 0.. {
         let mut headers = HeaderMap::new();
         headers.insert("Homing-Sequence", label.number.to_string());
         let request = Request::new()
@@ -74,7 +74,7 @@ async fn push(client: Client, record: &Record, label: Label) {
             }
         }
         tally.retries.fetch_add(1, Relaxed);
-        sleep(RETRY_PAUSE).await;
+        sleep(RETRY_PAUSE * (1 << tries.min(5))).await;
     }
 }
 

@@ -39,7 +39,7 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     let threads = args.phones.div_ceil(42_000);
-    let mut cluster = Cluster::start(&args.homing, args.backends, threads.div_ceil(2))?;
+    let mut cluster = Cluster::start(&args.homing, args.backends, threads.min(5))?;
     let record: &Record = Box::leak(Box::new(Record::new(args.phones)));
     for first in 0..threads {
         let crowd = phones::Crowd::new(&cluster, record, first, threads)?;

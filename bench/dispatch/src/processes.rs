@@ -29,6 +29,8 @@ pub struct Usage {
     pub nats: Vec<(f64, f64)>,
     pub backends: Vec<(f64, f64)>,
     pub dispatch_threads_s: f64,
+    /// The phones and the dispatchers.
+    pub own_s: f64,
 }
 
 fn spawn(command: &mut Command) -> Result<Child> {
@@ -132,6 +134,7 @@ impl Cluster {
             nats: nats.map(stat).collect::<Result<_>>()?,
             backends: backends.iter().map(stat).collect::<Result<_>>()?,
             dispatch_threads_s,
+            own_s: stat("/proc/self")?.0,
         })
     }
 }

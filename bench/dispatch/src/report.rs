@@ -30,6 +30,7 @@ pub fn usage(args: &Args, before: &Usage, after: &Usage) {
             after.dispatch_threads_s - before.dispatch_threads_s,
             None,
         ),
+        ("this program", after.own_s - before.own_s, None),
     ] {
         let (cores, memory) = (
             used_s / seconds,

@@ -1,5 +1,6 @@
 //! What an agent sees of its backend: the courier on one side, and NATS on the other.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -28,6 +29,15 @@ pub struct Link {
     fleet: FleetSize,
     awaited: FuturesUnordered<BoxFuture<'static, (Push, Verdict)>>,
     awaited_bytes: usize,
+    /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
+    /// for the same answer, so that an impatient dispatcher adds nothing to a slow phone's queue.
+    unanswered: HashMap<(String, u64, u64), (Since, Outcome)>,
+}
+
+type Outcome = futures_util::future::Shared<PendingUpdate>;
+
+fn key(push: &Push) -> (String, u64, u64) {
+    (push.driver.clone(), push.sender, push.sequence)
 }
 
 impl Link {
@@ -38,6 +48,7 @@ impl Link {
             fleet,
             awaited: FuturesUnordered::new(),
             awaited_bytes: 0,
+            unanswered: HashMap::new(),
         }
     }
 
@@ -45,6 +56,7 @@ impl Link {
     pub async fn settled(&mut self) -> Option<(Push, Verdict)> {
         let (push, verdict) = self.awaited.next().await?;
         self.awaited_bytes -= push.weight();
+        self.unanswered.remove(&key(&push));
         Some((push, verdict))
     }
 
@@ -86,21 +98,29 @@ impl Link {
         }
     }
 
-    fn send_to_phone(&self, push: &Push) -> Result<PendingUpdate, Verdict> {
+    fn send_to_phone(&mut self, push: &Push) -> Result<Outcome, Verdict> {
         let driver = push.driver.parse().map_err(|_| Verdict::Invalid)?;
         if self.awaited_bytes > MAX_AWAITED_BYTES {
             return Err(Verdict::BackedUp);
+        }
+        let session = self.session(&push.driver).ok_or(Verdict::Offline)?;
+        let key = key(push);
+        if let Some((_, outcome)) = self.unanswered.get(&key).filter(|it| it.0 == session) {
+            return Ok(outcome.clone());
         }
         let id = UpdateId {
             sender: push.sender,
             sequence: push.sequence,
         };
         let sent = self.courier.send_numbered_update(&driver, id, &push.body);
-        sent.map_err(|error| match error {
+        let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,
             UpdateError::TooLarge => Verdict::Invalid,
-        })
+        });
+        let outcome = sent?.shared();
+        self.unanswered.insert(key, (session, outcome.clone()));
+        Ok(outcome)
     }
 }
 
