@@ -18,7 +18,7 @@ async def push(client: Client, name: str, update: bytes) -> str:
     subject = f"homing.update.{name}"
     while True:
         with contextlib.suppress(nats.errors.Error):  # No answer means "unknown".
-            answer = await client.request(subject, update, 10, headers=headers)
+            answer = await client.request(subject, update, 2, headers=headers)
             result: str = json.loads(answer.data)["result"]
             if result not in ("unknown", "backed-up"):
                 return result

@@ -32,7 +32,7 @@ impl Traffic {
             let ([reported, read], driver) = (&self.counts[number], format!("d{number}"));
             let send = async {
                 loop {
-                    let answer = dispatcher.push_once(&driver, reported.get() + 1).await;
+                    let answer = dispatcher.push_once(&driver, reported.get() + 1, 1).await;
                     reported.set(reported.get() + u64::from(answer == "read"));
                     assert!(reported.get() <= read.get(), "{driver} has not read it");
                     self.answers.borrow_mut().push(answer);
@@ -56,8 +56,8 @@ impl Traffic {
 
     /// Waits until every driver has read more.
     async fn flows(&self) {
-        for [reported, _] in &self.counts {
-            let before = reported.get();
+        let before = Vec::from_iter(self.counts.iter().map(|[reported, _]| reported.get()));
+        for ([reported, _], before) in self.counts.iter().zip(before) {
             until("updates to flow", async || reported.get() > before + 1).await;
         }
     }

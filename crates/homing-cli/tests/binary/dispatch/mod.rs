@@ -97,7 +97,8 @@ async fn a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid() {
     let dispatcher = Dispatcher::connect(&nats).await;
     let phone = Phone::of(&fleet, "ann").await;
     phone.upload("1").await.unwrap();
-    let answers = join_all((1..1200).map(|sequence| dispatcher.push_once("ann", sequence))).await;
+    let answers =
+        join_all((1..1200).map(|sequence| dispatcher.push_once("ann", sequence, 10))).await;
     let kinds = BTreeSet::from_iter(answers.iter().map(String::as_str));
     assert_eq!(kinds, ["backed-up", "unknown"].into());
 

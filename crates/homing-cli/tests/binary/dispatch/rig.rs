@@ -127,17 +127,17 @@ impl Dispatcher {
 
     /// No answer counts as `unknown`.
     pub async fn ask(&self, subject: String, request: Request) -> String {
-        let request = request.timeout(Some(Duration::from_secs(10)));
         let answer = self.0.send_request(subject, request).await;
         answer.map_or("unknown".into(), |it| {
             json(&it)["result"].as_str().unwrap().into()
         })
     }
 
-    pub async fn push_once(&self, driver: &str, sequence: u64) -> String {
+    pub async fn push_once(&self, driver: &str, sequence: u64, patience_s: u64) -> String {
         let mut headers = HeaderMap::new();
         headers.insert("Homing-Sequence", sequence.to_string());
         let request = Request::new()
+            .timeout(Some(Duration::from_secs(patience_s)))
             .headers(headers)
             .payload(update(driver, sequence).into());
         self.ask(format!("homing.update.{}", escape(driver)), request)
@@ -145,7 +145,7 @@ impl Dispatcher {
     }
 
     pub async fn push(&self, driver: &str, sequence: u64) -> String {
-        known(async || self.push_once(driver, sequence).await).await
+        known(async || self.push_once(driver, sequence, 10).await).await
     }
 
     pub async fn revoke(&self, driver: &str, body: &str) -> String {
