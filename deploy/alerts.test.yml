@@ -19,6 +19,10 @@ tests:
       - {series: 'homing_handover_seconds_count{instance="b"}', values: 0+1000x1700}
       - {series: 'homing_dropped_packets_total{instance="a",reason="flood"}', values: 0+900000x1700}
       - {series: 'homing_load{instance="b"}', values: 0x1700}
+      - {series: 'homing_photo_store_ready{instance="b"}', values: 1x1700}
+      - {series: 'homing_dispatch_connected{instance="b"}', values: 1x1700}
+      - {series: 'homing_dispatch_backends{instance="b"}', values: 2x1700}
+      - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 5x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 23x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 0x1700}
@@ -42,6 +46,9 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="b",reason="tunnel_queue_full"}', values: 0+9000x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="wrong_mac"}', values: 0+1x1700}
       - {series: 'homing_load{instance="b"}', values: 1x1700}
+      - {series: 'homing_photo_store_ready{instance="b"}', values: 0x1700}
+      - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
+      - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 0+1x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="retired_secret"}', values: 0+1x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
@@ -67,3 +74,7 @@ tests:
           - {labels: '{alertname="HomingSpareIdsLow"}', value: 1}
           - {labels: '{alertname="HomingReloadRefused"}', value: 1}
           - {labels: '{alertname="HomingCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="HomingPhotoStoreUnusable"}', value: 1}
+          - {labels: '{alertname="HomingNoPhotoStore"}', value: 1}
+          - {labels: '{alertname="HomingDispatchCutOff"}', value: 1}
+          - {labels: '{alertname="HomingDispatchDropping"}', value: 1}

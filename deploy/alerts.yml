@@ -41,6 +41,29 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} nodes are holding photos back"}
 
+      - alert: HomingPhotoStoreUnusable
+        expr: homing_photo_store_ready == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use the photo store"}
+
+      - alert: HomingNoPhotoStore
+        expr: max(homing_photo_store_ready) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No backend can store photos"}
+
+      - alert: HomingDispatchCutOff
+        expr: homing_dispatch_connected == 0 or homing_dispatch_backends < scalar(max(homing_dispatch_backends))
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not hear every backend over NATS"}
+
+      - alert: HomingDispatchDropping
+        expr: sum by (kind) (rate(homing_dispatch_dropped_total[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Dispatch is dropping messages: {{ $labels.kind }}"}
+
       - alert: HomingHandoversSlow
         expr: >
           1 - sum(rate(homing_handover_seconds_bucket{le="0.4"}[5m]))

@@ -105,8 +105,14 @@ impl Dispatch {
             let client = connect(settings.options, settings.servers, &shared).await;
             let agent = Agent::new(backend, link);
             let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
+            let serve = async {
+                switchboard.run(&client, moves).await;
+                while shared.events.outbox.bytes() > 0 {
+                    tokio::task::yield_now().await;
+                }
+            };
             tokio::select! {
-                () = switchboard.run(&client, moves) => {}
+                () = serve => {}
                 () = publish(&client, &shared) => {}
             }
             let _ = client.flush().await;

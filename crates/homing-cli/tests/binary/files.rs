@@ -194,3 +194,23 @@ async fn a_plain_check_passes_with_only_a_balancers_files() {
     assert!(output.status.success(), "{output:?}");
     refusal(dir.path(), &["check", "--role", "backend"]).await;
 }
+
+#[tokio::test]
+async fn check_names_a_fault_in_the_dispatch_table_and_keeps_a_password_to_itself() {
+    let dir = initialised().await;
+    for (set, cause) in [
+        ("dispatch.nats=http://ann:hunter2@a", "URLs of NATS servers"),
+        ("dispatch.nats=[]", "URLs of NATS servers"),
+        ("dispatch.prefix=a.*", "with dots between words"),
+        ("dispatch.password_file=ca.pem", "open to every user"),
+        ("dispatch.credentials=token.key", "dispatch.credentials"),
+        ("dispatch.key=client.key", "needs dispatch.certificate"),
+    ] {
+        let args = ["check", "--set=dispatch.nats=127.0.0.1", "--set", set];
+        let error = refusal(dir.path(), &args).await;
+        assert!(
+            error.contains(cause) && !error.contains("hunter2"),
+            "{error}"
+        );
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::UdpSocket;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -11,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::support::fleet::homing;
 use crate::support::stock::{self, echo};
-use crate::support::{Conditions, Fleet, Nat, Role, services, until};
+use crate::support::{Conditions, Fleet, Nat, Role, any_port, services, until};
 
 #[tokio::test]
 async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
@@ -217,4 +218,29 @@ async fn a_node_alone_is_live_but_not_ready() {
     );
     fleet.start_again(balancer).await;
     until("readiness", async || backend.is_ready().await).await;
+}
+
+#[tokio::test]
+async fn a_draining_balancer_forwards_for_as_long_as_phones_are_routed_to_it() {
+    let mut fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let mut balancer = fleet.nodes(Role::Balancer).remove(0);
+    fleet.kill(&balancer).await;
+    let public = UdpSocket::bind(any_port()).unwrap().local_addr().unwrap();
+    let listen = balancer.argv.iter().position(|arg| arg == "--listen");
+    balancer.argv[listen.unwrap() + 1] = public.to_string();
+    balancer.argv.push("--set=balancer.shared=false".into());
+    balancer.pid = fleet.spawn(&balancer);
+    until("the balancer", async || balancer.is_ready().await).await;
+    let session = stock::session_at(&stock::endpoint(&fleet), public).await;
+
+    balancer.signal(Signal::SIGTERM);
+    // This stands for a health check that is slow to act.
+    let routed_until = Instant::now() + Duration::from_secs(5);
+    while Instant::now() < routed_until {
+        echo(&session, 1000).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(!balancer.is_ready().await);
+    session.close(0_u8.into(), b"");
+    until("the exit", async || balancer.get("/live").await.is_none()).await;
 }

@@ -147,12 +147,17 @@ async fn metrics_count_sessions_handovers_and_drops() {
 
 #[tokio::test]
 async fn the_alert_rules_and_the_runbook_name_only_real_metrics() {
-    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+    // This port is bound and takes no connection, so the backend finds no NATS there.
+    let no_nats = tokio::net::TcpSocket::new_v4().unwrap();
+    no_nats.bind(any_port()).unwrap();
+    let no_nats = no_nats.local_addr().unwrap().to_string();
+    let fleet = Fleet::up(&[ONE_OF_EACH, &["--nats", &no_nats]].concat()).await;
     let mut exported = String::new();
     for node in &fleet.manifest.nodes {
         exported += &node.get("/metrics").await.unwrap().1;
     }
     let runbook = include_str!("../../../../docs/runbook.md");
+    let manual = include_str!("../../../../docs/metrics.md");
     let names = |text: &str| -> Vec<String> {
         let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         words
@@ -160,14 +165,21 @@ async fn the_alert_rules_and_the_runbook_name_only_real_metrics() {
             .map(String::from)
             .collect()
     };
-    for name in names(&[include_str!("../../../../deploy/alerts.yml"), runbook].concat()) {
+    for name in names(
+        &[
+            include_str!("../../../../deploy/alerts.yml"),
+            runbook,
+            manual,
+        ]
+        .concat(),
+    ) {
         assert!(names(&exported).contains(&name), "{name} is not exported");
     }
     for name in names(&exported) {
         let family = ["_sum", "_count", "_bucket"]
             .iter()
             .fold(&name[..], |name, part| name.trim_end_matches(part));
-        assert!(runbook.contains(family), "{name} is not in the runbook");
+        assert!(manual.contains(family), "{name} is not in the manual");
     }
 }
 
