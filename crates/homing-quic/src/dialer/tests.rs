@@ -308,3 +308,24 @@ fn a_successor_that_loses_its_greeting_sends_the_repeat_twice_though_it_has_ackn
         "{copies:?}"
     );
 }
+
+#[test]
+fn the_next_session_starts_at_the_rate_that_the_last_one_found() {
+    let mut world = World::new(0);
+    let mut first_windows = Vec::new();
+    for _ in 0..2 {
+        let number = world.connected(Duration::from_secs(5));
+        let session = world.dialer.session_mut(number).unwrap();
+        let stream = session.open(Dir::Uni).unwrap();
+        session.write(stream, &[0; 60_000]).unwrap();
+        world.step();
+        let stats = world.dialer.session(number).unwrap().stats();
+        first_windows.push(stats.congestion_window);
+        world.run(Duration::from_secs(1));
+        world.dialer.release(world.now, number);
+        world.run(Duration::from_secs(5));
+        assert!(world.dialer.session(number).is_none());
+        world.dialer.dial(world.now);
+    }
+    assert!(first_windows[1] > 2 * first_windows[0], "{first_windows:?}");
+}

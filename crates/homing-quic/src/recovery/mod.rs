@@ -207,9 +207,9 @@ impl Recovery {
         }
     }
 
-    /// Only `percent_of_window` is used while the path's rate is unknown.
+    /// Only `percent_of_window` is used while the link may be a slow one.
     pub fn may_send_bulk(&mut self, now: Time, percent_of_window: u64) -> bool {
-        let percent = if self.congestion.is_cold() {
+        let percent = if self.congestion.window() <= WINDOW_AFTER_MOVE {
             percent_of_window
         } else {
             100

@@ -2,6 +2,7 @@
 
 mod admission;
 mod attacks;
+mod congestion;
 mod endurance;
 mod handshake;
 mod hostile_handshake;

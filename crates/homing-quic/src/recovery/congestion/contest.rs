@@ -1,13 +1,16 @@
 //! A queue that others keep filled. Draining it would only give them our share.
 //!
-//! The delay may also be the path's own, so until a packet is lost our part of the queue stays
-//! smaller than theirs. From then on the window grows about as fast as Cubic's, and loss cuts it.
+//! The window grows about as fast as Cubic's, and loss cuts it. The delay may also be the path's
+//! own, so until a packet is lost our part of the queue stays smaller than theirs.
 
 use super::{PACKET, Queue, SECOND};
 use crate::Time;
 
 /// After this long a drain shows whether the others are still there.
 const LASTS: u64 = 20 * SECOND;
+
+/// A delay up to this may be that of our own session's other direction.
+const MARGIN: u64 = 40_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Contest {
@@ -33,24 +36,30 @@ impl Contest {
     pub fn follow(&mut self, queue: Queue) {
         self.floor = self.floor.min(queue.rtt as u32);
         // We stop growing at the ceiling, so what lies well above it is the others' doing.
-        let ours = self.ceiling(queue) + queue.crowded();
-        self.floor += queue.rtt.saturating_sub(ours) as u32;
+        let excess = queue.rtt.saturating_sub(self.ceiling(queue));
+        if excess > MARGIN {
+            self.floor += excess as u32;
+        }
     }
 
     /// The bytes to add in one round trip, `since_cut` after the last cut.
     pub fn growth(&self, window: u64, queue: Queue, since_cut: u64) -> u64 {
-        if !self.has_lost {
-            return (window * self.ceiling(queue).saturating_sub(queue.rtt) / queue.rtt)
-                .min(window);
-        }
         let per_second = PACKET * (12 * SECOND + 4 * since_cut.min(10 * SECOND)) / SECOND;
-        (per_second * queue.rtt / SECOND).min(window / 2)
+        let like_cubic = (per_second * queue.rtt / SECOND).min(window / 2);
+        let room = self.ceiling(queue).saturating_sub(queue.rtt);
+        let to_ceiling = (window * room / queue.rtt).min(window);
+        match self.has_lost {
+            true => like_cubic,
+            // A window that the cuts have left small doubles again.
+            false if room > queue.target => like_cubic.max(to_ceiling).max(window.min(12 * PACKET)),
+            false => to_ceiling,
+        }
     }
 
     /// The round trip at which our part of the queue is large enough.
     fn ceiling(&self, queue: Queue) -> u64 {
         let floor = u64::from(self.floor);
-        let theirs = floor.saturating_sub(queue.unqueued + queue.crowded());
+        let theirs = floor.saturating_sub(queue.unqueued + MARGIN);
         floor + theirs * 3 / 4 + queue.target
     }
 }

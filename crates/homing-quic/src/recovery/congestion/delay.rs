@@ -51,8 +51,9 @@ impl Delay {
         }
     }
 
-    /// `is_full` says whether the packet was a large one, which a slow link takes longer over.
-    pub fn on_sample(&mut self, rtt: u64, is_full: bool) {
+    /// `own_step` is given for a full packet. A turn up to that size may be the sender's own doing.
+    pub fn on_sample(&mut self, rtt: u64, own_step: Option<u64>) {
+        let is_full = own_step.is_some();
         let rtt = rtt.clamp(1, u32::MAX.into()) as u32;
         self.epoch_samples = self.epoch_samples.saturating_add(1);
         (self.least[1], self.latest) = (self.least[1].min(rtt), rtt);
@@ -64,11 +65,12 @@ impl Delay {
         }
         let [before, middle] = self.recent;
         if before > 0 {
-            let mut turn = middle.abs_diff(middle.clamp(before.min(rtt), before.max(rtt)));
-            if !is_full {
+            let turn = middle.abs_diff(middle.clamp(before.min(rtt), before.max(rtt)));
+            let turn = match own_step {
+                Some(step) => turn.saturating_sub(step as u32),
                 // Small packets are far apart, and a queue may have come and gone between them.
-                turn = turn.min(self.base() as u32 / 8);
-            }
+                None => turn.min(self.base() as u32 / 8),
+            };
             let weight = u32::from(self.samples.max(4));
             self.zigzag = self.zigzag - self.zigzag / weight + turn / weight;
         }
@@ -118,12 +120,13 @@ impl Delay {
 
     /// How much of a round trip over the base may be jitter.
     ///
-    /// Packets that are delayed independently lie four zigzags over the base. On a link that keeps
+    /// Packets that are delayed independently lie five zigzags over the base. On a link that keeps
     /// their order, each also waits for the unluckiest one before it. That adds delay and hides
-    /// zigzags, so the factor grows by one for each millisecond of zigzag.
+    /// zigzags, so the factor grows with a zigzag of over 4.5 ms.
     pub fn jitter(&self) -> u64 {
         let zigzag = u64::from(self.zigzag).min(MAX_JITTER);
-        (zigzag * (4000 + zigzag) / 1000).min(MAX_JITTER)
+        let thousandths = 5000 + 3 * zigzag.saturating_sub(4500);
+        (zigzag * thousandths / 1000).min(MAX_JITTER)
     }
 
     /// The round trip of a busy path with no queue.

@@ -27,6 +27,10 @@ impl Loss {
         u32::from(self.usual) >= PERCENT
     }
 
+    pub fn is_frequent(self) -> bool {
+        u32::from(self.recent.max(self.usual)) >= 4 * PERCENT
+    }
+
     pub fn is_rising(self) -> bool {
         u32::from(self.recent) > u32::from(self.usual) + 5 * PERCENT
     }

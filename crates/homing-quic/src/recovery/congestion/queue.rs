@@ -11,10 +11,12 @@ const MAX_SLOW_TARGET: u64 = 30_000;
 #[derive(Clone, Copy)]
 pub(super) struct Queue {
     pub rtt: u64,
-    /// It includes the time that the link takes over the packet itself, as judged by the window.
-    /// So a slower flow tolerates more, and catches up with a faster one.
+    /// It includes the time that the link takes over the packet itself. So a slower flow
+    /// tolerates more, and catches up with a faster one.
     pub unqueued: u64,
     pub target: u64,
+    /// About how long the link takes over one packet, as judged by the window.
+    pub packet_time: u64,
 }
 
 impl Queue {
@@ -25,6 +27,7 @@ impl Queue {
         let slow = (2 * packet_time).min(MAX_SLOW_TARGET);
         Self {
             rtt: delay.latest(),
+            packet_time,
             unqueued: delay.unqueued() + legs * packet_time,
             target: (slow.saturating_sub(delay.jitter())).max(TARGET.max(delay.base() / 24)),
         }
