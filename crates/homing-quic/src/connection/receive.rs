@@ -275,7 +275,8 @@ impl Connection {
         let now = envelope.now;
         let misplaced = |what| Err(ErrorCode::PROTOCOL_VIOLATION.because(what));
         match frame {
-            Frame::Padding | Frame::Ping => {}
+            Frame::Padding => {}
+            Frame::Ping => self.on_ping(now),
             Frame::Ack(ack) => {
                 let delivered_below = self.data.sent.loss_horizon;
                 self.on_ack(now, space, &ack)?;

@@ -54,6 +54,15 @@ impl Connection {
         self.fleet_load(now) == Load::Full
     }
 
+    /// Homing's server pings only when its packets go unacknowledged, which a client that has
+    /// nothing to send would not otherwise notice.
+    pub(super) fn on_ping(&mut self, now: Time) {
+        let is_sign_of_loss = self.homing && self.confirmed && self.fleet_load(now) == Load::Normal;
+        if let Some(paths) = self.paths.client().filter(|_| is_sign_of_loss) {
+            self.ping_owed |= paths.search_at_once(now);
+        }
+    }
+
     pub(super) fn read_load_in_challenge(&mut self, now: Time, data: u64) {
         if self.load.is_understood && !self.paths.is_server() {
             let load = match data & FLEET_IS_FULL {

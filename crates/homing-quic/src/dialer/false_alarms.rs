@@ -33,6 +33,10 @@ impl FalseAlarms {
     }
 
     fn recent(&self, now: Time) -> u8 {
-        if now < self.latest + MEMORY { self.count } else { 0 }
+        if now < self.latest + MEMORY {
+            self.count
+        } else {
+            0
+        }
     }
 }

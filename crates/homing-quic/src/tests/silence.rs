@@ -203,3 +203,15 @@ fn a_session_that_expired_in_sleep_closes_on_waking_and_the_next_is_dialled_at_o
             .is_some()
     );
 }
+
+#[test]
+fn a_quiet_phone_leaves_a_port_once_the_server_has_had_to_probe_it() {
+    let mut fleet = Fleet::connect();
+    // Updates are lost, and the server's small probes are not.
+    fleet.loses = Box::new(|port, len| port == WIFI && len > 500);
+    let id = fleet.backends[0].sessions().next().unwrap().0;
+    let far = fleet.backends[0].session_mut(id).unwrap();
+    let stream = far.open(Dir::Uni).unwrap();
+    far.write(stream, &[0; 1000]).unwrap();
+    assert!(fleet.await_event(1000, Event::Acceptable(Dir::Uni)).is_some());
+}

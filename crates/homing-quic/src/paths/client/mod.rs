@@ -52,6 +52,8 @@ pub(crate) struct ClientPaths {
     may_move: bool,
     confirmed: bool,
     silent: bool,
+    /// The server has had to probe, so the active port is losing packets.
+    is_lossy: bool,
     /// It is silent while a newer session works. Its dialer then decides what it sends.
     superseded: bool,
     copies_left: u8,
@@ -93,6 +95,7 @@ impl ClientPaths {
             may_move: false,
             confirmed: false,
             silent: false,
+            is_lossy: false,
             superseded: false,
             copies_left: 0,
             waiting_for_id: false,

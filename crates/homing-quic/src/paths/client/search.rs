@@ -94,7 +94,19 @@ impl ClientPaths {
         let awaits = self.confirmed && context.in_flight;
         if let Some(active) = self.active.as_mut().filter(|_| awaits) {
             active.await_answer(self.caution, context);
+            if let Some(search) = &mut active.search
+                && std::mem::take(&mut self.is_lossy)
+            {
+                search.next_round = context.now;
+            }
         }
+    }
+
+    /// Has the next packet race further ports with no wait. Returns false if that would not help.
+    pub fn search_at_once(&mut self, now: Time) -> bool {
+        let is_quiet = |leg: &Leg| leg.path.has_ports && leg.search.is_none();
+        self.is_lossy = self.caution.until <= now && self.active.as_ref().is_some_and(is_quiet);
+        self.is_lossy
     }
 
     /// An acknowledgement that came to port `local` shows that more of the active port's packets have arrived.
