@@ -8,8 +8,9 @@ use crate::paths::ClientPaths;
 use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
 
-/// While the fleet is full, a probe waits this long at least. The packet is probably in a queue.
-const CROWDED_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// While the fleet is full, the first probe and later ones wait this long at least. The packet is
+/// probably in a queue.
+const CROWDED_PROBE_TIMEOUTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
 
 /// The timers of an open session.
 #[derive(Clone, Copy, Debug)]
@@ -197,7 +198,8 @@ impl Connection {
         } else if paths.is_some_and(ClientPaths::is_trying_ports) {
             Time::NEVER
         } else if self.is_crowded(log.last_eliciting) {
-            deadline.max(log.last_eliciting + CROWDED_PROBE_TIMEOUT)
+            let least = CROWDED_PROBE_TIMEOUTS[usize::from(self.recovery.is_backing_off())];
+            deadline.max(log.last_eliciting + least)
         } else {
             deadline
         }

@@ -73,8 +73,8 @@ struct Slot {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Handshake,
-    /// An unanswered handshake that a newer one has joined. It listens, and sends no more.
-    Outrun,
+    /// An unanswered handshake that is not sent again, because the next in its race goes instead.
+    Listening,
     Current,
     /// Followed by a newer session, or closed; the application still holds it.
     Former,
@@ -245,7 +245,10 @@ impl Dialer {
 
     /// Right only after `poll_event` and `poll_transmit` have given `None`.
     pub fn next_timeout(&self) -> Option<Time> {
-        let timed = self.slots.iter().filter(|slot| slot.role != Role::Outrun);
+        let timed = self
+            .slots
+            .iter()
+            .filter(|slot| slot.role != Role::Listening);
         let sessions = timed.filter_map(|slot| slot.connection.next_timeout());
         let vigils = self.slots.iter().filter_map(|slot| Some(slot.vigil?.due));
         sessions.chain(vigils).chain(self.goal_deadline()).min()
@@ -254,7 +257,7 @@ impl Dialer {
     pub fn handle_timeout(&mut self, now: Time) {
         for slot in &mut self.slots {
             let is_due = slot.connection.next_timeout().is_some_and(|at| at <= now);
-            if is_due && slot.role != Role::Outrun {
+            if is_due && slot.role != Role::Listening {
                 slot.connection.handle_timeout(now);
             }
         }
@@ -399,7 +402,7 @@ impl Slot {
     }
 
     fn is_racing(&self) -> bool {
-        matches!(self.role, Role::Handshake | Role::Outrun)
+        matches!(self.role, Role::Handshake | Role::Listening)
     }
 
     fn release(&mut self, now: Time) {

@@ -151,19 +151,25 @@ impl Dialer {
                 }
             };
         for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
-            slot.role = Role::Outrun;
+            slot.role = Role::Listening;
         }
-        self.slots.push(Slot {
-            connection,
-            number,
-            role: Role::Handshake,
-            vigil: None,
-        });
         race.racers += 1;
         let has_room = path.has_ports && race.racers < self.most_racers(now);
         let stagger = self.backoff.stagger().filter(|_| has_room);
         race.next_racer_at = stagger.map_or(Time::NEVER, |stagger| now + stagger);
         self.goal = Goal::Racing(race);
+        // A silence has cost the phone many packets already, so its racers send once.
+        let sends_once = self.silent_since.is_some() && self.most_racers(now) > 1;
+        let role = match sends_once && path.has_ports && self.backoff.stagger().is_some() {
+            true => Role::Listening,
+            false => Role::Handshake,
+        };
+        self.slots.push(Slot {
+            connection,
+            number,
+            role,
+            vigil: None,
+        });
     }
 
     /// A full fleet is slow to answer every handshake, and another would only join the queue. So
@@ -213,7 +219,7 @@ impl Dialer {
                     slot.connection.learn_networks(&self.networks);
                     slot.connection.follow(now, self.choice, None);
                 }
-                Role::Outrun | Role::Former | Role::Released => {}
+                Role::Listening | Role::Former | Role::Released => {}
             }
         }
     }

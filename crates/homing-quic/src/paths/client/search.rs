@@ -55,6 +55,11 @@ pub(super) struct Caution {
 }
 
 impl Search {
+    /// How long it takes to conclude that nothing answers.
+    fn silence(&self) -> Duration {
+        SILENCE.max(self.wait * SILENT_WAITS)
+    }
+
     fn is_young(&self) -> bool {
         self.rounds <= QUICK_ROUNDS
     }
@@ -253,7 +258,7 @@ impl ClientPaths {
     fn silence_deadline(&self) -> Time {
         let search = self.active.as_ref().and_then(|leg| leg.search);
         search.filter(|_| !self.silent).map_or(Time::NEVER, |it| {
-            it.since.max(self.last_heard) + SILENCE.max(it.wait * SILENT_WAITS)
+            it.since.max(self.last_heard) + it.silence()
         })
     }
 
@@ -285,7 +290,7 @@ impl ClientPaths {
         let doublings = (search.rounds + 1).saturating_sub(QUICK_ROUNDS).min(8);
         search.next_round = now + (search.wait * (1 << doublings)).min(LONGEST_GAP);
         let search = *search;
-        if leg.rtt.is_some() && now >= search.since + SILENCE {
+        if leg.rtt.is_some() && now >= search.since + search.silence() {
             leg.report_unresponsive(context);
         }
         if leg.may_be_narrow() && !leg.awaits_response() {
