@@ -508,7 +508,8 @@ impl ClientPaths {
         }
         if self.next.as_ref().is_some_and(|next| next.id.is_none()) {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
-            // With a small pool, the standby path may hold the ID that the move is waiting for.
+            // With a small pool, another leg may hold the ID that the move is waiting for.
+            self.end_trials(|_| true, context);
             if let Some(id) = self.standby.as_mut().and_then(|standby| standby.id.take()) {
                 context.ids.leave(id);
             }
