@@ -9,8 +9,8 @@ use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Space, Time};
 
 /// While the fleet is full, the first probe and later ones wait this long at least. The packet is
-/// probably in a queue.
-const CROWDED_PROBE_TIMEOUTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
+/// probably in a queue. The first serves as a follow-up too.
+const CROWDED_PROBE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(850), Duration::from_secs(3)];
 
 /// The timers of an open session.
 #[derive(Clone, Copy, Debug)]
@@ -156,7 +156,8 @@ impl Connection {
 
     pub(super) fn follow_up_at(&self) -> Time {
         let log = &self.data.sent;
-        if self.confirmed && !self.is_crowded(log.last_eliciting) {
+        let is_queued = self.recovery.is_backing_off() && self.is_crowded(log.last_eliciting);
+        if self.confirmed && !is_queued {
             self.idle.follow_up_at(log)
         } else {
             Time::NEVER

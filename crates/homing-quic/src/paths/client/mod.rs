@@ -318,7 +318,7 @@ impl ClientPaths {
         // This ends every bout of sending, so the packets that have just left are counted.
         self.await_acknowledgement(context);
         // The old path may be slow or dying. Another server would take data as a move.
-        let with_copies = context.homing && !self.superseded;
+        let with_copies = context.homing;
         let mut trials = self.trials.iter_mut();
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
             let probe = leg.take_probe(false, context);
@@ -328,7 +328,8 @@ impl ClientPaths {
             (
                 leg.local,
                 leg.id,
-                leg.take_check(context).with_copies(with_copies),
+                leg.take_check(context)
+                    .with_copies(with_copies && !self.superseded),
             )
         } else {
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
