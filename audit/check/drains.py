@@ -49,13 +49,10 @@ def draining(record: Record, verdict: Verdict) -> None:
 
 
 def backend_drains(record: Record) -> list[Event]:
-    """The drains of backends that ran this code."""
     return [
         fault
         for fault in record["fault"]
-        if fault.what == "drain"
-        and fault.node not in record.public
-        and not record.runs_release(fault.node, fault.since)
+        if fault.what == "drain" and fault.node not in record.public
     ]
 
 
@@ -142,26 +139,9 @@ def attempts(record: Record) -> dict[tuple[int, bytes], list[Session]]:
     return found
 
 
-def stranded(record: Record, session: Session, until: float) -> bool:
-    """Whether a NAT rebinding hid the last release's client, which does not ping in a drain."""
-    if session.first("CONNECTION_CLOSE", up=True) < until:
-        return False
-    last = max(p.event.sent for p in session.up if p.event.sent < until)
-    rebound = (path.t for path in record.paths(session.phone) if path.rebound)
-    return record.phones[session.phone].released and any(
-        last < t < until for t in rebound
-    )
-
-
 def no_photo_restarts(record: Record, verdict: Verdict) -> None:
     """Draining: a photo in flight finishes on its old session"""
     for (_, delivery), (first, *repeats) in attempts(record).items():
         fault = record.death(first)
-        if not fault or fault.what != "drain":
-            continue
-        if repeats and stranded(record, first, record.exit(fault).t):
-            verdict.outside[
-                "the last release's client was silent after a rebinding"
-            ] += 1
-        else:
+        if fault and fault.what == "drain":
             verdict.require(not repeats, f"{delivery!r} of {first} was sent again")

@@ -122,32 +122,11 @@ def outrun_response(record: Record, move: Move) -> Packet | None:
     return response if retirement.data in (e.data for e in raced[first:last]) else None
 
 
-def release_starts_again(record: Record, move: Move, sent: float) -> float:
-    """The last release forgets a retired ID at once, and an outrun response with it. This is when
-    it heard the path under the next ID, or never if the phone or any node ran the audited code."""
-    nodes = {event.node for event in record["started"]}
-    if (
-        record.phones[move.session.phone].released
-        and all(record.runs_release(node, sent) for node in nodes)
-        and (response := outrun_response(record, move))
-    ):
-        later = (p for p in heard_on_new_path(move) if p.event.t > response.event.t)
-        renamed = (p.event.t for p in later if p.destination != response.destination)
-        return float(next(renamed, NEVER))
-    return NEVER
-
-
 def downlink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
     """P8: the backend sends data on a new path within a round trip + 200 ms of hearing from it"""
     for move in clear_moves(record, lossy):
-        start, sent = downlink_span(record, move)
         bound = move.path.round_trip + SLACK
-        if sent - start > bound:
-            again = release_starts_again(record, move, sent)
-            if again < sent <= again + bound:
-                verdict.outside["late in a race that only the last release ran"] += 1
-                continue
-        verdict.in_time(start, sent, bound, f"data to {move}")
+        verdict.in_time(*downlink_span(record, move), bound, f"data to {move}")
 
 
 def outrun_moves(record: Record) -> Iterator[Move]:

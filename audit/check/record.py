@@ -142,11 +142,6 @@ class Record:
                 return fault
         return None
 
-    def runs_release(self, node: str, t: float) -> bool:
-        """Whether a node ran the last release, which made fewer promises, at some time."""
-        starts = [e for e in self["started"] if e.node == node and e.t < t]
-        return self.story == "upgrade" and starts[-1].binary == starts[0].binary
-
     def unwelcome(self, session: Session) -> bool:
         """Whether a forwarded session may have been opened after certificates were demanded."""
         opened: float = session.up[0].event.t

@@ -74,14 +74,11 @@ def relay_search(record: Record, session: Session, event: Event) -> Search | Non
     return max(met, key=lambda search: search.cause.began + search.bound, default=None)
 
 
-def overtaken(
-    event: Event, retirement: Event | None, relayed: bool, lasts: float
-) -> bool:
+def overtaken(event: Event, retirement: Event | None) -> bool:
     """Whether a packet's ID may have been forgotten by the time that it reached the owner."""
     if retirement is None or retirement is event:
         return False
-    apart = relayed or retirement.balancer != event.balancer or lasts > 0
-    return bool(retirement.t + lasts < event.t + OVERTAKING * apart)
+    return bool(retirement.t + RETIRED_ID_LASTS < event.t + OVERTAKING)
 
 
 def owed_packets(
@@ -95,10 +92,8 @@ def owed_packets(
         # An attacked ID's packets may be dropped by the flood guard.
         if phone.attacked or not session.down:
             continue
-        released = record.runs_release(session.owner.host, session.down[0].event.t)
         acknowledged, retired = acknowledgements(session.down), retirements(session)
         faults = record.faults(session)
-        severed = [(f.since, f.t + RELAY_OVERDUE) for f in faults if f.what == "sever"]
         failing = [
             (f.since - 1, NEVER if f.what in ("kill", "vanish") else f.t)
             for f in faults
@@ -126,12 +121,7 @@ def owed_packets(
                 over - 1 if packet.number > last or phone.straggles else closed
             ):
                 verdict.outside["sent in its session's last second"] += 1
-            elif overtaken(
-                event,
-                retired.get(packet.destination),
-                overlaps(severed, event.t, event.t),
-                0 if released else RETIRED_ID_LASTS,
-            ):
+            elif overtaken(event, retired.get(packet.destination)):
                 verdict.outside["its ID was retired"] += 1
             else:
                 yield session, packet, min(ages), False

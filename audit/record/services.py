@@ -16,15 +16,14 @@ from .notes import note, note_lateness, until_input_closes
 
 PHONES = plan.load()
 TRICKLE = 0.04
-MAPPED = bytes(10) + b"\xff\xff"
 
 
 async def proxied_peer(reader: asyncio.StreamReader) -> str:
-    """Reads a PROXY protocol v2 header. The last release gives an IPv4 address as a mapped one."""
+    """Reads a PROXY protocol v2 header."""
     family, length = struct.unpack("!13xBH", await reader.readexactly(16))
     layout = "!4s4xH" if family >> 4 == 1 else "!16s16xH"
     host, port = struct.unpack_from(layout, await reader.readexactly(length))
-    return text((str(ip_address(host.removeprefix(MAPPED))), port))
+    return text((str(ip_address(host)), port))
 
 
 async def read_while_trickling(

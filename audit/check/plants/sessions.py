@@ -170,9 +170,6 @@ def send_again(record: Record, released: bool) -> None:
         and session.first("CONNECTION_CLOSE", up=True) < record.exit(fault).t
     )
     record.sessions.append(replace(first))
-    # The NAT rebinds when the session is over, which excuses nothing.
-    over = first.up[-1].event.sent
-    record["path"].append(Event(t=over + 0.001, phone=first.phone, rebound=True))
 
 
 @caught_by(drains.no_photo_restarts)
