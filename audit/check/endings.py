@@ -8,8 +8,10 @@ from .record import NEVER, Record, overlaps
 from .sessions import Session, each
 from .verdict import Verdict
 
-# Silence brings a verdict after 10 s. From these times on, a packet should and must find it given.
-VERDICT_DUE, VERDICT_OVERDUE = 10.5, 12
+# P2's seconds for a silent machine, with our client and with a stock one.
+OUR_BOUND, STOCK_BOUND = 15, 25
+# The fleet's verdict, and our client's own once another backend serves it.
+OWNER_IS_GONE = (["Reset"], ["Superseded"])
 KEEP_ALIVE = 20
 
 
@@ -41,7 +43,7 @@ def bereaved(
         if not fault or ended < fault.since:
             continue
         reasons = [event.reason for event in events["ended"]]
-        typed = reasons == ["Reset"] or (not reasons and events["eof"])
+        typed = reasons in OWNER_IS_GONE or (not reasons and events["eof"])
         typed = typed or (
             reasons == ["OutOfIds"] and phone.moves in ("dead", "exhaust")
         )
@@ -53,11 +55,12 @@ def bereaved(
 
 
 def answerable(record: Record, session: Session, after: float) -> Iterator[Event]:
-    """A phone's packets that reached a running balancer, from an address that it then kept."""
+    """A phone's packets that ask for an answer and reached a running balancer, from an address that it then kept."""
     paths = record.paths(session.phone)
     moves = [e.t for e in [*paths, *record["moved"]] if e.phone == session.phone]
     ended = end_of(record, session)
-    for event in sorted((p.event for p in session.up), key=lambda e: e.sent):
+    asking = (p.event for p in session.up if p.asks_for_an_answer())
+    for event in sorted(asking, key=lambda e: e.sent):
         if event.kind != "up" or event.sent <= after:
             continue
         due = min(ended, event.sent + record.round_trip(event.outer) + 1)
@@ -80,7 +83,7 @@ def reset_promptly(
 
 
 def dead_process(record: Record, verdict: Verdict) -> None:
-    """P2: a dead process's sessions are reset within a round trip + 1 s of their very next packet"""
+    """P2: a dead process's sessions are reset within a round trip + 1 s of their next packet that asks for an answer"""
     for session, fault, _ in bereaved(record, verdict, "kill"):
         if packet := next(answerable(record, session, record.exit(fault).t), None):
             reset_promptly(record, verdict, session, packet)
@@ -99,7 +102,7 @@ def outvoted(record: Record, loss: Event) -> bool:
 
 
 def lost_machine(record: Record, verdict: Verdict) -> None:
-    """P2: a silent machine's sessions are reset within 15 s if they send, or else when they next do"""
+    """P2: a silent machine's sessions end within 15 s of sending, or 25 s with a stock client"""
     for session, fault, ended in bereaved(record, verdict, "vanish"):
         if outvoted(record, fault):
             verdict.outside["half of the fleet was lost, a balancer among them"] += 1
@@ -107,18 +110,13 @@ def lost_machine(record: Record, verdict: Verdict) -> None:
             if packet := next(answerable(record, session, back), None):
                 reset_promptly(record, verdict, session, packet)
             continue
-        phone, due = record.phones[session.phone], fault.since + 15
-        later = list(answerable(record, session, fault.since + VERDICT_DUE))
-        sending = (phone.own and not phone.listens) or any(
-            event.sent + record.round_trip(event.outer) < due for event in later
-        )
-        packet = next(
-            (e for e in later if e.sent > fault.since + VERDICT_OVERDUE), None
-        )
-        if sending or ended <= due or not packet:
-            verdict.in_time(fault.since, ended, 15, f"closing {session}")
-        else:
-            reset_promptly(record, verdict, session, packet)
+        phone, since = record.phones[session.phone], fault.since
+        if phone.own and phone.listens:
+            # Such a phone only acknowledges, so it is not sending until it asks for an answer.
+            asked = (event.sent for event in answerable(record, session, since))
+            since = next(asked, since)
+        bound = OUR_BOUND if phone.own else STOCK_BOUND
+        verdict.in_time(since, ended, bound, f"closing {session}")
 
 
 def slow_is_not_dead(record: Record, verdict: Verdict) -> None:

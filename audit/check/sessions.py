@@ -22,6 +22,10 @@ class Packet:
     def has(self, name: str) -> bool:
         return any(frame.name == name for frame in self.frames)
 
+    def asks_for_an_answer(self) -> bool:
+        """RFC 9000 §13.2.1 calls this ack-eliciting."""
+        return any(f.name not in ("ACK", "CONNECTION_CLOSE") for f in self.frames)
+
 
 def each(packets: Iterable[Packet], name: str) -> Iterator[tuple[Packet, Frame]]:
     return ((p, frame) for p in packets for frame in p.frames if frame.name == name)

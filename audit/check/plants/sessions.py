@@ -80,6 +80,15 @@ def silence_noticed_late(record: Record) -> None:
     delay(record, "broke", 6)
 
 
+@caught_by(endings.lost_machine, "deaths")
+def stock_phone_is_told_after_its_bound(record: Record) -> None:
+    for session in record.echoes:
+        if not record.phones[session.phone].own and (fault := record.death(session)):
+            events = record.streams[session.stream]
+            for event in events["ended"] + events["broke"]:
+                event.t = fault.since + endings.STOCK_BOUND + 0.1
+
+
 @caught_by(endings.slow_is_not_dead)
 def living_owner_is_reset(record: Record) -> None:
     session = healthy_session(record)
@@ -102,7 +111,7 @@ def live_token_disclosed(record: Record) -> None:
 
 
 @caught_by(endings.dead_process, "deaths")
-def bare_acknowledgement_draws_no_reset(record: Record) -> None:
+def listening_phone_is_reset_late(record: Record) -> None:
     for session in record.echoes:
         if record.phones[session.phone].listens:
             for kind in ("ended", "broke"):
