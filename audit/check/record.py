@@ -17,6 +17,8 @@ FROM_PHONES = ("up", "swallowed")
 FORGED = ("raced", "replayed", "altered", "doubled", "garbled")
 # P3's 8 s, and the time that it takes to begin and end a fault.
 SLOW_LIMIT = 8.3
+# P3 counts silences as one if they are closer than this.
+SILENCES_APART = 1.0
 # Our client's probe timeout backs off to 2 s, so a fault is felt for this long afterwards.
 RECOVERY = 2.5
 NEVER = float("inf")
@@ -134,13 +136,17 @@ class Record:
 
     def death(self, session: Session, before: float = NEVER) -> Event | None:
         """The last fault that entitles a session to end."""
-        for fault in reversed(self.faults(session)):
-            too_slow = fault.what != "sever" and fault.t - fault.since > SLOW_LIMIT
-            if fault.since < before and (
-                too_slow or fault.what in ("kill", "vanish", "drain")
-            ):
-                return fault
-        return None
+        found, silent_since, silent_until = None, 0.0, 0.0
+        for fault in self.faults(session):
+            if fault.what == "sever" or fault.since >= before:
+                continue
+            if fault.since - silent_until >= SILENCES_APART:
+                silent_since = fault.since
+            silent_until = fault.t
+            too_slow = silent_until - silent_since > SLOW_LIMIT
+            if too_slow or fault.what in ("kill", "vanish", "drain"):
+                found = fault
+        return found
 
     def unwelcome(self, session: Session) -> bool:
         """Whether a forwarded session may have been opened after certificates were demanded."""

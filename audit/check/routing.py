@@ -100,7 +100,9 @@ def owed_packets(
             if f.what not in ("sever", "drain", "mute")
         ]
         failing += [(record.exit(f).t - 1, NEVER) for f in faults if f.what == "drain"]
-        if death := record.death(session):
+        death = record.death(session)
+        # A session that outlived a long silence is owed its packets like any other.
+        if death and session.down[-1].event.t < death.t + 1:
             failing += [(death.since - 1, NEVER)] * (death.what in ("pause", "cut"))
         closes = (session.first("CONNECTION_CLOSE", up) for up in (True, False))
         over, last = min(*closes, session.up[-1].event.t), max(acknowledged, default=0)

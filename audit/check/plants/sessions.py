@@ -207,16 +207,17 @@ def first_idle_worker_speaks_for_all(record: Record) -> None:
 
 
 @caught_by(endings.slow_is_not_dead, "recoveries")
-def two_silences_count_as_one(record: Record) -> None:
+def silences_a_second_apart_count_as_one(record: Record) -> None:
     session, first = next(
         (session, first)
         for session in record.echoes
         for first, second in pairwise(record.faults(session))
         if first.what == second.what in ("pause", "cut")
-        and second.since - first.t < 0.5
+        and 1 < second.since - first.t < 1.5
+        and not record.death(session, before=second.t)
         and second.t - first.since > 10
     )
-    reset = Event(t=first.since + 10, reason="Reset")
+    reset = Event(t=first.since + 12, reason="Reset")
     record.streams[session.stream]["ended"].append(reset)
 
 

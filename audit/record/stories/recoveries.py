@@ -4,15 +4,17 @@ import asyncio
 import random
 import shutil
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 from ..fleet import Fleet
 from ..plan import Phone
 from .story import Stage, Story
 
-# Two of these come to more than the 10 s that bring a verdict.
+# Two of these come to more than the 12 s that bring a verdict.
 SILENCE = 6
-GAP = 0.03
+# P3 counts two silences apart across the first gap, and as one across the second.
+GAPS = (1.1, 0.03)
 
 
 def cast(full: bool) -> list[Phone]:
@@ -52,12 +54,12 @@ async def relays_fail(fleet: Fleet) -> None:
     await asyncio.gather(backend.sever(blind, 13.5, ways), in_turn())
 
 
-async def silent_twice(fleet: Fleet) -> None:
+async def silent_twice(fleet: Fleet, gap: float) -> None:
     cut, paused = random.sample(fleet.backends, 2)
 
     async def twice(silence: Callable[[float], Awaitable[None]]) -> None:
         await silence(SILENCE)
-        await asyncio.sleep(GAP)
+        await asyncio.sleep(gap)
         await silence(SILENCE)
 
     await asyncio.gather(twice(cut.cut), twice(paused.pause))
@@ -103,10 +105,10 @@ async def play(stage: Stage) -> None:
         await asyncio.sleep(0.5)
         await stage.fleet.repeat("keys rotate", 30)
     stage.tell_router(attack=True)
-    episodes = [
+    episodes: list[Callable[[Fleet], Awaitable[None]]] = [
         links_break,
         relays_fail,
-        silent_twice,
+        *(partial(silent_twice, gap=gap) for gap in GAPS),
         balancers_restart_alone,
         drain_unheard,
     ]
