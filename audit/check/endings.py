@@ -122,7 +122,12 @@ def lost_machine(record: Record, verdict: Verdict) -> None:
 def slow_is_not_dead(record: Record, verdict: Verdict) -> None:
     """P3: only its owner's death ends a session: no pause, cut, darkness, key change or reload"""
     for session in record.sessions:
-        if record.phones[session.phone].app == "impostor" or record.unwelcome(session):
+        phone = record.phones[session.phone]
+        if (
+            phone.app in ("impostor", "lapsing")
+            or phone.revoked
+            or record.unwelcome(session)
+        ):
             continue
         events = record.streams[session.stream]
         errors = [(event.t, event.reason) for event in events["ended"]]

@@ -23,6 +23,7 @@ PLAIN = {
     0x1E: ("HANDSHAKE_DONE", 0),
     0x3D48: ("DRAIN", 0),
     0x3D4F: ("DRAIN_NOTICE", 1),
+    0x3D50: ("LOAD", 1),
 }
 
 

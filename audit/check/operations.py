@@ -41,7 +41,9 @@ def nodes_stay_up(record: Record, verdict: Verdict) -> None:
         verdict.require(
             "panicked" not in record.logs[event.node], f"{event.node} panicked"
         )
-    for event in (event for event in record["started"] if not event.old_secret):
+    for event in (
+        event for event in record["started"] if not (event.old_secret or event.misled)
+    ):
         ready = record.next_status(event.node, event.t, ready=True)
         since = no_backend_answers_until(record, event)
         verdict.in_time(since, ready, 3, f"starting {event.node} ({event.disk} disk)")

@@ -5,6 +5,7 @@ import re
 from collections import defaultdict
 from types import SimpleNamespace as Event
 
+from ..record.plan import photo_key
 from .record import Record
 from .verdict import Verdict
 
@@ -17,12 +18,7 @@ RENAME = re.compile(
 
 
 def stored_name(event: Event) -> str:
-    def escape(name: str) -> str:
-        return re.sub(
-            rb"[^\w-]", lambda byte: b"%%%02X" % byte[0][0], name.encode()
-        ).decode()
-
-    return f"{STORE}/{escape(event.driver)}/{escape(event.delivery)}"
+    return f"fleet/photos/{photo_key(event.driver, event.delivery)}"
 
 
 def receipts(record: Record, verdict: Verdict) -> None:

@@ -55,15 +55,19 @@ class Record:
             event.phone, event.opened = phone_at.get(event.outer), False
             event.long, event.short = frames.long_headers(event.data)
         self.opener = ids.Opener("".join(event.file for event in self["secrets"]))
-        key_log = "".join(file.read_text() for file in folder.glob("*.keys"))
+        key_log = "".join(
+            file.read_text() for file in folder.glob("*.keys") if file.stem != "throng"
+        )
         own = {number for number, phone in self.phones.items() if phone.own}
         rebuilt = sessions.rebuild(self.datagrams, key_log, own, self.opener)
         self.sessions = [session for session in rebuilt if session.up]
         self.unused = [session for session in rebuilt if not session.up]
         self.echoes = [session for session in self.sessions if session.stream]
+        # A store that does not outlive the story was read back before it ended.
+        store = next(folder.glob("read-back"), folder / "fleet/photos")
         self.stored = {
-            str(file.relative_to(folder)): file.read_bytes()
-            for file in (folder / "fleet/photos/v1/photos").glob("*/*")
+            f"fleet/photos/{file.relative_to(store)}": file.read_bytes()
+            for file in store.glob("v1/photos/*/*")
         }
         self.incoming = {
             file.name: file.stat().st_mtime

@@ -4,6 +4,8 @@ from . import (
     addresses,
     admission,
     delivery,
+    detours,
+    dispatch,
     drains,
     endings,
     handover,
@@ -11,18 +13,19 @@ from . import (
     keys,
     lost_epochs,
     operations,
+    overload,
     photos,
     routing,
+    store,
     trials,
     uploads,
     waits,
 )
 from .verdict import Check
 
-ALWAYS = [
+TRANSPORT = [
     operations.record_is_whole,
     operations.nodes_stay_up,
-    operations.bounded_memory,
     delivery.exactly_once,
     delivery.acknowledged_is_readable,
     delivery.no_false_fin,
@@ -38,8 +41,19 @@ ALWAYS = [
     addresses.old_replays_are_ignored,
     endings.no_live_token,
     photos.receipts,
+]
+# For the stories whose store is a sound folder, and whose backends are traced.
+ALWAYS = [
+    *TRANSPORT,
+    operations.bounded_memory,
     photos.stored_once,
     photos.synced_before_receipt,
+]
+RIVALS = [
+    store.one_photo_for_a_delivery,
+    store.conflicts_are_true,
+    store.only_whole_photos,
+    store.photos_flow_again,
 ]
 FLOWING = [
     routing.any_balancer_routes,
@@ -153,6 +167,35 @@ SUITES: dict[str, list[Check]] = {
         keys.state_is_kept,
         photos.earlier_photos_are_known,
         operations.mixed_fleet_is_whole,
+    ],
+    "depot": [
+        *TRANSPORT,
+        *RIVALS,
+        operations.bounded_memory,
+        store.queue_outlives_the_app,
+        dispatch.updates_once_and_in_order,
+        dispatch.results_are_true,
+        dispatch.offline_is_true,
+        dispatch.calm_updates_are_read,
+        dispatch.events_are_true,
+        dispatch.calm_events_arrive,
+        dispatch.revocation_holds,
+        dispatch.sessions_end_with_their_tokens,
+    ],
+    "stores": [*TRANSPORT, *RIVALS, store.wrong_store_gives_no_receipt],
+    "detours": [
+        *TRANSPORT,
+        endings.lost_machine,
+        detours.round_a_balancer,
+        detours.round_a_backend,
+    ],
+    "overload": [
+        *TRANSPORT,
+        store.only_whole_photos,
+        overload.work_stays_near_its_peak,
+        overload.photos_wait_first,
+        overload.overload_ends,
+        overload.memory_is_budgeted,
     ],
     "trials": [
         trials.web_gateway,

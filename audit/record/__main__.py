@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import json
 import os
-import subprocess
 import sys
 from contextlib import suppress
 from dataclasses import asdict, replace
@@ -14,13 +13,13 @@ from typing import NamedTuple
 from . import trials, watch
 from .fleet import Fleet
 from .layout import Layout
+from .login import Login
 from .node import CONFIG
 from .notes import note, note_lateness
+from .recorder import Recorder
 from .shell import counting_replies, must
 from .stories import STORIES
 from .stories.story import Stage
-
-WIND_DOWN_SECONDS = 20
 
 
 class Programs(NamedTuple):
@@ -28,34 +27,6 @@ class Programs(NamedTuple):
     phone: str
     released_homing: str
     released_phone: str
-
-
-class Recorder:
-    """A process that prints events until its standard input closes."""
-
-    def __init__(self, name: str, *argv: str, **environment: str) -> None:
-        self.name = name
-        with open(f"{name}.jsonl", "w") as events, open(f"logs/{name}", "w") as log:
-            self.process = subprocess.Popen(
-                argv or (sys.executable, "-m", f"audit.record.{name}"),
-                stdin=subprocess.PIPE,
-                stdout=events,
-                stderr=log,
-                env=os.environ | environment,
-                bufsize=0,
-            )
-
-    def order(self, **order: object) -> None:
-        assert self.process.stdin
-        self.process.stdin.write(json.dumps(order).encode() + b"\n")
-
-    async def stop(self) -> None:
-        assert self.process.stdin
-        self.process.stdin.close()
-        with suppress(subprocess.TimeoutExpired):
-            await asyncio.to_thread(self.process.wait, WIND_DOWN_SECONDS)
-        note("recorder_ended", name=self.name, code=self.process.poll())
-        self.process.kill()
 
 
 async def record(title: str, programs: Programs, full: bool) -> None:
@@ -79,6 +50,11 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         Layout.parse(title),
     )
     await fleet.create()
+    await story.prepare(fleet)
+    for node in fleet.nodes:
+        node.traced = story.traced and not node.public
+        await node.start()
+    login = Login()
     for driver in (f"driver-{each.number}" for each in phones if each.app == "photos"):
         token = await must(binary, "token", "--config", CONFIG, driver)
         Path("tokens", driver).write_text(token)
@@ -89,6 +65,7 @@ async def record(title: str, programs: Programs, full: bool) -> None:
     async with counting_replies(), asyncio.TaskGroup() as group:
         jobs = [watch.readiness(node, announce) for node in fleet.nodes]
         jobs += [
+            login.serve(),
             watch.memory(fleet),
             watch.starvation(fleet),
             watch.kernel_drops(fleet),
@@ -102,11 +79,13 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         clients = {"own": programs.phone}
         if any(phone.released for phone in phones):
             clients["released"] = programs.released_phone
+        if any(phone.copies for phone in phones):
+            clients["throng"] = programs.phone
         callers = [
             Recorder(f"{kind}_phones", program, kind, SSLKEYLOGFILE=f"{kind}.keys")
             for kind, program in clients.items()
         ] + [Recorder("stock_phones")]
-        await story.play(Stage(fleet, full, router.order, programs.homing))
+        await story.play(Stage(fleet, full, router.order, programs.homing, login))
         await asyncio.gather(*(caller.stop() for caller in callers))
         await asyncio.sleep(0.5)
         for watcher in watchers:
@@ -119,6 +98,7 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         await node.process.wait()
     # The tracers write their last lines as their nodes go.
     await asyncio.sleep(0.3)
+    await story.conclude(fleet)
 
 
 def main() -> None:

@@ -67,8 +67,6 @@ class Fleet:
         await must(self.binary, "init", "--dir", "fleet")
         Path(CONFIG).write_text(self.settings)
         self.note_secrets()
-        for node in self.nodes:
-            await node.start()
 
     def note_secrets(self) -> None:
         note("secrets", file=Path("fleet/fleet.secret").read_text())

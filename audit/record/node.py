@@ -48,6 +48,7 @@ class Node:
         self.admin = ("127.0.0.4", 9000 + 100 * balancer + number)
         self.state = Path("state", self.name)
         self.status = "down"
+        self.traced = False
         self.binary = binary
         self.environment: dict[str, str] = {}
         self.argv = [role, *(f"--set={setting}" for setting in settings)]
@@ -58,7 +59,9 @@ class Node:
         if self.public:
             self.argv += ["--listen", layout.listen(self.public)]
 
-    async def start(self, disk: str = "same", config: str = CONFIG) -> None:
+    async def start(
+        self, disk: str = "same", config: str = CONFIG, misled: bool = False
+    ) -> None:
         if disk == "damaged":
             for file in self.state.iterdir():
                 file.write_bytes(file.read_bytes()[:-1] + b"damage")
@@ -72,11 +75,12 @@ class Node:
             public=self.public,
             disk=disk,
             old_secret=config != CONFIG,
+            misled=misled,
             binary=self.binary,
             stale_clock=bool(self.environment),
         )
         self.status = "down"
-        tracer = [] if self.public else [*TRACE.split(), "-o", f"syscalls/{self.name}"]
+        tracer = [*TRACE.split(), "-o", f"syscalls/{self.name}"] * self.traced
         with Path("logs", self.name).open("a") as log:  # noqa: ASYNC230
             self.process = await asyncio.create_subprocess_exec(
                 *tracer,

@@ -1,26 +1,30 @@
 """Who takes part in a run, and at which addresses of the audit's own network namespace."""
 
 import json
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
 PUBLIC = ("127.0.0.2", 443)
 ECHO_SERVICE = ("127.0.0.3", 7000)
 WEB_SERVICE = ("127.0.0.3", 8000)
-LIVE_NETWORK = "127.10.0."
-DEAD_NETWORK = "127.11.0."
+LIVE_NETWORK = "127.10."
+DEAD_NETWORK = "127.11."
 DRAIN_SECONDS = 4
 ROTATE_SECONDS = 10
 ROTATIONS = 20
 KEYS_KEPT = 6
 IDLE_TIMEOUT = 180
 DEATH_HOLDS_KEYS = 200
+MEMORY_MIB = 32
+NATS = [f"nats://127.0.0.5:{port}" for port in (4222, 4223, 4224)]
 
 
 @dataclass(frozen=True)
 class Phone:
     own: bool  # Homing's client, or else aioquic
-    app: str = "echo"  # or photos, web, hoard, impostor
+    # or photos, web, hoard, impostor, lapsing, driver, library, uploader, greedy or stranger
+    app: str = "echo"
     # migrate, lose, hop (often), bolt (in its handshake), standby, dead (16 dead paths) or exhaust (40)
     moves: str = ""
     rebinds: bool = False  # its NAT changes its address unannounced
@@ -43,7 +47,22 @@ class Phone:
     released: bool = False  # it runs the last release of Homing's client
     lifetime: float = 1e6  # seconds after which it opens another session
     interval: float = 0.1  # seconds between messages, for Homing's client
+    driver: str = ""  # the name under which the login service signs its tokens
+    dispatched: bool = False  # dispatch pushes updates to it
+    revoked: bool = False  # dispatch voids its tokens for a while
+    copies: int = 0  # it is this many clients, which work while the file `cue` exists
+    cue: str = ""
     number: int = 0
+
+
+def escape(name: str) -> str:
+    """A name as it stands in a NATS subject and in a photo's key."""
+    escaped = re.sub(rb"[^\w-]", lambda byte: b"%%%02X" % byte[0][0], name.encode())
+    return escaped.decode()
+
+
+def photo_key(driver: str, delivery: str) -> str:
+    return f"v1/photos/{escape(driver)}/{escape(delivery)}"
 
 
 def load(folder: Path = Path()) -> dict[int, Phone]:

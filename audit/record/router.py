@@ -34,6 +34,8 @@ BUNCH = 0.005
 STRAGGLE = 0.7
 # By its way of moving, how many of a phone's latest networks still reach it.
 NETWORKS_KEPT = {"lose": 1, "hop": 1, "bolt": 1, "dead": 1, "exhaust": 1, "standby": 2}
+# The audit binds each network's first socket below this port. Our client opens the others.
+EPHEMERAL = 32768
 ROUND_TRIPS = (0.02, 0.02, 0.06, 0.06, 0.12, 0.3)
 
 
@@ -68,6 +70,7 @@ def waiting(udp: socket.socket) -> Iterator[tuple[bytes, Address, str]]:
 @dataclass
 class Mapping:
     phone: plan.Phone
+    network: Address  # the first socket on the same network
     inner: Address
     outer: Address
     round_trip: float
@@ -82,9 +85,10 @@ class Router:
         self.forger = Forger(replays_per_second)
         self.by_inner: dict[Address, Mapping] = {}
         self.by_outer: dict[Address, Mapping] = {}
-        self.sockets: dict[int, list[Address]] = defaultdict(list)
+        self.networks: dict[int, list[Address]] = defaultdict(list)
         self.hosts = (f"127.64.{n // 250}.{n % 250 + 1}" for n in itertools.count())
         self.serving: list[str] = []
+        self.fails_over = True
         self.dark = False
         self.deaf = False
         self.attack = False
@@ -105,25 +109,34 @@ class Router:
     def drops(self, phone: plan.Phone) -> bool:
         return (phone.dark and self.dark) or random.random() < phone.loss
 
+    def network_of(self, phone: plan.Phone, inner: Address) -> Address:
+        networks = self.networks[phone.number]
+        same_host = [network for network in networks if network[0] == inner[0]]
+        if same_host and inner[1] >= EPHEMERAL:
+            return same_host[-1]
+        networks.append(inner)
+        return inner
+
     def mapping(self, phone: plan.Phone, inner: Address) -> Mapping:
         old = self.by_inner.get(inner)
         if old and not (phone.rebinds and time.time() > old.expires):
             return old
-        if not old:
-            self.sockets[phone.number].append(inner)
+        network = old.network if old else self.network_of(phone, inner)
         outer = (next(self.hosts), NAT_PORTS[0])
         if old and old.outer[1] == NAT_PORTS[0] and not phone.attacked:
             outer = (old.outer[0], NAT_PORTS[1])
         choices = ROUND_TRIPS[-2:] if phone.heavy else ROUND_TRIPS
+        known = self.by_inner.get(network)
         round_trip = (
-            old.round_trip if old else phone.round_trip or random.choice(choices)
+            known.round_trip if known else phone.round_trip or random.choice(choices)
         )
         expires = time.time() + random.uniform(1.5, 3)
-        new = Mapping(phone, inner, outer, round_trip, expires)
+        new = Mapping(phone, network, inner, outer, round_trip, expires)
         self.by_inner[inner] = self.by_outer[outer] = new
         note(
             "path",
             phone=phone.number,
+            network=text(network),
             inner=text(inner),
             outer=text(outer),
             round_trip=round_trip,
@@ -191,7 +204,7 @@ class Router:
     def to_phone(self, path: Mapping, data: bytes) -> None:
         forgotten = path.phone.forgotten and time.time() > path.expires
         kept = NETWORKS_KEPT.get(path.phone.moves)
-        lost = kept and path.inner not in self.sockets[path.phone.number][-kept:]
+        lost = kept and path.network not in self.networks[path.phone.number][-kept:]
         if self.by_inner[path.inner] is path and not forgotten and not lost:
             self.front.sendto(data, (on_socket(path.inner[0]), path.inner[1]))
 
@@ -209,7 +222,9 @@ async def main() -> None:
     ]
     while line := await asyncio.to_thread(sys.stdin.readline):
         order = json.loads(line)
-        router.serving = order.get("serving") or router.serving
+        router.fails_over = order.get("fails_over", router.fails_over)
+        if router.fails_over:
+            router.serving = order.get("serving") or router.serving
         router.dark = order.get("dark", router.dark)
         router.deaf = order.get("deaf", router.deaf)
         forger = router.forger

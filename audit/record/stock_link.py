@@ -68,7 +68,7 @@ class Link:
 
     def open_socket(self, network: str = plan.LIVE_NETWORK) -> socket.socket:
         udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        udp.bind((f"{network}{self.phone.number}", next(PORTS)))
+        udp.bind((f"{network}0.{self.phone.number}", next(PORTS)))
         udp.setblocking(False)
         self.loop.add_reader(udp, self.receive)
         return udp

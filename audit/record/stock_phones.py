@@ -20,6 +20,7 @@ from .stock_link import Broken, Link
 
 ALPN = {
     "impostor": "homing/courier",
+    "lapsing": "homing/courier",
     "echo": "homing/tcp",
     "photos": "homing/courier",
     "web": "h3",
@@ -40,6 +41,10 @@ def sign(key: bytes, driver: str, expiry: int) -> bytes:
 
     claim = b"v1.%s.%d" % (encode(driver.encode()), expiry)
     return claim + b"." + encode(hmac.digest(key, claim, "sha256"))
+
+
+def first_key() -> bytes:
+    return bytes.fromhex(Path("fleet/token.key").read_text().split()[0])
 
 
 def say_hello(link: Link, version: int, token: bytes) -> None:
@@ -154,8 +159,7 @@ class StockPhone:
 
     async def impostor(self, link: Link) -> None:
         """Says a hello that must be refused, with a photo right behind it."""
-        key = bytes.fromhex(Path("fleet/token.key").read_text())
-        now = int(time.time())
+        key, now = first_key(), int(time.time())
         hellos = {
             "version": (2, sign(key, self.driver, now + 600)),
             "key": (1, sign(bytes(32), self.driver, now + 600)),
@@ -168,6 +172,16 @@ class StockPhone:
             await link.read(8)
         self.note("turned_away", flaw=flaw, reason=link.reason)
         await asyncio.sleep(2)
+
+    async def lapsing(self, link: Link) -> None:
+        """Says hello with a token that is about to expire, and never renews it."""
+        since = time.time()
+        expiry = int(since) + 3
+        say_hello(link, 1, sign(first_key(), self.driver, expiry))
+        with suppress(Broken, TimeoutError):
+            await asyncio.wait_for(link.read_all(0), 8)
+        ended = link.open_until or time.time()
+        self.note("lapsed", since=since, expiry=expiry, reason=link.reason, t=ended)
 
     async def web(self, link: Link) -> None:
         assert link.http

@@ -20,9 +20,7 @@ def lose(record: Record, chosen: routing.Choice) -> None:
         return (
             t < session.up[-1].event.t - 2
             and (not search or t > search.cause.began + search.bound)
-            and not routing.overtaken(
-                packet.event, retirement, True, routing.RETIRED_ID_LASTS
-            )
+            and not routing.overtaken(packet.event, retirement)
         )
 
     owed = routing.owed_packets(record, Verdict(record))

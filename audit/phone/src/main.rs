@@ -1,9 +1,11 @@
 //! The audit's phones that use Homing's own client. Run in a record's folder, it prints what they
-//! do and see as JSON lines, and winds them down when its standard input closes. The copy that is
-//! built on the last release is given the argument `released`.
+//! do and see as JSON lines, and winds them down when its standard input closes. The phones that
+//! come in many copies run in a process of their own, which is given the argument `throng`.
 
 mod apps;
+mod driver;
 mod moves;
+mod throng;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -17,7 +19,7 @@ use tokio::{io::AsyncReadExt, sync::Notify, task::JoinSet, time::sleep};
 static STOPPING: AtomicBool = AtomicBool::new(false);
 
 /// One entry of `phones.json`; `record/plan.py` describes the fields.
-#[derive(serde::Deserialize)]
+#[derive(Clone, serde::Deserialize)]
 struct Plan {
     number: u8,
     own: bool,
@@ -29,6 +31,9 @@ struct Plan {
     released: bool,
     lifetime: f64,
     interval: f64,
+    driver: String,
+    copies: usize,
+    cue: String,
 }
 
 struct Phone {
@@ -38,6 +43,20 @@ struct Phone {
 }
 
 impl Phone {
+    fn new(plan: Plan, fleet: &str) -> Result<Self> {
+        let alpn: &[u8] = match plan.app.as_str() {
+            "echo" | "hoard" => b"homing/tcp",
+            _ => b"homing/courier",
+        };
+        let roots = [CertificateDer::from_pem_file("fleet/ca.pem")?];
+        let config = homing::tls::client_config(fleet.parse()?, "localhost", roots, alpn)?;
+        Ok(Self {
+            plan,
+            client: Client::without_path(config)?,
+            moved: Notify::new(),
+        })
+    }
+
     /// A photo or a message of under `usual` bytes, unless the plan asks for larger ones.
     fn payload(&self, usual: usize) -> Vec<u8> {
         apps::random_bytes(fastrand::usize(1..usual.max(self.plan.bulk)))
@@ -75,20 +94,14 @@ async fn note_lateness() {
 }
 
 async fn run(plan: Plan) -> Result<()> {
-    let alpn: &[u8] = match plan.app.as_str() {
-        "photos" => b"homing/courier",
-        _ => b"homing/tcp",
-    };
-    let roots = [CertificateDer::from_pem_file("fleet/ca.pem")?];
-    let config = homing::tls::client_config("127.0.0.2:443".parse()?, "localhost", roots, alpn)?;
-    let phone = Phone {
-        plan,
-        client: Client::without_path(config)?,
-        moved: Notify::new(),
-    };
+    if plan.copies > 0 {
+        return throng::run(plan).await;
+    }
+    let phone = Phone::new(plan, "127.0.0.2:443")?;
     let app = async {
         match phone.plan.app.as_str() {
             "photos" => apps::photos(&phone).await,
+            "driver" => driver::work(&phone).await,
             "hoard" => apps::hoard(&phone).await,
             _ => apps::echo(&phone).await,
         }
@@ -105,10 +118,14 @@ async fn run(plan: Plan) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let plans: Vec<Plan> = serde_json::from_slice(&std::fs::read("phones.json")?)?;
-    let released = std::env::args().any(|argument| argument == "released");
-    let ours = |plan: &Plan| plan.own && plan.released == released;
+    let throng = std::env::args().any(|argument| argument == "throng");
+    let ours = |plan: &Plan| {
+        plan.own && !plan.released && plan.app != "library" && (plan.copies > 0) == throng
+    };
     let mut phones: JoinSet<_> = plans.into_iter().filter(ours).map(run).collect();
-    tokio::spawn(note_lateness());
+    if !throng {
+        tokio::spawn(note_lateness());
+    }
     tokio::spawn(async {
         let _ = tokio::io::stdin().read_u8().await;
         STOPPING.store(true, Ordering::Relaxed);

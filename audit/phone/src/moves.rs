@@ -20,10 +20,12 @@ struct Sockets {
 }
 
 impl Sockets {
-    /// Ports are never reused, so that an address names one path in the record.
+    /// Ports are never reused, so that an address names one path in the record. Each network has a
+    /// host of its own, by which the router knows the further ports that the client opens there.
     fn open(&mut self, network: u8) -> Result<(UdpSocket, String)> {
         self.last_port += 1;
-        let socket = UdpSocket::bind((Ipv4Addr::new(127, network, 0, self.phone), self.last_port))?;
+        let host = Ipv4Addr::new(127, network, self.last_port as u8, self.phone);
+        let socket = UdpSocket::bind((host, self.last_port))?;
         let address = socket.local_addr()?.to_string();
         Ok((socket, address))
     }

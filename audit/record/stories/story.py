@@ -6,10 +6,11 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from ..fleet import Fleet
+from ..login import Login
 from ..notes import note
 from ..plan import Phone
 
-# The 8 s that a backend is promised, and over the 10 s that would get a backend declared dead.
+# The 8 s that a backend is promised, and the 12 s that would get a backend declared dead.
 SLOW = 8
 LONG = 12
 OLD_CONFIG = "old-fleet/homing.toml"
@@ -22,6 +23,11 @@ class Stage:
     full: bool
     tell_router: Orders
     newest_binary: str
+    login: Login
+
+
+async def nothing(fleet: Fleet) -> None:
+    pass
 
 
 @dataclass
@@ -34,6 +40,17 @@ class Story:
     overrides: list[str] = field(default_factory=list)
     threads: int = 2  # on the first node of each role; the others have one
     starts_released: bool = False
+    traced: bool = True  # strace notes and delays the backends' syncs
+    prepare: Callable[[Fleet], Awaitable[None]] = nothing  # before any node starts
+    conclude: Callable[[Fleet], Awaitable[None]] = nothing  # after all are killed
+
+
+def rivals(drivers: int) -> list[Phone]:
+    """Three phones for each driver, which send different photos for the same deliveries."""
+    return [
+        Phone(True, "driver", driver=f"rival-{n}", interval=2, round_trip=0.02)
+        for n in list(range(drivers)) * 3
+    ]
 
 
 @contextmanager

@@ -1,0 +1,95 @@
+"""The company's dispatch system. It pushes updates to drivers, and notes all that it hears."""
+
+import asyncio
+import itertools
+import json
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import nats
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+
+from . import plan
+from .notes import note, note_lateness, until_input_closes
+
+PATIENCE = 10
+# Updates to one driver go this many at once, so that they can change places.
+BURST = 2
+
+
+async def ask(client: Client, subject: str, body: str, **headers: str) -> str:
+    with suppress(nats.errors.Error):
+        answer = await client.request(subject, body.encode(), PATIENCE, headers=headers)
+        return str(json.loads(answer.data)["result"])
+    return "unknown"
+
+
+async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
+    """Retries under one sequence, as the manual says to."""
+    subject = f"homing.update.{plan.escape(phone.driver)}"
+    text, headers = f"{phone.number}/{sequence}", {"Homing-Sequence": str(sequence)}
+    while True:
+        since = time.time()
+        note("pushing", phone=phone.number, text=text)
+        result = await ask(client, subject, text, **headers)
+        note("pushed", phone=phone.number, text=text, since=since, result=result)
+        if result not in ("unknown", "backed-up"):
+            return
+        await asyncio.sleep(0.5)
+
+
+async def update(client: Client, phone: plan.Phone) -> None:
+    sequences = itertools.count(time.time_ns() // 1000)
+    while True:
+        await asyncio.sleep(0.3)
+        await asyncio.gather(
+            *(push(client, phone, next(sequences)) for _ in range(BURST))
+        )
+
+
+async def revoke(client: Client, phone: plan.Phone) -> None:
+    """Keeps a driver out for as long as the file `revoked` exists."""
+    subject = f"homing.revoke.{plan.escape(phone.driver)}"
+    for kind, body, exists in (("revoked", "", True), ("reinstated", "0", False)):
+        while Path("revoked").exists() != exists:
+            await asyncio.sleep(0.1)
+        since = time.time()
+        while await ask(client, subject, body) != "revoked":
+            await asyncio.sleep(0.5)
+        note(kind, phone=phone.number, since=since)
+
+
+async def heard(message: Msg) -> None:
+    _, topic, name = message.subject.split(".", 2)
+    note("heard", topic=topic, name=name, text=message.data.decode(errors="replace"))
+
+
+async def ignore(error: Exception) -> None:
+    """The story kills NATS servers, and the client reconnects by itself."""
+
+
+async def main() -> None:
+    client = await nats.connect(
+        plan.NATS,
+        dont_randomize=True,
+        max_reconnect_attempts=-1,
+        reconnect_time_wait=0.2,
+        error_cb=ignore,
+    )
+    for topic in ("ping", "photo", "arrived", "departed"):
+        await client.subscribe(f"homing.{topic}.>", cb=heard)
+    phones = plan.load().values()
+    jobs = [update(client, phone) for phone in phones if phone.dispatched]
+    jobs += [revoke(client, phone) for phone in phones if phone.revoked]
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(job) for job in (*jobs, note_lateness("dispatch"))]
+        await until_input_closes()
+        for task in tasks:
+            task.cancel()
+    await client.close()
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -1,0 +1,113 @@
+"""P10, dispatch, tokens and the phone library, with a replicated store and a NATS cluster."""
+
+import asyncio
+import shutil
+import time
+from pathlib import Path
+
+from ..depot import Nats, Store
+from ..fleet import Fleet
+from ..notes import note
+from ..plan import Phone
+from ..recorder import Recorder
+from .story import SLOW, Stage, Story, rivals
+
+# These must stay text in a subject, an object's key and a token.
+NAMES = ["ann", "a.b", "*", ">", "é /..%41", "bob", "cy", "di"]
+CALM = 8
+
+
+def cast(full: bool) -> list[Phone]:
+    moves = ["", "lose", "migrate", "standby"] * 2
+    return [
+        *(
+            Phone(True, "driver", move, driver=name, dispatched=True, interval=0.5)
+            for name, move in zip(NAMES, moves, strict=True)
+        ),
+        *rivals(3),
+        Phone(True, "driver", driver="dismissed", revoked=True, interval=0.5),
+        Phone(True, "library", driver="library", dispatched=True),
+        Phone(False, "photos", rebinds=True),
+        Phone(False, "lapsing"),
+        *[Phone(True, moves="lose", interval=0.3)] * 2,
+        Phone(True, moves="migrate", attacked=True, interval=0.3),
+    ]
+
+
+class Depot:
+    app: Recorder
+
+    async def prepare(self, fleet: Fleet) -> None:
+        self.store, self.nats = Store(), Nats()
+        self.nats.join(fleet)
+        await self.store.start(fleet)
+
+    async def restart_app(self) -> None:
+        since = time.time()
+        self.app.process.kill()
+        await asyncio.to_thread(self.app.process.wait)
+        self.app = Recorder("library_phone")
+        note("app_killed", since=since)
+
+    async def backends_fail(self, fleet: Fleet) -> None:
+        paused, cut, killed, _ = await fleet.by_sessions()
+        await asyncio.gather(paused.pause(SLOW), cut.cut(4), killed.kill(1, "empty"))
+        await asyncio.sleep(1)
+        await (await fleet.busiest_backend()).vanish(4, "old")
+        await (await fleet.busiest_backend()).drain()
+
+    async def nodes_are_lost(self, fleet: Fleet) -> None:
+        busiest = await fleet.busiest_backend()
+        await asyncio.gather(
+            self.store.lose_disk(1), self.nats.kill(4, 1), busiest.kill(2, "empty")
+        )
+
+    async def services_stall(self, fleet: Fleet) -> None:
+        """The app is killed with photos in its queue."""
+        stalls = asyncio.gather(self.store.pause(SLOW), self.nats.pause(SLOW, 2))
+        await asyncio.sleep(3)
+        await self.restart_app()
+        await stalls
+
+    async def nats_is_lost(self, fleet: Fleet) -> None:
+        await self.nats.kill(3, 0, 1, 2)
+
+    async def play(self, stage: Stage) -> None:
+        fleet = stage.fleet
+        dispatcher, self.app = Recorder("dispatcher"), Recorder("library_phone")
+        stage.tell_router(attack=True)
+        shutil.copytree("state", "old-state")
+        await asyncio.sleep(CALM)
+        Path("revoked").touch()
+        await stage.login.replace_key(fleet.reload)
+        await self.restart_app()
+        episodes = [
+            self.backends_fail,
+            self.services_stall,
+            self.nodes_are_lost,
+            self.nats_is_lost,
+        ]
+        for episode in episodes * (3 if stage.full else 1):
+            await asyncio.sleep(3)
+            await episode(fleet)
+            await asyncio.sleep(4)
+        await asyncio.sleep(CALM)
+        Path("revoked").unlink()
+        await asyncio.sleep(CALM)
+        note("winding_down")
+        await asyncio.gather(dispatcher.stop(), self.app.stop())
+
+    async def read_back(self, fleet: Fleet) -> None:
+        await self.store.read_back(fleet.binary)
+
+
+DEPOT = Depot()
+STORY = Story(
+    cast,
+    DEPOT.play,
+    balancers=2,
+    backends=4,
+    traced=False,
+    prepare=DEPOT.prepare,
+    conclude=DEPOT.read_back,
+)
