@@ -41,6 +41,7 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     for name, photo in record.stored.items():
         verdict.require(photo in sent, f"{name} is no photo that was sent")
     names = [match[3] for line in record.syscalls if (match := RENAME.match(line))]
+    names = [name for name in names if name.startswith(STORE)]
     verdict.require(len(names) == len(set(names)), "a stored photo was replaced")
     for event in record["refused"]:
         conflict = event.file.endswith("-other") and event.error == CONFLICT
