@@ -190,7 +190,8 @@ SUITES: dict[str, list[Check]] = {
         detours.round_a_backend,
     ],
     "overload": [
-        *TRANSPORT,
+        # No node dies in this story, so no reset is sent.
+        *(check for check in TRANSPORT if check is not endings.no_live_token),
         store.only_whole_photos,
         overload.work_stays_near_its_peak,
         overload.photos_wait_first,

@@ -74,7 +74,6 @@ STORY = Story(
     play,
     balancers=2,
     backends=1,
-    replays=(20, 20),
     overrides=[f"backend.memory_mib={MEMORY_MIB}"],
     threads=1,
     traced=False,
