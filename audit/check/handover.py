@@ -67,10 +67,13 @@ def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
         events = record.streams[session.stream]
         served = arrivals(events["wrote"], events["served"])
         moves = move_times(record, session.phone)
+        used = {packet.event.outer for packet in session.up if packet.has("STREAM")}
         for t, path in moves:
             end = t + 2 * (path.round_trip + SLACK)
             overtaken = any(t < other < end for other, _ in moves)
-            if not overtaken and not overlaps(unclear, t, end):
+            # The rebinding of a socket that only another session uses is no move for this one.
+            elsewhere = path.rebound and path.outer not in used
+            if not (overtaken or elsewhere or overlaps(unclear, t, end)):
                 # A rebinding shows only in a packet, so its message was written just before.
                 since = t - 0.005 * path.rebound
                 index = bisect_left(events["wrote"], since, key=lambda event: event.t)

@@ -1,11 +1,12 @@
 """Key rotation, the replacement of the secret, and what nodes remember of them."""
 
 import json
+from itertools import pairwise
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
 from .record import NEVER, Record, overlaps
-from .sessions import each
+from .sessions import Session, each
 from .verdict import Verdict
 
 NEWS_SPREADS = 2.0
@@ -13,6 +14,19 @@ NEWS_SPREADS = 2.0
 
 def rotations(record: Record) -> list[float]:
     return [event.t for event in record.commands("keys rotate") if event.code == 0]
+
+
+def replies_held(record: Record, session: Session) -> list[tuple[float, float]]:
+    """From the failure of a quiet session's balancer to its next packet. No other balancer of the
+    audit has that public address, so an ID that is minted meanwhile is not seen until later."""
+    arrived = [packet.event for packet in session.up if packet.event.kind == "up"]
+    return [
+        (fault.since, min(after.t, fault.t) + 1)
+        for before, after in pairwise(arrived)
+        for fault in record["fault"]
+        if record.public.get(fault.node) == before.balancer
+        and before.t < fault.since < after.t
+    ]
 
 
 def rotation(record: Record, verdict: Verdict) -> None:
@@ -25,7 +39,7 @@ def rotation(record: Record, verdict: Verdict) -> None:
             event.code in (0, 1) and event.output, f"keys rotate: {event.output}"
         )
     for session in record.sessions:
-        outages = record.outages(session)
+        outages = record.outages(session) + replies_held(record, session)
         for _, frame in each(session.down, "NEW_CONNECTION_ID"):
             wire = frame.data[:-16]
             t, epoch = record.issued[wire], record.meanings[wire].epoch
