@@ -40,3 +40,16 @@ The model is 16 packet threads and a victim that moves every 500 ms (`tests/flee
 | 1,000 | 500 a second | 15,656 | the same |
 
 The allowances are for each thread, so what passes grows with the number of threads in the fleet.
+
+## A plainer guard
+
+We later built one of 56 lines: for a busy ID, drop old copies and pass 16 of each young packet. In the same model it lost no true packet, and passed this many a second:
+
+| Flood | Plain | Kept |
+|---|---|---|
+| 500,000 replays at a quiet phone | 5,118 | 1,392 |
+| 500,000 replays at a phone that uploads | 234,823 | 13,946 |
+| 150,000 made-up packets from forged addresses | 150,000 | 9,676 |
+
+An upload is always making young packets, and each of 16 threads passes its copies. Half of the flood is more than a worker takes, so the guard stays.
+XDP's detector only chooses the packets that the guard sees. Without it the kernel would forward all 500,000.

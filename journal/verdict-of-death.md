@@ -1,5 +1,7 @@
 # The verdict of death
 
+This is how 0.1 reached its verdict. [A slow, plain verdict](a-slow-plain-verdict.md) says what has gone since, and why.
+
 ## The problem
 
 A reset token ends a session, so a wrong verdict ends up to 5,000 living sessions for each worker. A late one leaves phones

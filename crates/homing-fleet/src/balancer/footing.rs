@@ -5,6 +5,7 @@ use std::time::Duration;
 use homing_quic::Time;
 
 use super::Balancer;
+use crate::timing::UNHEARD;
 use crate::{Report, Role, State};
 
 /// A balancer's vote. A backend has the same, shared among its workers.
@@ -23,7 +24,7 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// When it last heard no worker that could take a session.
+    /// When, with its footing, it last heard no worker that could take a session.
     pub last_without_workers: Time,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
@@ -45,8 +46,14 @@ impl Balancer {
         }
         footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
         footing.was_ever_whole |= whole;
+        // One that has just regained its footing has yet to hear from them all.
+        let settled = footing
+            .fit_since
+            .is_some_and(|since| now - since >= UNHEARD);
         let members = self.members.by_address.values();
-        if !(members.filter_map(|it| it.fresh_report(now))).any(|it| it.state.is_serving()) {
+        if settled
+            && !(members.filter_map(|it| it.fresh_report(now))).any(|it| it.state.is_serving())
+        {
             footing.last_without_workers = now;
         }
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));

@@ -22,6 +22,8 @@ impl Balancer {
     pub(super) fn inquire(&mut self, now: Time) {
         let (mut workers, mut suspects, mut any_closed) = (Vec::new(), Vec::new(), false);
         for (&worker, member) in &mut self.members.by_address {
+            // A deaf worker may only be overloaded, so it gets many chances to hear.
+            let deaf = member.is_deaf(now);
             let Some(doubt) = member.doubt.as_mut().filter(|it| now >= it.next_inquiry) else {
                 continue;
             };
@@ -31,7 +33,7 @@ impl Balancer {
                     .asking_since
                     .max(doubt.port_closed.unwrap_or_default())
                 < UNHEARD;
-            doubt.next_inquiry = now + if urgent { TICK } else { BEAT };
+            doubt.next_inquiry = now + if urgent || deaf { TICK } else { BEAT };
             any_closed |= doubt.port_closed.is_some();
             workers.push(worker);
             suspects.extend(doubt.silent_since.keys().map(|&incarnation| Suspect {

@@ -123,7 +123,7 @@ impl Peers {
 
     /// Whether each is heard, or is known not to be running.
     pub fn are_all_accounted_for(&self, now: Time) -> bool {
-        (self.peers.values()).all(|peer| peer.is_heard(now) || peer.has_stopped(now))
+        (self.peers.values()).all(|peer| peer.contact.is_heard(now) || peer.has_stopped(now))
     }
 
     /// Whether no other is part of the fleet. A seed that has never answered, and is not running

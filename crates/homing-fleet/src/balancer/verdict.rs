@@ -181,9 +181,7 @@ impl Member {
                     let quick = lasted(QUICK_VERDICT, footing.whole_since)
                         || footing.last_without_workers > since
                             && lasted(QUICK_VERDICT, footing.fit_since);
-                    // A deaf worker may only be overloaded, so it gets the longer wait.
-                    let silent =
-                        quick && !self.is_deaf(now) || lasted(SLOW_VERDICT, footing.fit_since);
+                    let silent = quick || lasted(SLOW_VERDICT, footing.fit_since);
                     let cause = if closed {
                         Cause::PortClosed
                     } else {

@@ -28,7 +28,13 @@ fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
         rig.lose = Box::new(mute);
         rig.run(secs(2));
         rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
-        rig.run(secs(20));
+        rig.run(secs(2));
+        // Hearing no worker while it is cut off itself does not make it hasty.
+        let cut = move |sent: &Datagram| phase == 0 && touches(sent, balancer(0));
+        rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent) || cut(sent));
+        rig.run(secs(2));
+        rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
+        rig.run(secs(16));
         rig.lose = Box::new(mute);
         rig.assert_flowing();
         assert!(rig.deaths().is_empty());
@@ -64,7 +70,7 @@ fn a_worker_that_can_send_and_not_receive_is_declared_dead() {
     for balancers in 1..=3 {
         let mut rig = Rig::busy(balancers, 4, 20);
         rig.lose = Box::new(|sent| sent.to == worker(0));
-        rig.until(secs(23), "a verdict", |rig| {
+        rig.until(secs(13), "a verdict", |rig| {
             rig.deaths().contains(&worker(0))
         });
     }
@@ -193,7 +199,7 @@ fn the_last_balancer_stays_ready_whatever_is_replayed_or_made_up() {
 
 #[test]
 fn queues_of_a_second_and_lost_heartbeats_kill_nobody() {
-    for (balancers, percent_lost) in [(1, 0), (1, 50), (2, 30), (3, 60)] {
+    for (balancers, percent_lost) in [(1, 0), (1, 50), (1, 70), (2, 30), (3, 60)] {
         let mut rig = Rig::busy(balancers, 3, 12);
         let rng = std::cell::RefCell::new(fastrand::Rng::with_seed(percent_lost));
         rig.lose = Box::new(move |_| rng.borrow_mut().u64(..100) < percent_lost);

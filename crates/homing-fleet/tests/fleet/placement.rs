@@ -171,8 +171,8 @@ fn two_thousand_backends_and_64_balancers_agree_on_who_is_alive() {
     (0..21).for_each(|index| rig.balancers[index].life = Life::Vanished);
     (0..666).for_each(|index| rig.workers[index].life = Life::Vanished);
     rig.events.clear();
-    let took = rig.until(secs(12), "each balancer knows each death", |rig| {
-        rig.events.len() >= 43 * 666
+    let took = rig.until(secs(23), "each balancer knows each death", |rig| {
+        rig.events.len() >= 43 * (666 + 21)
     });
     println!("a third of the fleet is known dead after {took:?}");
     rig.run(secs(2));
