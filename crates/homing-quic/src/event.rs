@@ -68,7 +68,7 @@ pub enum Event {
     Draining,
     /// Client: nothing has answered for about a second, by any port or path. The session stays open.
     Silent,
-    /// Client: a silent session's server has been heard again.
+    /// Client: a silent session's server has answered again.
     Heard,
     /// The last event. `close_reason` says why.
     Closed,

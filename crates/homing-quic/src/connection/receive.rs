@@ -278,8 +278,12 @@ impl Connection {
             Frame::Padding => {}
             Frame::Ping => self.on_ping(now),
             Frame::Ack(ack) => {
-                let delivered_below = self.data.sent.loss_horizon;
+                let sent = &self.data.sent;
+                let (delivered_below, largest_acked) = (sent.loss_horizon, sent.largest_acked);
                 self.on_ack(now, space, &ack)?;
+                if self.data.sent.largest_acked > largest_acked {
+                    self.with_client_paths(now, ClientPaths::on_answer);
+                }
                 if self.data.sent.loss_horizon > delivered_below {
                     let local = envelope.route.local;
                     self.with_client_paths(now, |paths, context| paths.on_progress(local, context));

@@ -31,9 +31,9 @@ impl Connection {
         self.ping_owed |= self.confirmed;
     }
 
-    pub(crate) fn last_heard(&self) -> Time {
+    pub(crate) fn last_answer(&self) -> Time {
         let paths = self.paths.as_client();
-        paths.map_or(Time::ZERO, ClientPaths::last_heard)
+        paths.map_or(Time::ZERO, ClientPaths::last_answer)
     }
 
     /// Client: challenges once from this port. Returns false if it cannot.

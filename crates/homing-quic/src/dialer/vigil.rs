@@ -38,7 +38,7 @@ impl Vigil {
     pub fn check(&mut self, now: Time, silent: &mut Connection, witness: Option<&mut Connection>) {
         self.due = now + CHECK_EVERY;
         let paired_at = self.paired_at.take();
-        let heard = witness.as_ref().map(|witness| witness.last_heard());
+        let heard = witness.as_ref().map(|witness| witness.last_answer());
         let is_strike = paired_at.is_some_and(|asked| heard > Some(asked));
         // A lost ping proves nothing either way. A witness that is silent too may mean lost coverage,
         // during which the backend may have woken and paused again.

@@ -15,6 +15,7 @@ mod overload;
 mod random;
 mod recovery;
 mod runs;
+mod silence;
 mod stock_client;
 mod streams;
 mod vectors;

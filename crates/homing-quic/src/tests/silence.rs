@@ -213,5 +213,22 @@ fn a_quiet_phone_leaves_a_port_once_the_server_has_had_to_probe_it() {
     let far = fleet.backends[0].session_mut(id).unwrap();
     let stream = far.open(Dir::Uni).unwrap();
     far.write(stream, &[0; 1000]).unwrap();
-    assert!(fleet.await_event(1000, Event::Acceptable(Dir::Uni)).is_some());
+    assert!(
+        fleet
+            .await_event(1000, Event::Acceptable(Dir::Uni))
+            .is_some()
+    );
+}
+
+#[test]
+fn a_backend_that_sends_but_cannot_receive_is_as_silent_as_any() {
+    let mut fleet = Fleet::connect();
+    fleet.deaf[0] = true;
+    let id = fleet.backends[0].sessions().next().unwrap().0;
+    let far = fleet.backends[0].session_mut(id).unwrap();
+    let stream = far.open(Dir::Uni).unwrap();
+    far.write(stream, b"update").unwrap();
+    fleet.write(200);
+    assert!(fleet.await_event(14_000, Event::Closed).is_some());
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
 }

@@ -59,6 +59,7 @@ pub(crate) struct ClientPaths {
     copies_left: u8,
     waiting_for_id: bool,
     last_heard: Time,
+    last_answer: Time,
     /// Where the numbers of its ports begin, so that two sessions seldom try the same ones.
     first_port: u32,
     /// The numbers and frames of the latest packets that took copies of small messages by other legs.
@@ -100,6 +101,7 @@ impl ClientPaths {
             copies_left: 0,
             waiting_for_id: false,
             last_heard: now,
+            last_answer: now,
             first_port: first_port.into(),
             copies: Vec::new(),
             id_waits: 0,
@@ -156,20 +158,26 @@ impl ClientPaths {
         self.shown == local || self.legs().any(is_it)
     }
 
-    pub fn last_heard(&self) -> Time {
-        self.last_heard
+    pub fn last_answer(&self) -> Time {
+        self.last_answer
     }
 
     /// The server is alive, though the packet that shows it may not have been read to its end.
     pub fn on_heard(&mut self, context: &mut Context<'_>) {
         self.last_heard = context.now;
+    }
+
+    /// The server has acknowledged a newer packet or answered a challenge. Nothing else ends a
+    /// silence, since a server that cannot receive may go on sending.
+    pub fn on_answer(&mut self, context: &mut Context<'_>) {
+        self.last_answer = context.now;
         self.superseded = false;
         if std::mem::take(&mut self.silent) {
             context.events.push(Event::Heard);
         }
     }
 
-    /// Stops searching and resending until the server is heard.
+    /// Stops searching and resending until the server answers.
     pub fn supersede(&mut self) {
         self.superseded = self.silent;
     }
@@ -229,6 +237,9 @@ impl ClientPaths {
 
     pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
         self.on_heard(context);
+        if !arrival.responses.is_empty() {
+            self.on_answer(context);
+        }
         if context.crowded {
             self.yield_to_crowd(context);
         }

@@ -258,7 +258,7 @@ impl ClientPaths {
     fn silence_deadline(&self) -> Time {
         let search = self.active.as_ref().and_then(|leg| leg.search);
         search.filter(|_| !self.silent).map_or(Time::NEVER, |it| {
-            it.since.max(self.last_heard) + it.silence()
+            it.since.max(self.last_answer) + it.silence()
         })
     }
 

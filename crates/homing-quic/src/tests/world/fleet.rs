@@ -22,6 +22,8 @@ pub struct Fleet {
     /// The backend that new sessions are placed on.
     pub placed_on: usize,
     pub cut_off: [bool; 2],
+    /// It sends, and receives nothing.
+    pub deaf: [bool; 2],
     pub loses: Fault,
     pub events: Vec<DialerEvent>,
     /// The datagrams that the phone has sent.
@@ -57,6 +59,7 @@ impl Fleet {
             backends: [2, 3].map(backend),
             placed_on: 0,
             cut_off: [false; 2],
+            deaf: [false; 2],
             loses: Box::new(|_, _| false),
             events: Vec::new(),
             sent: 0,
@@ -121,7 +124,7 @@ impl Fleet {
                 // The number of the phone's connection comes first, in place of a routable ID.
                 let number = u32::from(bytes.remove(0));
                 let owner = *self.owners.entry(number).or_insert(self.placed_on);
-                if !self.cut_off[owner] {
+                if !self.cut_off[owner] && !self.deaf[owner] {
                     self.backends[owner].receive(now, route, Ecn::NotEct, &mut bytes);
                 }
             } else if self.dialer.uses_path(port) {

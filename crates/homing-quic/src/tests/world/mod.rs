@@ -1,5 +1,6 @@
 //! The fixture: a phone, a network and a server on one virtual clock.
 
+pub mod fleet;
 mod network;
 mod phone;
 mod server;
