@@ -300,12 +300,14 @@ impl Congestion {
         Queue::new(&self.delay, self.window, legs)
     }
 
-    /// A transfer that ends in slow start has not tried most of its last round's growth.
+    /// A transfer that ends in slow start has not tried its last round's growth. Up to a third is
+    /// kept, so that the next one can find more room.
     fn proven_window(&self) -> u64 {
         if !self.slow_start || self.is_cold() || !self.delay.is_in_bulk() {
             return self.window;
         }
-        self.window * self.window / (self.window + self.growth_in_a_round() * 2 / 3)
+        let untried = self.growth_in_a_round().saturating_sub(self.window / 3);
+        self.window * self.window / (self.window + untried)
     }
 
     fn time(&mut self, now: Time, sample: &Sample) {
