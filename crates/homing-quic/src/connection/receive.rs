@@ -280,6 +280,7 @@ impl Connection {
             Frame::Ack(ack) => {
                 let sent = &self.data.sent;
                 let (delivered_below, largest_acked) = (sent.loss_horizon, sent.largest_acked);
+                self.recovery.on_ack_carrier(envelope.len);
                 self.on_ack(now, space, &ack)?;
                 if self.data.sent.largest_acked > largest_acked {
                     self.with_client_paths(now, ClientPaths::on_answer);

@@ -171,7 +171,7 @@ impl Connection {
     fn plan(&mut self, now: Time, route: Route, probe: &PathFrames) -> Plan {
         self.recovery
             .set_pressed(self.fleet_load(now) > Load::Normal);
-        self.recovery.on_bytes_received(self.bytes_received);
+        self.recovery.watch_peer(&self.data.received);
         let mut backlog = self.streams.backlog();
         while !(backlog.small || backlog.bulk)
             && let Some(frames) = self.recovery.take_spare(&mut self.data.sent)

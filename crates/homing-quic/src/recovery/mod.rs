@@ -46,14 +46,13 @@ pub(crate) struct PacketSpace {
     pub received: ReceivedLog,
 }
 
-/// What a session needs only once it has sent bulk data.
+/// What a session needs only once it has sent bulk data, or lost some of the peer's.
 #[derive(Debug, Default)]
 struct Bulk {
     /// The network of the active path, if bulk data has been sent there.
     network: Option<u64>,
     networks: Networks,
     spares: Spares,
-    received: u64,
 }
 
 #[derive(Debug)]
@@ -226,12 +225,17 @@ impl Recovery {
         next <= now
     }
 
-    /// Notes whether the peer is sending full packets too, from the session's total.
-    pub fn on_bytes_received(&mut self, total: u64) {
-        if let Some(bulk) = self.bulk.as_mut().filter(|bulk| bulk.received < total) {
-            let fresh = total - std::mem::replace(&mut bulk.received, total);
-            self.congestion.is_answered_in_full = fresh >= MIN_DATAGRAM as u64;
+    /// Notes whether the peer's packets are being lost.
+    pub fn watch_peer(&mut self, log: &ReceivedLog) {
+        let is_lossy = log.is_lossy() && !self.congestion.is_pressed;
+        if is_lossy || self.bulk.is_some() {
+            self.bulk.get_or_insert_default().spares.is_peer_lossy = is_lossy;
         }
+    }
+
+    /// Comes before `on_ack`, with the length of the datagram that holds the frame.
+    pub fn on_ack_carrier(&mut self, len: usize) {
+        self.congestion.is_answered_in_full = len >= MIN_DATAGRAM;
     }
 
     /// Call before `on_sent` for a 1-RTT packet, and treat the frames that it gives as lost. Only

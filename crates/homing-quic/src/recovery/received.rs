@@ -126,6 +126,11 @@ impl ReceivedLog {
         self.ack_due = self.ack_due.min(now.after(delay));
     }
 
+    /// Several packets have gone missing in about the last second.
+    pub fn is_lossy(&self) -> bool {
+        self.ranges.len() > 4
+    }
+
     pub fn ack_due(&self) -> Time {
         self.ack_due
     }

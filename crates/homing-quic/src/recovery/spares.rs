@@ -1,8 +1,8 @@
 //! Spare copies of the packets that a transfer's end waits for.
 //!
-//! A loss in the middle of a photo is repaired while the rest is sent. The loss of a repair, or of
-//! the last packet, costs one more round trip. So on a lossy path those go twice, once there is
-//! nothing else to send. The copies obey the window and the pacer.
+//! A loss in the middle of a photo is repaired while the rest is sent. The loss of a repair, of the
+//! last packet or of the receipt costs a round trip or more. So on a lossy path those go twice, once
+//! there is nothing else to send. The copies obey the window and the pacer.
 
 use super::{SentFrame, SentFrames, SentLog, SentPacket};
 
@@ -20,6 +20,8 @@ pub(super) struct Spares {
     copying: bool,
     /// Packets sent that have not yet paid for a copy.
     earned: u8,
+    /// The other direction loses packets, which is all that the sender of a receipt can know.
+    pub is_peer_lossy: bool,
 }
 
 impl Spares {
@@ -33,7 +35,12 @@ impl Spares {
             return;
         }
         let is_end = |frame: &SentFrame| matches!(frame, SentFrame::Stream { fin: true, .. });
-        if is_lossy && (self.to_repair > 0 || packet.frames.iter().any(is_end)) {
+        let is_end = packet.frames.iter().any(is_end);
+        if is_end && self.is_peer_lossy {
+            // The upload has paid for the copy of its receipt.
+            self.earned = self.earned.max(PACKETS_FOR_A_COPY);
+        }
+        if (is_lossy && self.to_repair > 0) || (is_end && (is_lossy || self.is_peer_lossy)) {
             if self.due.len() == MAX_DUE {
                 self.due.remove(0);
             }

@@ -16,9 +16,16 @@ fn connect(seed: u64, rtt_ms: u64, kbit: u64, loss: f64) -> World {
     world
 }
 
-/// The milliseconds until the server has read a photo of `len` bytes. A pause follows.
+/// Like `send`, and a pause follows.
 fn upload(world: &mut World, len: usize) -> u64 {
-    let id: StreamId = world.phone.session.open(Dir::Bidi).unwrap();
+    let (_, took) = send(world, len);
+    world.run(5000);
+    took
+}
+
+/// A photo's stream, and the milliseconds until the server has read its `len` bytes.
+fn send(world: &mut World, len: usize) -> (StreamId, u64) {
+    let id = world.phone.session.open(Dir::Bidi).unwrap();
     world.phone.session.mark_upload(id);
     let (photo, mut written, mut read) = (content(0, len), 0, 0);
     let took = world.run_until(60_000, |world| {
@@ -44,8 +51,7 @@ fn upload(world: &mut World, len: usize) -> u64 {
         }
         read == len
     });
-    world.run(5000);
-    took.expect("the photo did not arrive")
+    (id, took.expect("the photo did not arrive"))
 }
 
 fn move_to(world: &mut World, network: u32, rtt_ms: u64, kbit: u64) {
@@ -140,4 +146,18 @@ fn a_path_that_loses_nothing_gets_no_spare_copies() {
     upload(&mut world, PHOTO);
     let packets = world.phone.session.stats().packets_sent - before;
     assert!(packets <= PHOTO as u64 / 1350 + 3, "{packets}");
+}
+
+#[test]
+fn the_receipt_of_an_upload_that_met_losses_goes_twice() {
+    for (loss, copies) in [(0.0, 1), (0.07, 2)] {
+        let mut world = connect(1, 350, 5000, loss);
+        let id = send(&mut world, PHOTO).0;
+        world.server.sent.clear();
+        world.server.session().write(id, b"receipt").unwrap();
+        world.server.session().finish(id).unwrap();
+        world.run(50);
+        let sent = world.server.sent_to(world.address(0), is_stream);
+        assert_eq!(sent.len(), copies);
+    }
 }
