@@ -24,7 +24,7 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// When, with its footing, it last heard no worker that could take a session.
+    /// When, since it was settled, it last heard no worker that could take a session.
     pub last_without_workers: Time,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
@@ -32,6 +32,13 @@ pub(super) struct Footing {
     pub reached: Option<Time>,
     /// When it last ran again after a pause.
     pub woke: Time,
+}
+
+impl Footing {
+    /// It has been fit for long enough to have heard every node that runs.
+    pub fn is_settled(&self, now: Time) -> bool {
+        self.fit_since.is_some_and(|since| now - since >= UNHEARD)
+    }
 }
 
 impl Balancer {
@@ -46,17 +53,14 @@ impl Balancer {
         }
         footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
         footing.was_ever_whole |= whole;
-        // One that has just regained its footing has yet to hear from them all.
-        let settled = footing
-            .fit_since
-            .is_some_and(|since| now - since >= UNHEARD);
+        footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         let members = self.members.by_address.values();
-        if settled
-            && !(members.filter_map(|it| it.fresh_report(now))).any(|it| it.state.is_serving())
-        {
+        let mut reports = members.filter_map(|it| it.fresh_report(now));
+        if !footing.is_settled(now) {
+            footing.last_without_workers = Time::ZERO;
+        } else if !reports.any(|it| it.state.is_serving()) {
             footing.last_without_workers = now;
         }
-        footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
         footing.reached = if self.peers.is_only_balancer(now) {
             Some(now)

@@ -188,10 +188,14 @@ impl Members {
             .collect()
     }
 
-    pub fn census(&self, now: Time, secrets: &Secrets) -> Census {
+    /// The oldest epoch is that of the workers heard `since` then.
+    pub fn census(&self, since: Time, secrets: &Secrets) -> Census {
         let mut census = Census::default();
         for member in self.by_address.values() {
-            let oldest = member.fresh_report(now).and_then(|it| it.oldest_epoch);
+            let oldest = member
+                .report
+                .filter(|_| member.heard >= Some(since))
+                .and_then(|it| it.oldest_epoch);
             census.oldest_epoch = census.oldest_epoch.into_iter().chain(oldest).min();
             if let Some(report) = member.report.filter(|_| member.is_heard()) {
                 census.heard += 1;

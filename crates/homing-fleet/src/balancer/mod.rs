@@ -28,7 +28,7 @@ pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::view::View;
 use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
 use crate::node::Node;
-use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING};
+use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING, before};
 use crate::{AddressError, Event, Report, Role, Secrets, State};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -195,7 +195,8 @@ impl Balancer {
             self.last_tick = now;
             self.judge(now);
             self.watch_peers(now);
-            self.census = self.members.census(now, &self.node.keys.secrets);
+            let since = before(now, self.config.phone_memory);
+            self.census = self.members.census(since, &self.node.keys.secrets);
             self.stop_looking_if_epoch_is_known();
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.hold_keys_of_the_lost(now);

@@ -3,12 +3,14 @@
 //! Each heartbeat names the oldest key that its sender has a use for. That key is kept until the
 //! same process names a later one, or for 200 s after the process was last heard.
 
+use std::net::SocketAddr;
+
 use homing_quic::Time;
 
 use super::Balancer;
 use super::footing::PAUSE;
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::timing::MISSING;
+use crate::timing::{MISSING, UNHEARD};
 use crate::{Event, Report, Role, Wait};
 
 impl Balancer {
@@ -63,60 +65,51 @@ impl Balancer {
     /// Why the key that the next epoch drops is still needed.
     pub(super) fn key_in_use(&self, now: Time) -> Option<Wait> {
         let epoch = oldest_routable(self.node.epoch.number().saturating_add(1)).checked_sub(1)?;
-        // A node that was heard at the last tick has no hold yet.
-        let workers = self
-            .members
-            .by_address
-            .iter()
-            .filter_map(|(worker, member)| {
-                Some((
-                    self.config.range.expand(*worker),
-                    member.fresh_report(self.last_tick)?,
-                ))
-            });
-        let peers = self
-            .peers
-            .iter()
-            .filter(|(_, it)| it.contact.is_heard(self.last_tick));
-        let user = workers
-            .chain(peers.filter_map(|(address, peer)| Some((address, peer.report?))))
-            .find(|(_, report)| report.oldest_epoch.is_some_and(|oldest| oldest <= epoch));
-        if let Some((node, _)) = user {
+        // A node's own epoch counts too, so that a paused balancer does not wake too far behind.
+        let user = self.last_reports().find(|(_, report, heard)| {
+            now - *heard < self.config.phone_memory
+                && report.oldest_epoch.unwrap_or(report.epoch) <= epoch
+        });
+        if let Some((node, ..)) = user {
             return Some(Wait::InUse { epoch, node });
         }
         let secs = whole_secs(self.node.epoch.held_for(now, epoch)?) + 1;
         Some(Wait::Held { epoch, secs })
     }
 
-    /// Keeps the oldest key that a lost process reported, for 200 s from when it was last `heard`.
-    /// Holds travel in heartbeats, so they outlast this balancer.
+    /// Each node's address, its last report, and when it was last heard.
+    fn last_reports(&self) -> impl Iterator<Item = (SocketAddr, Report, Time)> {
+        let workers = self.members.by_address.iter().filter_map(|(worker, it)| {
+            Some((self.config.range.expand(*worker), it.report?, it.heard?))
+        });
+        let peers = self.peers.iter();
+        workers
+            .chain(peers.filter_map(|(address, it)| Some((address, it.report?, it.contact.heard?))))
+    }
+
+    /// Has the whole fleet keep the oldest key that a lost process reported, for 200 s from when it
+    /// was last `heard`. Holds travel in heartbeats, so they outlast this balancer's memory of it.
     pub(super) fn hold_key(&mut self, report: Report, heard: Time) {
-        // A balancer's report is of use only for workers that this one may not know. Its own epoch
-        // is held in any case, so that it does not wake too far behind to route.
+        // A balancer's report matters only for workers that this one may not know.
         let adds_nothing = matches!(report.role, Role::Balancer { workers } if workers <= self.census.heard)
             && heard - self.started > MISSING;
-        let oldest = report.oldest_epoch.filter(|_| !adds_nothing);
-        let until = heard + self.config.phone_memory;
-        self.node.epoch.hold(oldest.unwrap_or(report.epoch), until);
+        if let Some(oldest) = report.oldest_epoch.filter(|_| !adds_nothing) {
+            self.node
+                .epoch
+                .hold(oldest, heard + self.config.phone_memory);
+        }
     }
 
     /// Runs every tick.
     pub(super) fn hold_keys_of_the_lost(&mut self, now: Time) {
-        let workers = self
-            .members
-            .by_address
-            .values()
-            .map(|it| (it.contact, it.report, it.heard));
-        let peers = self
-            .peers
-            .iter()
-            .map(|(_, it)| (it.contact, it.report, it.contact.heard));
-        let lost = workers
-            .chain(peers)
-            .filter(|(contact, ..)| !contact.is_heard(now));
-        let lost = lost.filter_map(|(_, report, heard)| report.zip(heard));
-        for (report, heard) in lost.collect::<Vec<_>>() {
-            self.hold_key(report, heard);
+        // To a balancer that is cut off, every node seems lost.
+        if self.footing.is_settled(now) {
+            let lost = self
+                .last_reports()
+                .filter(|(.., heard)| now - *heard >= UNHEARD);
+            for (_, report, heard) in lost.collect::<Vec<_>>() {
+                self.hold_key(report, heard);
+            }
         }
         // With no running balancer to catch up from, it cannot know of a worker that is silent just
         // now, whose phones may hold any key. Only a new fleet has none.

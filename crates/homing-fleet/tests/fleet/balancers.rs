@@ -92,7 +92,8 @@ fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
     rig.run(secs(24));
     // It must not wake too far behind to route.
     let seventh = rig.balancers[1].core.rotate(rig.now);
-    assert!(matches!(seventh, Err(Wait::Held { epoch: 0, .. })));
+    let node = balancer(0);
+    assert_eq!(seventh, Err(Wait::InUse { epoch: 0, node }));
     rig.assert_flowing();
     rig.balancers[0].life = Life::Running;
     rig.run(secs(15));

@@ -504,3 +504,13 @@ fn word_of_a_retirement_stops_no_node_that_holds_the_new_secret() {
             .all(|it| it.core.state() == State::Ready)
     );
 }
+
+#[test]
+fn a_balancer_that_is_heard_again_holds_up_no_rotation() {
+    let mut rig = Rig::busy(3, 3, 12);
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&balancer(0)));
+    rig.run(secs(10));
+    rig.heal();
+    (0..10).for_each(|_| rig.rotate(1));
+    rig.assert_flowing();
+}
