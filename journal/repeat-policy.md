@@ -90,3 +90,13 @@ A move there costs a backend 0.57 of quiche's CPU, and the goal is 0.5. Nothing 
 
 Copies that follow the loss that a session or a worker has seen were weighed on paper only. A session sends too few packets to tell 0% from 0.5%, and a new path is another
 radio. A worker could tell, but one copy is enough only under about 0.05% loss, which none of Pelican's networks has. So only a benchmark would gain, and a peer could dilute the estimate.
+
+## One rule
+
+The phone's last chance was a third copy of its first datagram, with a fresh challenge 40 ms later. The backend's was a fresh challenge, and each end had a
+back-off of its own. Both ends now take their waits from `paths/repeats.rs`: a copy after 2 ms, a last chance, then one back-off, and no copy or last chance
+while the fleet is full. The phone's last chance is its first retry, so a move behind a 2 s queue takes 15 datagrams instead of 17.
+`quick-lossy-path.toml` gives a p99.9 of 125 ms and a slowest of 152.
+
+A last chance for a challenge cannot be an identical copy: a phone drops a duplicate, so it would not mend a lost response. Which packets count as awaited is still
+decided in two places, for a move's first flight and for a draining session's successor. They have nothing in common but the schedule.

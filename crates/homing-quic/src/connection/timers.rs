@@ -12,6 +12,9 @@ use crate::{CloseReason, Space, Time};
 /// probably in a queue. The first serves as a follow-up too.
 const CROWDED_PROBE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(850), Duration::from_secs(3)];
 
+/// While the fleet is full, a longer round trip than this is taken for a queue.
+const QUEUED_RTT: Duration = Duration::from_secs(1);
+
 /// The timers of an open session.
 #[derive(Clone, Copy, Debug)]
 enum Timer {
@@ -156,7 +159,10 @@ impl Connection {
 
     pub(super) fn follow_up_at(&self) -> Time {
         let log = &self.data.sent;
-        let is_queued = self.recovery.is_backing_off() && self.is_crowded(log.last_eliciting);
+        // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
+        let is_late = self.recovery.is_backing_off()
+            || Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
+        let is_queued = is_late && self.is_crowded(log.last_eliciting);
         if self.confirmed && !is_queued {
             self.idle.follow_up_at(log)
         } else {

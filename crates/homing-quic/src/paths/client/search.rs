@@ -216,7 +216,11 @@ impl ClientPaths {
 
     /// The fleet has just said that it is full. A search that began before then had mistaken a
     /// queue for a failure, so it begins again, more patiently.
-    pub(super) fn yield_to_crowd(&mut self, context: &Context<'_>) {
+    pub(super) fn yield_to_crowd(&mut self, context: &mut Context<'_>) {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        if search.is_some_and(|search| !search.is_patient) {
+            self.on_answer(context);
+        }
         for leg in [&mut self.active, &mut self.next].into_iter().flatten() {
             if leg.search.take_if(|search| !search.is_patient).is_some() {
                 leg.await_answer(self.caution, context);
