@@ -12,6 +12,7 @@ use tempfile::NamedTempFile;
 
 use crate::StoreError;
 use crate::layout::{INCOMING, LABEL, PHOTOS};
+use crate::shelf::Identity;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
 const LANES: u8 = 64;
@@ -40,7 +41,14 @@ impl Folder {
     }
 
     /// Tells this folder from one that was put in its place.
-    pub fn inode(&self) -> io::Result<u64> {
+    pub fn identity(&self) -> io::Result<Identity> {
+        let photos = fs::metadata(self.root.join(PHOTOS))?;
+        let (device, inode) = (photos.dev(), photos.ino());
+        Ok(Identity::Folder { device, inode })
+    }
+
+    /// Unlike the device's number, this is the same on every machine that mounts the folder.
+    fn inode(&self) -> io::Result<u64> {
         Ok(fs::metadata(self.root.join(PHOTOS))?.ino())
     }
 

@@ -52,14 +52,14 @@ pub(crate) struct Shelf {
 /// What was found at the location. If it changes, another store has taken the first one's place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Identity {
-    Folder { inode: u64 },
+    Folder { device: u64, inode: u64 },
     Bucket(Races),
 }
 
 impl Identity {
-    fn expect(self, found: Option<Self>) -> io::Result<()> {
+    fn expect(self, found: Self) -> io::Result<()> {
         let replaced = || io::Error::other("another store has taken this one's place");
-        (found == Some(self)).then_some(()).ok_or_else(replaced)
+        (found == self).then_some(()).ok_or_else(replaced)
     }
 }
 
@@ -95,9 +95,7 @@ impl Shelf {
     /// Fails with `NotFound` if no store was created there.
     pub async fn identify(&self) -> io::Result<Identity> {
         let found = match self.folder.clone() {
-            Some(folder) => {
-                (blocking(move || folder.inode()).await).map(|inode| Identity::Folder { inode })
-            }
+            Some(folder) => blocking(move || folder.identity()).await,
             None => Races::of(&self.objects).await.map(Identity::Bucket),
         };
         found.map_err(|error| match error.kind() {
@@ -111,7 +109,7 @@ impl Shelf {
 
     /// Fails unless the store is still the one that was found before.
     pub async fn confirm(&self, identity: Identity) -> io::Result<()> {
-        identity.expect(Some(self.identify().await?))
+        identity.expect(self.identify().await?)
     }
 
     /// Durably writes something other than a photo.
@@ -125,12 +123,34 @@ impl Shelf {
     /// Adds `pieces` to a photo's draft, or begins one with them.
     pub async fn append(
         &self,
+        identity: Identity,
         (driver, delivery): &(String, String),
         draft: Option<Draft>,
         pieces: Vec<Bytes>,
     ) -> Result<Draft, StoreError> {
-        let (folder, key) = (self.folder.clone(), layout::key(driver, delivery));
-        blocking(move || Draft::append(draft, folder, key, pieces)).await
+        let key = layout::key(driver, delivery);
+        self.on_disk(identity, move |folder| {
+            Draft::append(draft, folder, key, pieces)
+        })
+        .await
+    }
+
+    /// A folder that has taken the store's place gets no photo, and neither its receipt nor its
+    /// conflict is believed.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        identity: Identity,
+        work: impl FnOnce(Option<Folder>) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let folder = self.folder.clone();
+        blocking(move || {
+            let confirm = || (folder.iter()).try_for_each(|it| identity.expect(it.identity()?));
+            confirm()?;
+            let outcome = work(folder.clone());
+            confirm()?;
+            outcome
+        })
+        .await
     }
 
     /// Adds the last `pieces`, and returns once the store has confirmed the photo.
@@ -143,15 +163,11 @@ impl Shelf {
     ) -> Result<(), StoreError> {
         let key = layout::key(&names.0, &names.1);
         let Identity::Bucket(races) = identity else {
-            let folder = self.folder.clone();
-            return blocking(move || {
-                if let Draft::InFolder(draft) = Draft::append(draft, folder.clone(), key, pieces)? {
-                    draft.commit()?;
-                }
-                let inode = folder.map(|folder| folder.inode()).transpose()?;
-                Ok(identity.expect(inode.map(|inode| Identity::Folder { inode }))?)
-            })
-            .await;
+            let commit = move |folder| match Draft::append(draft, folder, key, pieces)? {
+                Draft::InFolder(draft) => draft.commit(),
+                Draft::Spooled(_) => unreachable!("only a bucket's photos are spooled"),
+            };
+            return self.on_disk(identity, commit).await;
         };
         let delivery = self.deliveries.get(&key, Mutex::default);
         let _turn = delivery.lock().await;

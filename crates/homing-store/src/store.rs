@@ -76,12 +76,12 @@ impl PhotoStore {
     /// backends share it, so a fleet of several machines needs [`new`](Self::new).
     pub fn open(root: &Path) -> io::Result<Self> {
         let folder = Folder::new(root)?;
-        if folder.inode().is_err() {
+        if folder.identity().is_err() {
             folder.create()?;
         }
         folder.sweep()?;
-        let inode = folder.inode()?;
-        Ok(Self::new(Location::Folder(folder.root))?.trusting(Identity::Folder { inode }))
+        let identity = folder.identity()?;
+        Ok(Self::new(Location::Folder(folder.root))?.trusting(identity))
     }
 
     fn trusting(self, identity: Identity) -> Self {

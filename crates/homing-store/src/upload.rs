@@ -191,7 +191,7 @@ impl Job {
                         let commit = shelf.commit(identity, &job.names, draft, pieces);
                         return commit.await.map(|()| None);
                     }
-                    kept.0 = Some(shelf.append(&job.names, draft, pieces).await?);
+                    kept.0 = Some(shelf.append(identity, &job.names, draft, pieces).await?);
                     Ok(Some(kept))
                 });
                 let prompt = timeout(SLOW, &mut write).await;

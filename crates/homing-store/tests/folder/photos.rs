@@ -135,6 +135,19 @@ async fn opening_removes_leftovers_and_spares_uploads_under_way() {
     assert!(!leftovers.iter().any(|it| it.exists()));
 }
 
+#[tokio::test]
+async fn a_folder_in_the_stores_place_gets_no_photo_and_gives_no_conflict() {
+    let ((root, store), (other_root, other)) = (new_store(), new_store());
+    send(&other, "ann", "1", b"letter").await.unwrap();
+    fs::rename(root.path().join("v1"), root.path().join("away")).unwrap();
+    fs::rename(other_root.path().join("v1"), root.path().join("v1")).unwrap();
+    for (delivery, size) in [("1", 6), ("1", 1_200_000), ("2", 6)] {
+        let outcome = send(&store, "ann", delivery, &vec![0; size]).await;
+        assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
+    }
+    assert_eq!(count(root.path().join("v1/photos/ann")), 1);
+}
+
 #[test]
 fn a_full_disk_is_told_from_other_faults() {
     let error = |kind| StoreError::from(std::io::Error::from(kind));
