@@ -1,0 +1,31 @@
+# One photo for each delivery, without create-if-absent
+
+**Problem.** With a disk for each backend, 49 of 100 second photos for a delivery also got receipts. One store cures that only if it
+can refuse a second write. Garage, the one replicated store that we could run and that syncs, lets every racing create win.
+
+**Two writes are the floor.** Let A write once, list, find itself alone and give a receipt. B then writes, and dies. The store holds A
+and B, exactly as if the roles were swapped, so no reader can tell which has the receipt. Something more must be written before a receipt.
+
+Rates are from `bench/store/run.py` on three Garage nodes, as a share of one bare put, in three runs.
+
+| Option | Rate of its writes alone | After one writer dies between its writes | Verdict |
+|---|---|---|---|
+| An empty claim that names the digest, a list, then the photo | 0.89, 1.01, 1.03 | No other photo can ever be stored, and the claimed one is not there | Only its writes were timed |
+| The photo as the claim, a list, then a copy | 0.59, 0.65, 0.66 | The next writer finishes the copy | Chosen |
+| Rounds, as in Paxos | Not built | Never stuck | A paused writer could still fill the photo's key, so readers could not trust one key |
+| Claims that expire | Not built | Never stuck | A pause longer than the lease would give two photos |
+
+The empty claim is about half as fast again, and is the way to nine tenths of the bare rate. We did not take it, because a phone sends
+its photos oldest first: one delivery that can never be answered holds up all that follow. The whole backend reaches 0.55 to 0.60, so
+the two lists and the read cost about a tenth.
+
+**What is left.** Two dead writers with different photos hold a delivery up, since either may have seen itself alone. One process makes
+one claim at a time for a delivery, so that takes two deaths within one write.
+
+**What failed.**
+- The model (20,000 seeds of delays, failures, late arrivals and deaths) found no second photo. Its check of progress failed at once: a
+  live writer whose copy failed left its claim, and counted as a second death. It now keeps trying.
+- MinIO hangs up after it refuses a conditional write, and `object_store` does not repeat the next request on that connection. Five
+  of six `create` commands failed until we repeated conditional writes ourselves.
+
+A claim is voided by a second object and not deleted, because a claim whose write timed out can arrive after its deletion.

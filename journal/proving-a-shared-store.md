@@ -1,0 +1,19 @@
+# Proving that a store is the fleet's
+
+**Problem.** A backend on an empty disk lost 131 of 990 photos with receipts, and one on a disk 3 s old lost 85 of 1,014.
+
+| Option | Why not, or why |
+|---|---|
+| An ID in the store, compared in heartbeats | A copy has the same ID |
+| Every backend writes a fresh mark each second | 400 writes a second, where three Garage nodes take 80 |
+| A newcomer's random mark, witnessed in the store by a proven backend | Chosen. No copy holds the witness, and a settled fleet writes once in five minutes for each backend |
+
+A heartbeat's answer carries four notes drawn at random. So about four backends see a newcomer in each beat, whatever the fleet's size,
+and nobody has to be elected to witness. Three backends on one machine were all proven within 0.4 s of the first.
+
+A fleet that starts from nothing has no witness. Requiring two backends would shut out a fleet of one, so a backend that is alone
+passes, unless its folder's inode shows a copy or proven backends have passed it over for 15 s. Backends with a disk each all stop,
+since none can show more than another.
+
+**A wrong guess.** We checked a folder's identity only before a receipt. The audit swapped a running backend's folder, and got a final
+`Conflict` from a photo that was only in the wrong one. Every answer now needs the check, and so does every write.
