@@ -1,54 +1,90 @@
-# Congestion control for slow, deep-queued uplinks
+# Congestion control
 
 ## The problem
 
-Priorities order what the phone sends, but a ping still waits behind whatever a photo has already put in the
-uplink's queue. A loss-based controller fills that queue.
+A photo must go at the link's rate, and a ping must not wait behind it. The first controller was NewReno with a further cut at
+30 ms of queue. It was polite, but it took random loss and jitter for congestion: 2.5 MB took 113 s at 350 ms and 7% loss, where
+the floor is 5.3 s. Beside Cubic it kept about a tenth of an equal share.
 
-## Options
+Every figure here is from `bench/run uploads`, on a virtual clock, unless it names a scenario.
 
-Both were built, behind `TransportConfig::short_queues`, which commit 13beaa6 has.
+## Three controllers
 
-- **NewReno,** as RFC 9002 gives it.
-- **Short queue:** NewReno with a cut to 0.7, a further cut when a round's least round trip is 30 ms over the base, and
-  faster growth after several clear rounds.
+- **Short queue,** the first one. Plain NewReno had lost to it: echoes took 12 to 15 times as long on slow links.
+- **After BBR:** it paces at the highest recent delivery rate, cycles its gain, and holds two paths' worth in flight. It had the
+  same spare copies. The commit "Try a congestion controller after BBR" has it. It was written once and not tuned, and has
+  no phase that empties the queue, so noq's BBRv3 stands beside it.
+- **Queue-led:** it measures the rate only while a queue stands, and sets the window to drain that queue.
 
-One endless upload and a 32-byte echo every 200 ms on a higher-priority stream, 100 echoes, on the transport's virtual
-clock, with a 2 s queue. One seed.
-
-| Link | Goodput, kbit/s: NewReno | short queue | Echo p50 / p90 / max, ms: NewReno | short queue |
+| 2.5 MB | Short queue | After BBR | noq BBRv3 | Queue-led |
 |---|---|---|---|---|
-| 256 kbit/s, 100 ms | 242 | 212 | 1,609 / 2,055 / 4,376 | 133 / 162 / 360 |
-| 500 kbit/s, 60 ms | 474 | 459 | 1,486 / 1,966 / 4,205 | 98 / 137 / 173 |
-| 2 Mbit/s, 60 ms | 1,897 | 1,887 | 1,251 / 1,422 / 3,293 | 91 / 110 / 179 |
-| 5 Mbit/s, 65 ms, 0.5% loss | 1,883 | 3,272 | 65 / 80 / 105 | 71 / 85 / 176 |
-| 5 Mbit/s, 65 ms, 2% loss | 1,022 | 1,861 | 65 / 72 / 191 | 66 / 85 / 212 |
-| 20 Mbit/s, 25 ms, 0.2% loss | 10,448 | 17,053 | 26 / 64 / 311 | 32 / 51 / 111 |
-| 50 Mbit/s, 150 ms | 33,710 | 33,709 | 238 / 238 / 238 | 169 / 202 / 209 |
+| 350 ms, 7%, cold: median over floor | 21.4 | 1.41 | 2.13 | 1.15 |
+| Jitter 100, cold | 20.5 | 2.04 | 1.22 | 1.24 |
+| 500 kbit/s: echo p50 / p99, ms | 140 / 212 | 496 / 1,250 | 194 / 567 | 143 / 186 |
+| Four flows at 65 ms: least part of an equal share | 0.16 | 0.26 | not run | 0.90 |
+| Beside Cubic at 65 ms: least part | 0.11 | 0.11 (Cubic's) | not run | 0.75 |
+| 16 held-out links, used before: time over floor | 4.17 | 1.59 | 1.47 | 1.49 |
+| The same: bytes over photo | 1.11 | 1.27 | 1.10 | 1.15 |
+| The same: echo p50 / p99, ms | 90 / 329 | 127 / 459 | 126 / 515 | 90 / 331 |
 
-The same two under moves, with the whole fleet on the virtual clock (`homing sim seeds FILE`, commit bbee8c9, one seed). Each cell is
-NewReno, then short queue.
+The last three rows are geometric means. Queue-led was chosen: on links that it was not tuned on, it is as fast as BBRv3 with
+the echoes of the short queue.
 
-| Scenario | Rebinding excess p99, ms | Late handovers (P8) | Update delay p99, ms | Photo p50, s | Photos confirmed |
-|---|---|---|---|---|---|
-| `handover/slow-uplink.toml`: 500 kbit/s, 2 s queue | 2,043; 225 | 28; 0 | 839; 421 | 5.9; 6.1 | 8,185; 8,094 |
-| The same with no loss | 2,138; 241 | 62; 0 | 975; 373 | 5.9; 6.0 | 8,201; 8,137 |
-| `handover/mid-upload.toml`: 5 and 20 Mbit/s | 200; 134 | 0; 0 | 529; 529 | 1.7; 1.4 | 8,538; 8,652 |
+## What each part gains by itself
 
-Hard moves did not differ, since a new path starts with an empty queue.
+Each row turns one part off. They were measured at different points of the work, so compare only within a row.
 
-## Choice
+| Part | Case | Without | With |
+|---|---|---|---|
+| Remembering the rate | 250 kB, 350 ms, 3.5%: p50 / p99, s | 1.56 / 2.74 | 1.18 / 1.67 |
+| The jump after the first burst | 2.5 MB, 700 ms, cold: p50, s | 9.42 | 6.85 |
+| Spare copies of repairs | 250 kB, 350 ms, 7%: p50 / p99, s; bytes | 1.29 / 2.34; 1.11 | 1.22 / 1.83; 1.19 |
+| A spare copy of the receipt | The same, over 400 seeds: p99, s | 3.04 | 1.70 |
+| Undoing a cut that jitter explains | 2.5 MB, jitter 100, cold: p50, s | 6.31 | 5.42 |
+| Keeping only the window that was tried | 250 kB, jitter 60: p50, s; bytes | 0.69; 1.18 | 0.57; 1.03 |
+| Competing for others' queue | Beside Cubic at 350 ms: part of an equal share | 0.02 to 0.06 | 0.66 to 1.01 |
+| A wide first flow-control window | 250 kB, 350 ms, 3.5%: p50, s | 1.41 | 1.13 |
 
-Short queue. Echoes are 12 to 15 times faster on the slow links, for at most 12% of the goodput, and it is faster under random
-loss. It will yield to a loss-based flow in a shared queue; that was not measured. BBR was not built.
+## In a full fleet
 
-Slow start ends as soon as the queue passes 30 ms. At 60 ms it overshot to several times what the path held, and the next photo
-began with that burst: the worst mid-upload handover was 240 ms, against 171.
+The first version cut on a loss only after a drain had failed, and paid no heed to the fleet's load. In `zone-loss.toml` the
+handover excess p99.9 rose from 3.9 s to 10.3 s. Now any loss that comes with a long queue cuts the window, and a sender that is
+told that the fleet is busy risks nothing. These are the two controllers in one build, with one seed:
 
-## The first window after a move
+| Scenario | Short queue | Queue-led |
+|---|---|---|
+| `zone-loss.toml`: handover excess p99.9, ms; photo p99, s | 631; 17.6 | 269; 24.7 |
+| `carrier-returns.toml`: the same, over all phones | 3,738; 44.4 | 3,576; 44.3 |
 
-In `handover/outage.toml` about 12 kB of updates pile up during a second without coverage, and the fresh one is behind them on the
-stream. With a window of 12,000 bytes it usually missed the first flight, and one loss then cut the window and cost two more round trips.
+Photos are slower in the first, and the cause was not found.
+
+## What it costs
+
+| Scenario | Short queue | Queue-led |
+|---|---|---|
+| `handover/mid-upload.toml`: excess p99 / p99.9, ms; photo p99, s | 129 / 151; 7.6 | 133 / 151; 4.7 |
+| `handover/slow-uplink.toml`: excess p99 / p99.9, ms; ping p99, ms | 185 / 234; 346 | 208 / 266; 322 |
+
+A sender that fills a jittery link cannot see a queue that is shorter than the jitter. With 60 ms of it, an echo during a large
+upload takes 203 ms at the median, against 134 ms beside an upload that is eight times slower.
+
+Packets hardly changed. A photo of 250 kB at 65 ms takes 187 datagrams and 22 back, against 188 and 23. At 1,400 bytes it needs
+184, and an acknowledgement every 20 ms of its 420 ms needs 21. Only larger datagrams or a longer `max_ack_delay` would save more.
+
+## What failed
+
+- **A fixed allowance of six zigzags for jitter** left jitter 100 at three times the floor. Fourteen met the goal, and raised a
+  slow link's echo to 253 ms. The factor now grows with the zigzag.
+- **Taking a packet's time off every zigzag** fed on itself: a small window hid the jitter, which kept the window small.
+- **Timing only packets with no hole before them** left a link that overflowed with no samples, and it sent six times the photo.
+- **Bounding our part of a contested queue for good** starved the flow once Cubic's lowest point had set the floor.
+- **Taking a delay that never moves for the path's own** also matched Cubic at its plateau, and left 0.04 of an equal share.
+- **Not crediting our own losses to the link** took the bytes on a 5 ms queue from 1.35 to 1.32. Queues of 15 ms or less still
+  cost up to 1.8 times a photo's bytes, since only loss shows them.
+
+## The first flights
+
+In `handover/outage.toml` about 12 kB of updates pile up during a second without coverage, and the fresh one is behind them.
 
 | The backend's window on the new path, bytes | Fresh update p50 / p99 / p99.9, ms (4,000 moves) |
 |---|---|
@@ -57,28 +93,16 @@ stream. With a window of 12,000 bytes it usually missed the first flight, and on
 | **24,000** | 123 / 197 / 295 |
 | 38,400 | 123 / 197 / 302 |
 
-24,000 bytes is fitted to this case: it holds two seconds of that flow, and a longer outage takes more flights. Phones keep 12,000,
-since uplinks are the slow side.
+Phones keep 12,000, since uplinks are the slow side. In `handover/slow-uplink.toml` most of the slowest rebindings were of a photo
+that began at the new address: its first window takes 190 ms at 500 kbit/s, and the response queued behind it. These two tables
+were measured with the short queue.
 
-## The first flight of a photo
+| Rule | Rebinding excess p99 / p99.9, ms | Photo p50 on fast links, ms |
+|---|---|---|
+| None | 227 / 329 | 506 |
+| The pacer's burst is 2,400 bytes | 231 / 287 | 496 |
+| 7,200 bytes until the first acknowledgement | 196 / 289 | 569 |
+| **Two thirds of the window after a silence** | 198 / 274 | 536 |
 
-In `handover/slow-uplink.toml` most of the slowest rebindings were of a photo that began at the new address. Its first window, 12,000 bytes, takes 190 ms at 500 kbit/s,
-and the response queued behind it. These runs have 1,000 such phones and 8,700 moves, most of them rebindings. The last column is from a run on Pelican's networks.
-
-| Rule | Rebinding excess p99 / p99.9, ms | Photo p50 on fast links, ms | Kept |
-|---|---|---|---|
-| None | 227 / 329 | 506 | |
-| The pacer's burst is 2,400 bytes | 231 / 287 | 496 | No: the window has still left before the challenge comes |
-| 7,200 bytes until the first acknowledgement | 196 / 289 | 569 | No |
-| **Two thirds of the window after a silence** | 198 / 274 | 536 | Yes |
-| The base round trip starts from the estimate, not from the first sample | 218 / 295 | 506 | No: a second seed showed no gain |
-
-What is left is a standing queue. When a rebinding loses the first acknowledgements of an upload, the base round trip seems to be taken from a packet that had queued.
-
-## What failed
-
-- A raced copy arrives half a round trip ahead of the packets before it. A dozen of them were then declared lost, and the
-  window was cut, each time. A loss that proves to be reordering is now undone, and widens the thresholds.
-- The same copy gave a round-trip sample that was too short, and it stayed as the base, so the true round trip looked like a
-  queue. Samples that overtake others are now ignored, and the base is measured again after an idle spell.
-- The last row is bound by the 1 MiB stream window, not by either controller.
+A raced copy arrives ahead of the packets before it. So a loss that proves to be reordering is undone, and a packet that overtakes
+others cannot lower the base round trip.

@@ -24,7 +24,8 @@ pub fn grid() -> Vec<Link> {
 /// Each has one more kind of trouble. The controller was tuned on these and on the grid.
 pub fn rough() -> Vec<Link> {
     vec![
-        Link::new(65, 5000).jitter(15), Link::new(90, 500).jitter(15).queue(2000),
+        Link::new(65, 5000).jitter(15),
+        Link::new(90, 500).jitter(15).queue(2000),
         Link::new(80, 8000).loss(3.0).bursts(30),
         Link::new(80, 8000).swing(1500, 1500).queue(1000),
         Link::new(100, 10_000).queue(5),
