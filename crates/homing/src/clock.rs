@@ -82,7 +82,8 @@ impl Alarm {
         }
     }
 
-    /// Forgets its deadline. A timer that was set before a sleep would ring late by as long.
+    /// Forgets its deadline, so that the next one moves the timer. One that was set before a sleep
+    /// would ring late by as long.
     pub fn clear(&mut self) {
         self.set_for = Time::NEVER;
     }

@@ -34,6 +34,14 @@ impl Lan {
             sockets: Arc::default(),
         }
     }
+
+    /// Does to its sockets what iOS does to a suspended application's.
+    fn kill_sockets(&self) {
+        for socket in self.sockets.lock().unwrap().drain(..) {
+            // Linux calls this an error on a socket that is not connected, and does it anyway.
+            let _ = SockRef::from(&socket).shutdown(Shutdown::Both);
+        }
+    }
 }
 
 impl Network for Lan {
@@ -192,10 +200,7 @@ async fn a_socket_that_is_shut_down_is_reported_and_replaced() {
             let mut stream = client.session().await.unwrap().open_bi().await.unwrap();
             assert_echoes(&mut stream, 100).await;
             let mut events = client.events();
-            for socket in lan.sockets.lock().unwrap().drain(..) {
-                // Linux calls this an error on a socket that is not connected, and does it anyway.
-                let _ = SockRef::from(&socket).shutdown(Shutdown::Both);
-            }
+            lan.kill_sockets();
             wait_for(&mut events, |it| it == PathEvent::Unresponsive { local }).await;
             assert_echoes(&mut stream, 100_000).await;
         })
@@ -298,4 +303,41 @@ async fn a_name_without_an_address_is_reported_until_it_has_one() {
     let dial = async { while client.session().await.is_err() {} };
     bounded(async { tokio::join!(dial, mend) }).await;
     assert!(client.path_error().is_none());
+}
+
+#[tokio::test]
+async fn a_stream_survives_any_order_of_reports_dead_sockets_and_networks_that_lead_nowhere() {
+    let server = echo_server();
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut random = fastrand::Rng::with_seed(seed);
+        let lan = Lan::new(V4, &[V4]);
+        let client = named_client(server.local_addr().port(), &lan);
+        let mut paths = vec![client.active_path().unwrap()];
+        let mut stream = bounded(client.session())
+            .await
+            .unwrap()
+            .open_bi()
+            .await
+            .unwrap();
+        for _ in 0..10 {
+            for _ in 0..5 {
+                let path = paths[random.usize(..paths.len())];
+                match random.u8(..8) {
+                    0 => paths.push(client.add_network(lan.clone())),
+                    1 => paths.push(client.add_network(Lan::new(V6, &[V4]))),
+                    2 | 3 => _ = client.switch_to(path),
+                    4 => _ = client.stand_by(path),
+                    5 => client.path_lost(path),
+                    6 => client.wake(),
+                    _ => lan.kill_sockets(),
+                }
+                tokio::task::yield_now().await;
+            }
+            let working = client.add_network(lan.clone());
+            paths.push(working);
+            client.switch_to(working);
+            bounded(assert_echoes(&mut stream, 5000)).await;
+        }
+    }
 }
