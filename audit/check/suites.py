@@ -172,6 +172,7 @@ SUITES: dict[str, list[Check]] = {
         *TRANSPORT,
         *RIVALS,
         operations.bounded_memory,
+        store.wrong_store_gives_no_receipt,
         store.queue_outlives_the_app,
         dispatch.updates_once_and_in_order,
         dispatch.results_are_true,

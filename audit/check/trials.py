@@ -39,6 +39,7 @@ COURIER = {
     "photo_is_too_large": f"code {0x11}",
     "photo_has_another_size": rf"code {0x10}, code {0x10}, stored \[\]",
     "disk_is_full": rf"{RECEIPT}, code {0x13}, {RECEIPT}, stored \['first'\], {RECEIPT}",
+    "token_key_is_replaced": rf"{RECEIPT}, {RECEIPT}, Application {{ code: 3, [^}}]*}}, {RECEIPT}",
 }
 LAYOUTS = {
     "ipv6_inside_and_both_outside": "whole=True, replies through the balancer=True",
@@ -79,7 +80,7 @@ def tcp_gateway(record: Record, verdict: Verdict) -> None:
 
 
 def courier_refusals(record: Record, verdict: Verdict) -> None:
-    """Courier: a wrong size and a full disk get their codes, and store nothing"""
+    """Courier: a wrong size, a full disk and a removed token key get their codes, and store nothing"""
     as_documented(record, verdict, COURIER)
 
 

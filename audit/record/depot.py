@@ -3,6 +3,7 @@
 import asyncio
 import json
 import runpy
+import shutil
 import signal
 import subprocess
 import time
@@ -19,6 +20,7 @@ from .shell import must
 
 ROOT = Path(__file__).parents[2]
 NODES = 3
+OTHER_BUCKET = "--set=courier.photos=s3://other"
 
 
 @asynccontextmanager
@@ -38,6 +40,12 @@ class Store:
     async def start(self, fleet: Fleet) -> None:
         await asyncio.to_thread(self.garage.create)
         await must(fleet.binary, "photos", "create", *self.options())
+        self.garage.ask(0, "bucket", "create", "other")
+        key = self.garage.keys.read_text().split()[0]
+        self.garage.ask(
+            0, "bucket", "allow", "--read", "--write", "other", "--key", key
+        )
+        await must(fleet.binary, "photos", "create", *self.options(), OTHER_BUCKET)
         for number, node in enumerate(fleet.backends):
             node.argv += self.garage.options(number % NODES)
 
@@ -47,6 +55,21 @@ class Store:
     async def lose_disk(self, node: int) -> None:
         async with outage("store", "a node and its disk were lost"):
             await asyncio.to_thread(self.garage.wipe, node)
+
+    def copy_disk(self, node: int) -> None:
+        self.garage.processes[node].send_signal(signal.SIGSTOP)
+        shutil.copytree(f"garage/{node}", "garage/old")
+        self.garage.processes[node].send_signal(signal.SIGCONT)
+
+    async def roll_back(self, node: int, seconds: float) -> None:
+        """Copies a node's disk, and after a while restarts the node from that copy."""
+        await asyncio.to_thread(self.copy_disk, node)
+        await asyncio.sleep(seconds)
+        async with outage("store", "a node came back with an old disk"):
+            self.garage.kill(node)
+            await asyncio.to_thread(shutil.rmtree, f"garage/{node}")
+            Path("garage/old").rename(f"garage/{node}")
+            await asyncio.to_thread(self.garage.start, node)
 
     async def pause(self, seconds: float) -> None:
         async with outage("store", "every node was paused"):

@@ -32,7 +32,7 @@ def half_a_photo_is_in_the_bucket(record: Record) -> None:
     record.stored[name] = record.stored[name][:-1]
 
 
-@caught_by(store.wrong_store_gives_no_receipt)
+@caught_by(store.wrong_store_gives_no_receipt, "stores")
 def receipt_comes_from_a_clone(record: Record) -> None:
     spell = next(e for e in record["misled"] if e.restart and e.flaw == "cloned")
     sessions = (s for s in record.sessions if s.owner.host == spell.node)

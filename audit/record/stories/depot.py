@@ -2,10 +2,11 @@
 
 import asyncio
 import shutil
+import signal
 import time
 from pathlib import Path
 
-from ..depot import Nats, Store
+from ..depot import OTHER_BUCKET, Nats, Store
 from ..fleet import Fleet
 from ..notes import note
 from ..plan import Phone
@@ -72,6 +73,28 @@ class Depot:
     async def nats_is_lost(self, fleet: Fleet) -> None:
         await self.nats.kill(3, 0, 1, 2)
 
+    async def only_the_store_remembers(self, fleet: Fleet) -> None:
+        """With NATS away and every backend new, the revocation can come from nowhere else."""
+        restarts = (node.kill(0.5, "empty") for node in fleet.backends)
+        await asyncio.gather(self.nats.kill(5, 0, 1, 2), *restarts)
+
+    async def disks_are_wrong(self, fleet: Fleet) -> None:
+        """A store node loses its latest writes, while a backend is given an empty bucket."""
+        node = await fleet.busiest_backend()
+
+        async def mislead() -> None:
+            async with node.fault("kill"):
+                await node.end(signal.SIGKILL)
+                since = time.time()
+                node.argv.append(OTHER_BUCKET)
+                await node.start("empty", misled=True)
+            await asyncio.sleep(5)
+            note("misled", node=node.name, flaw="empty", restart=True, since=since)
+            node.argv.remove(OTHER_BUCKET)
+            await node.kill(0, "same")
+
+        await asyncio.gather(self.store.roll_back(2, 4), mislead())
+
     async def play(self, stage: Stage) -> None:
         fleet = stage.fleet
         dispatcher, self.app = Recorder("dispatcher"), Recorder("library_phone")
@@ -86,6 +109,8 @@ class Depot:
             self.services_stall,
             self.nodes_are_lost,
             self.nats_is_lost,
+            self.only_the_store_remembers,
+            self.disks_are_wrong,
         ]
         for episode in episodes * (3 if stage.full else 1):
             await asyncio.sleep(3)

@@ -49,7 +49,8 @@ async def phase(cue: str, seconds: float) -> None:
     Path(cue).touch()
     await asyncio.sleep(seconds)
     Path(cue).unlink()
-    note("phase", name=cue, since=since)
+    link = await must("tc", "-s", "class", "show", "dev", "lo")
+    note("phase", name=cue, since=since, link=link)
 
 
 async def play(stage: Stage) -> None:

@@ -1,14 +1,18 @@
 """The courier application's refusals, on a store of 1 MiB."""
 
+import asyncio
 import random
+import secrets
+import signal
+from pathlib import Path
 
 from ..stock_link import Broken, Link
 from ..stock_phones import say_hello
 from .bench import STORE, Bench, Trial
 
 
-async def greeted(bench: Bench) -> Link:
-    _, token = await bench.homing("token", "ann")
+async def greeted(bench: Bench, token: str = "") -> Link:
+    token = token or (await bench.homing("token", "ann"))[1]
     link = await bench.dial("homing/courier", certified=False)
     say_hello(link, 1, token.strip().encode())
     return link
@@ -50,4 +54,23 @@ async def disk_is_full(bench: Bench) -> str:
     return ", ".join([*answers, await upload(link, b"second", photo)])
 
 
-TRIALS: list[Trial] = [photo_is_too_large, photo_has_another_size, disk_is_full]
+async def token_key_is_replaced(bench: Bench) -> str:
+    """Tries a token of the old key and one of the new, while both are held and then after."""
+    keys, new_key = Path("fleet/token.key"), secrets.token_hex(32)
+    _, old_token = await bench.homing("token", "ann")
+    answers = []
+    for held in (f"{new_key}\n{keys.read_text()}", new_key):
+        keys.write_text(held)
+        bench.signal_backends(signal.SIGHUP)
+        await asyncio.sleep(1)
+        for token in (old_token, ""):
+            answers.append(await upload(await greeted(bench, token), b"keyed", b"x"))
+    return ", ".join(answers)
+
+
+TRIALS: list[Trial] = [
+    photo_is_too_large,
+    photo_has_another_size,
+    disk_is_full,
+    token_key_is_replaced,
+]
