@@ -19,6 +19,7 @@ class Move:
     session: Session
     t: float
     path: Event
+    outers: set[str]  # the path's address, and those of further ports on its network
     wrote: float  # when the phone next wrote
     served: float  # when the service had read that
 
@@ -79,7 +80,16 @@ def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
                 index = bisect_left(events["wrote"], since, key=lambda event: event.t)
                 if events["wrote"][index].t > t + SLACK:
                     continue
-                yield Move(session, t, path, events["wrote"][index].t, served[index])
+                later = (p for p in record.paths(session.phone) if path.t <= p.t < end)
+                outers = {p.outer for p in later if p.network == path.network}
+                yield Move(
+                    session,
+                    t,
+                    path,
+                    outers | {path.outer},
+                    events["wrote"][index].t,
+                    served[index],
+                )
 
 
 def uplink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
@@ -95,14 +105,14 @@ def uplink(record: Record, verdict: Verdict, lossy: bool = False) -> None:
 
 def heard_on_new_path(move: Move) -> Iterator[Packet]:
     arrived = (p for p in move.session.up if p.event.kind == "up")
-    there = (p for p in arrived if p.event.outer == move.path.outer)
+    there = (p for p in arrived if p.event.outer in move.outers)
     return (p for p in there if p.event.sent >= move.t - 0.001)
 
 
 def downlink_span(record: Record, move: Move) -> tuple[float, float]:
     """When the backend could first have sent data on the new path, and when it did."""
     heard = next((p.event.t for p in heard_on_new_path(move)), NEVER)
-    there = (p for p in move.session.down if p.event.outer == move.path.outer)
+    there = (p for p in move.session.down if p.event.outer in move.outers)
     sent = next((p.event.t for p in there if p.has("STREAM")), NEVER)
     # The backend has nothing to send until the service has echoed something.
     pending = move.t if record.phones[move.session.phone].heavy else move.served

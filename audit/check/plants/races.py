@@ -14,7 +14,7 @@ def hold_data(record: Record, move: Move) -> None:
     start, _ = handover.downlink_span(record, move)
     sent = start + move.path.round_trip + handover.SLACK + LATE_BY
     for packet, _ in each(move.session.down, "STREAM"):
-        if packet.event.outer == move.path.outer:
+        if packet.event.outer in move.outers:
             packet.event.t = max(packet.event.t, sent)
 
 
