@@ -13,6 +13,8 @@ use crate::Time;
 
 /// The unit of a challenge's time, in microseconds.
 const TICK: u64 = 256;
+/// `verify` gives a time that is early by less than this.
+pub(super) const PRECISION: Duration = Duration::from_micros(TICK);
 const TICK_MASK: u64 = 0x7fff;
 const HASH_BITS: u32 = 48;
 /// A new address may be sent only probes (P7), so this bit is how it hears of the server's load.

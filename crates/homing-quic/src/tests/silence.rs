@@ -232,3 +232,21 @@ fn a_backend_that_sends_but_cannot_receive_is_as_silent_as_any() {
     assert!(fleet.await_event(14_000, Event::Closed).is_some());
     assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
 }
+
+#[test]
+fn a_replaced_session_that_is_challenged_responds_and_falls_quiet() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    fleet.run(2000);
+    let (now, id) = (fleet.now, fleet.backends[0].sessions().next().unwrap().0);
+    let far = fleet.backends[0].session_mut(id).unwrap();
+    let mut challenge = far.forge(now, &[0x1a, 1, 2, 3, 4, 5, 6, 7, 8]);
+    let near = fleet.first();
+    assert_eq!(
+        near.receive(now, near.route(), Ecn::NotEct, &mut challenge),
+        Ok(())
+    );
+    let sent = std::iter::from_fn(|| near.poll_transmit(now, &mut [0; MAX_DATAGRAM]));
+    assert!((1..=3).contains(&sent.take(10).count()));
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Path;
 use super::search::Search;
-use crate::paths::challenge::Purpose;
+use crate::paths::challenge::{PRECISION, Purpose};
 use crate::paths::repeats::{UNTIMED_RTT, back_off, last_chance};
 use crate::paths::{Arrival, Context, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Time};
@@ -41,7 +41,7 @@ pub(super) struct Leg {
     pub search: Option<Search>,
     /// How often full packets have been lost since one arrived, and when that last happened.
     pub full_losses: (u8, Time),
-    /// When its latest challenge was sent, until an answer comes.
+    /// When its latest challenge was sent, until that one is answered.
     pub open_challenge: Option<Time>,
     /// When the latest challenge that it has had an answer to was sent.
     pub answered_for: Time,
@@ -131,7 +131,7 @@ impl Leg {
         let responses = arrival.responses.iter();
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
         let asked = asked.max();
-        self.open_challenge.take_if(|_| asked.is_some());
+        (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
         let asked = asked.filter(|_| !self.is_called_off);
         let rtt = asked.map(|asked| now - asked);
         if let Some(rtt) = rtt {

@@ -307,7 +307,7 @@ impl ClientPaths {
         let Some(leg) = self.active.as_mut().filter(|leg| leg.is_due(context.now)) else {
             return PathFrames::default();
         };
-        if self.superseded {
+        if self.superseded && leg.owed.is_empty() {
             return leg.take_check(context);
         }
         let probe = leg.take_probe(true, context);
