@@ -13,7 +13,7 @@ so the verdict only closes the old one. P2 and P3 were reworded to allow for tha
 | Always 21.5 s, with a majority | The plainest. But a phone with no other backend cannot close its session, which breaks P2's 15 s, and 0.1's clients would wait twice as long. Rejected on paper. |
 | 12 s while every balancer answers, and otherwise 21.5 s | Built first. Plain seed 29582 broke P2: one backend, paused together with a balancer. |
 | 12 s whenever one other balancer agrees | Kills a worker that only a mute balancer reaches, within P3's 20 s. We estimated one dense seed in 100,000. Rejected on paper. |
-| **The second, and also 12 s when no worker could take a second session** | Built. With no workers, a majority takes at least two balancers. |
+| **The second, and also 12 s when no worker could take a second session** | Built. Another balancer must answer: a majority made of draining workers killed a living one (dense seed 510035). |
 
 The wait is measured between timestamps. A pause, or a loss of footing, starts it again. That replaced counters that ran forwards and backwards.
 

@@ -24,7 +24,7 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// When, since it was settled, it last heard no worker that could take a session.
+    /// When, since it was settled, it last heard another balancer and no worker that could take a session.
     pub last_without_workers: Time,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
@@ -55,10 +55,11 @@ impl Balancer {
         footing.was_ever_whole |= whole;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         let members = self.members.by_address.values();
+        let seconded = self.peers.iter().any(|(_, peer)| peer.is_heard(now));
         let mut reports = members.filter_map(|it| it.fresh_report(now));
         if !footing.is_settled(now) {
             footing.last_without_workers = Time::ZERO;
-        } else if !reports.any(|it| it.state.is_serving()) {
+        } else if seconded && !reports.any(|it| it.state.is_serving()) {
             footing.last_without_workers = now;
         }
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
