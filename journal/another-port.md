@@ -84,3 +84,8 @@ tunnel would close a healthy session at once.
 A soft move used to abandon the one before it. With moves 300 ms apart on a 350 ms path none was ever finished, and the session stayed on a path that had died.
 One overtaken move is now seen through, if the active path has been used for two round trips. In `handover/flapping.toml` the slowest photo went from 28.7 and
 17.3 s to 3.0 and 3.4 s, on two seeds; the new congestion control has a share in that. With moves 50 ms apart, P8's violations went from 17 and 16 to none.
+
+## A slow uplink
+
+On `handover/slow-uplink.toml` a new path often takes over 130 ms, and needless challenges then queue ahead of the response. On a shortened run, hard moves' p99.9 was
+186 ms without ports and 206 with them. A new path's wait is now at least 1.25 of the old path's round trips, which gives 176. Soft moves still lose 20 ms there: 173 against 152.

@@ -17,7 +17,7 @@ const AFFORDABLE_WAIT: Duration = Duration::from_millis(60);
 const LAST_CHANCE_EXCESS: Duration = Duration::from_millis(150);
 const SHORTEST_LAST_WAIT: Duration = Duration::from_millis(10);
 /// A slower path misses the bound whatever is sent, and may be a queue that repeats would lengthen.
-pub(super) const SLOW_RTT: Duration = Duration::from_millis(200);
+const SLOW_RTT: Duration = Duration::from_millis(200);
 /// This stands for the round trip of a path that has not been timed. It is a cellular one's.
 pub(super) const UNTIMED_RTT: Duration = Duration::from_millis(90);
 /// The first and the longest wait of the back-off. A move cannot afford the second that

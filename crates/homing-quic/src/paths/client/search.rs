@@ -10,7 +10,6 @@ use std::time::Duration;
 use super::leg::Leg;
 use super::{ClientPaths, MAX_TRIALS, Path};
 use crate::paths::Context;
-use crate::paths::repeats::SLOW_RTT;
 use crate::{Event, Time};
 
 /// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
@@ -74,8 +73,8 @@ impl Leg {
         let now = context.now;
         let mut wait = match self.rtt {
             Some(_) => context.ack_wait.max(SHORTEST_WAIT),
-            None if self.former_rtt > SLOW_RTT => self.former_rtt * 5 / 4,
-            None => UNTIMED_WAIT,
+            // What made the last path slow may well make this one slow too.
+            None => UNTIMED_WAIT.max(self.former_rtt * 5 / 4),
         };
         if now < caution.until {
             wait = wait.max(caution.wait);
