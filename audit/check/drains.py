@@ -41,7 +41,9 @@ def draining(record: Record, verdict: Verdict) -> None:
                 "dead",
                 "exhaust",
             ):
-                if phone.own and not phone.loss:
+                # A second session can lie unused, behind a NAT that has rebound, until after the drain.
+                begun = any(event.t < gone.t for event in events["wrote"])
+                if phone.own and not phone.loss and begun:
                     verdict.require(not events["broke"], f"{session} broke in a drain")
                 for event in events["ended"]:
                     typed = event.reason.startswith(("Application { code: 0,", "Reset"))

@@ -68,11 +68,12 @@ def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
         events = record.streams[session.stream]
         served = arrivals(events["wrote"], events["served"])
         moves = move_times(record, session.phone)
-        used = {packet.event.outer for packet in session.up if packet.has("STREAM")}
+        data = (p for p in session.up if p.has("STREAM"))
+        used = {p.event.outer for p in data if not p.has("PATH_CHALLENGE")}
         for t, path in moves:
             end = t + 2 * (path.round_trip + SLACK)
             overtaken = any(t < other < end for other, _ in moves)
-            # The rebinding of a socket that only another session uses is no move for this one.
+            # The rebinding of a port that this session at most probes is no move for it.
             elsewhere = path.rebound and path.outer not in used
             if not (overtaken or elsewhere or overlaps(unclear, t, end)):
                 # A rebinding shows only in a packet, so its message was written just before.
