@@ -29,7 +29,7 @@ FORWARDING = {
     "service_resets": "code 2",
     "service_is_down": "code 1",
     "no_certificate": "served=False",
-    "certificate_expires": "open=True new=False resumed=False",
+    "certificate_expires": "before=True open=False new=False resumed=False",
     "service_speaks_first": "hello",
     "more_connections_than_streams": "150 of 150",
     "stalled_readers_hold_up_no_other": "whole=True",

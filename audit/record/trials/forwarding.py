@@ -131,10 +131,11 @@ async def no_certificate(bench: Bench) -> str:
 
 async def certificate_expires(bench: Bench) -> str:
     proof = dict(
-        zip(("certificate", "private_key"), issue("fleet/client.pem", 2), strict=True)
+        zip(("certificate", "private_key"), issue("fleet/client.pem", 3), strict=True)
     )
     first = await bench.dial(ALPN, True, **proof)
-    await asyncio.sleep(3.2)
+    before = await echoes(bench, first)
+    await asyncio.sleep(4.2)
     links = {
         "open": first,
         "new": await bench.dial(ALPN, True, **proof),
@@ -142,7 +143,7 @@ async def certificate_expires(bench: Bench) -> str:
             ALPN, True, session_ticket=first.tickets[0], **proof
         ),
     }
-    return " ".join(
+    return f"before={before} " + " ".join(
         [f"{name}={await echoes(bench, link)}" for name, link in links.items()]
     )
 
