@@ -54,6 +54,16 @@ def photos_wait_first(record: Record, verdict: Verdict) -> None:
     )
 
 
+def sessions_pass_photos(record: Record, verdict: Verdict) -> None:
+    """P11: under overload a phone opens, uses and closes a session sooner than a typical photo is stored"""
+    dialler = next(n for n, phone in record.phones.items() if phone.lifetime == 0)
+    span = phase(record, "throng")
+    ends = [e.t for e in during(record["eof"], span, ONSET) if e.phone == dialler]
+    each = (span.t - span.since - ONSET) / max(len(ends), 1)
+    photos = median_wait(record, "receipt")
+    verdict.require(each < photos, f"sessions took {each:.1f} s, photos {photos:.1f} s")
+
+
 def overload_ends(record: Record, verdict: Verdict) -> None:
     """P11: from 3 s after the load stops, pings take a round trip + 200 ms, and photos a second"""
     after = phase(record, "after")

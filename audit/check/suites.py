@@ -196,6 +196,7 @@ SUITES: dict[str, list[Check]] = {
         store.only_whole_photos,
         overload.work_stays_near_its_peak,
         overload.photos_wait_first,
+        overload.sessions_pass_photos,
         overload.overload_ends,
         overload.memory_is_budgeted,
     ],

@@ -40,6 +40,7 @@ COURIER = {
     "photo_has_another_size": rf"code {0x10}, code {0x10}, stored \[\]",
     "disk_is_full": rf"{RECEIPT}, code {0x13}, {RECEIPT}, stored \['first'\], {RECEIPT}",
     "token_key_is_replaced": rf"{RECEIPT}, {RECEIPT}, Application {{ code: 3, [^}}]*}}, {RECEIPT}",
+    "old_folders_are_imported": r"exits \[0, 0, 1\], stored first, set aside \['second'\]",
 }
 LAYOUTS = {
     "ipv6_inside_and_both_outside": "whole=True, replies through the balancer=True",
@@ -80,7 +81,7 @@ def tcp_gateway(record: Record, verdict: Verdict) -> None:
 
 
 def courier_refusals(record: Record, verdict: Verdict) -> None:
-    """Courier: a wrong size, a full disk and a removed token key get their codes, and store nothing"""
+    """Courier: a wrong size, a full disk and a removed token key get their codes; an import keeps rivals apart"""
     as_documented(record, verdict, COURIER)
 
 

@@ -134,6 +134,11 @@ def pings_queue_behind_photos(record: Record) -> None:
         event.t += 0.5
 
 
+@caught_by(overload.sessions_pass_photos)
+def handshakes_starve(record: Record) -> None:
+    record["eof"].clear()
+
+
 @caught_by(overload.overload_ends)
 def queue_outlasts_its_cause(record: Record) -> None:
     record["pinged"][-1].t += 0.25

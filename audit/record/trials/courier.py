@@ -68,9 +68,24 @@ async def token_key_is_replaced(bench: Bench) -> str:
     return ", ".join(answers)
 
 
+async def old_folders_are_imported(bench: Bench) -> str:
+    """Two backends' folders hold different photos for one delivery."""
+    codes = []
+    for name in ("first", "first", "second"):
+        photo = Path(f"private-{name}/v1/photos/bo%2Eb/parcel")
+        photo.parent.mkdir(parents=True, exist_ok=True)
+        photo.write_text(name)
+        store = f"--set=courier.photos={STORE.resolve()}"
+        codes.append((await bench.homing("photos", "import", photo.parts[0], store))[0])
+    _, kept = await bench.homing("photos", "read", "bo.b", "parcel", store)
+    aside = [f.read_text() for f in STORE.glob("v1/conflicts/**/*") if f.is_file()]
+    return f"exits {codes}, stored {kept}, set aside {aside}"
+
+
 TRIALS: list[Trial] = [
     photo_is_too_large,
     photo_has_another_size,
     disk_is_full,
     token_key_is_replaced,
+    old_folders_are_imported,
 ]
