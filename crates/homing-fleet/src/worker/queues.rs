@@ -12,13 +12,15 @@ use super::Worker;
 /// The least round trip is that of the last one or two such periods. It must outlast an overload.
 const PERIOD: Duration = Duration::from_secs(60);
 /// An extra heartbeat goes by the link of every so many datagrams, so a quiet worker sends none.
+/// It is more often while the listener limits work, or is about to.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
-/// The wait in the worker's own socket counts for less. Only one direction meets it, and a worker
+/// Up to this much of the wait in the worker's own socket counts for less. Only one direction meets it, and a worker
 /// that serves larger batches does more.
+const USEFUL_OWN_WAIT: Duration = Duration::from_millis(20);
 const OWN_WAIT_DIVISOR: u32 = 4;
 /// A balancer that sheds packets keeps its queue short, so it counts as having this one.
-const SHEDDING_DELAY: Duration = Duration::from_millis(12);
+const SHEDDING_DELAY: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -58,12 +60,10 @@ impl Worker {
     /// Phones' datagrams have come by `link`.
     #[inline]
     pub(super) fn count_arrivals(&mut self, now: Time, link: u16, datagrams: usize) {
-        static W: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("W").map_or(4, |v| v.parse().unwrap()));
-        let weight = if self.listener.load() == Load::Normal {
-            1
-        } else {
-            *W
+        let weight = match self.listener.load() {
+            _ if self.listener.wants_delay_reports() => 8,
+            Load::Normal => 1,
+            Load::Busy | Load::Full => 2,
         };
         let queues = &mut self.queues;
         queues.datagrams = queues.datagrams.saturating_add(weight * datagrams as u32);
@@ -83,7 +83,7 @@ impl Worker {
             base.last_timed = sent;
             let least = SHEDDING_DELAY * u32::from(is_shedding);
             let delay = base.excess(now, now - sent);
-            let own = delay.min(self.queues.own_wait);
+            let own = delay.min(self.queues.own_wait).min(USEFUL_OWN_WAIT);
             let delay = delay - own + own / OWN_WAIT_DIVISOR;
             self.listener.on_queue_delay(now, link, delay.max(least));
         }

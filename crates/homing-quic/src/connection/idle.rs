@@ -117,3 +117,11 @@ impl Idle {
         question + RESET_WINDOW.0 <= self.last_sent.max(self.last_probe)
     }
 }
+
+#[cfg(feature = "server")]
+impl super::Connection {
+    /// When it first asked for an answer, if it has heard nothing since.
+    pub(crate) fn unanswered_since(&self) -> Option<Time> {
+        self.idle.sent_since_receive.then_some(self.idle.since)
+    }
+}

@@ -3,7 +3,6 @@
 use rand_chacha::rand_core::RngCore;
 use rustls::Side;
 
-use super::governor::HANDSHAKE_PACKETS;
 use super::lobby::Lobby;
 use super::shares::is_spent;
 use super::stateless::{Token, refusal};
@@ -18,6 +17,8 @@ use crate::{
 
 /// Replies that wait to be sent. Past this, a flood gets none.
 const MAX_REPLIES: usize = 1024;
+/// The packets that a handshake and its greeting are taken to cost.
+const HANDSHAKE_PACKETS: u32 = 14;
 /// RFC 9000 §7.2.
 const MIN_FIRST_ID: usize = 8;
 
@@ -134,7 +135,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         {
             session.set_observer(observer);
         }
-        self.governor.spend(now, HANDSHAKE_PACKETS);
+        self.governor.rest.spend(now, HANDSHAKE_PACKETS);
         self.handshakes.insert(name, key);
         match retry {
             Some(_) => self.proven_handshakes.add(origin, 1),

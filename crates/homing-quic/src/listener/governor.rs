@@ -1,165 +1,179 @@
 //! Decides how much work that can wait may start, from how long packets queue on their way here.
 //!
-//! Handshakes, downloads and uploads spend one allowance of packets a second, in that order. While
-//! the queues are short there is no limit. Once they pass a target, the allowance starts from what
-//! was being spent. It then follows the delay in two ways: it is scaled at once, down to nothing at
-//! twice the target, and it drifts until the delay rests at the target.
+//! There are two allowances. Bulk work spends the first, which aims at a short queue. If a queue
+//! stands although little bulk arrives, the second limits all else that can wait, and clients are
+//! told that the fleet is full. The targets are low because phones that meet a queue of 30 ms begin
+//! to repeat, and then keep it full by themselves. Delays here are in seconds.
 
 use std::time::Duration;
 
+use super::allowance::{Allowance, Policy};
 use crate::{Load, Route, Time};
 
-macro_rules! tune {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |v| v.parse().unwrap())
-        });
-        *V
-    }};
-}
+const BULK: Policy = Policy {
+    target: 0.0035,
+    threshold: 0.006,
+    patience: Duration::from_millis(100),
+    start: 0.7,
+    floor: 100.0,
+};
+const REST: Policy = Policy {
+    target: 0.008,
+    threshold: 0.004,
+    patience: Duration::from_millis(30),
+    start: 0.4,
+    floor: 40.0,
+};
 
-/// How often waiting work is looked at.
-pub(super) const STEP: Duration = Duration::from_millis(5);
+/// Each time that the oldest upload has waited this long more, its worker puts up with another
+/// `BULK.target` of delay, up to `MOST_TOLERANCE` of them in all.
+const TOLERANCE_GROWS: Duration = Duration::from_secs(10);
+const MOST_TOLERANCE: f64 = 3.0;
+/// A datagram this long belongs to an upload or a handshake.
+const LARGE: usize = 1100;
+/// With this share of large datagrams a delay counts half against `REST`, and with more, less.
+const LARGE_SHARE_THAT_HALVES: f64 = 0.1;
+const MOST_DISCOUNT: f64 = 5.0;
 /// A lane's delay counts for this long.
 const FRESH: Duration = Duration::from_secs(1);
-/// A load is kept for this long after its cause was last seen.
-const LINGER: Duration = Duration::from_secs(2);
-/// The least allowance, in packets a second, which is spent whatever the delay.
-const FLOOR: f64 = 150.0;
-
-/// The packets that a piece of work is taken to cost. The allowance adapts to any error.
-pub(super) const HANDSHAKE_PACKETS: u32 = 14;
-pub(super) const UPLOAD_PACKETS: u32 = 200;
+/// A lane with more delay than this, and than the mean, is jammed.
+const JAMMED: f64 = 0.01;
+/// A lane with more delay than this is left out of the mean, if few others have as much.
+const OUTLIER: f64 = 0.1;
+/// Clients are told that the fleet is full for this long after it last was.
+const FULL_LASTS: Duration = Duration::from_secs(1);
+/// The weather is this many times the mean delay of about this many seconds without a limit.
+const WEATHER: (f64, f64) = (1.5, 5.0);
 
 /// One way to the worker, such as a balancer, and the delay last measured on it.
 #[derive(Clone, Copy, Default)]
 struct Lane {
-    delay: Duration,
+    delay: f64,
     measured: Time,
 }
 
-#[derive(Default)]
 pub(super) struct Governor {
+    /// For uploads, downloads and sessions that return from an outage.
+    pub bulk: Allowance,
+    /// For handshakes, and for what sessions send unasked.
+    pub rest: Allowance,
     lanes: Vec<Lane>,
-    /// The mean over the lanes, less the slowest quarter.
-    delay: Duration,
-    load: Load,
-    busy_until: Time,
+    /// The mean delay of the lanes.
+    mean: f64,
+    measured: Time,
+    /// The delay that jitter explains, which is not counted.
+    weather: f64,
+    /// The share of recent datagrams that were large.
+    large_share: f32,
     full_until: Time,
-    /// When the delay was last over half of the target.
-    last_queued: Time,
-    /// In packets a second.
-    allowance: f64,
-    /// The packets that may be spent now.
-    balance: f64,
-    /// The packets spent in about the last second.
-    spent: f64,
-    updated: Time,
+    is_full: bool,
 }
 
 impl Governor {
-    pub fn load(&self) -> Load {
-        self.load
+    pub fn new() -> Self {
+        Self {
+            bulk: Allowance::new(BULK),
+            rest: Allowance::new(REST),
+            lanes: Vec::new(),
+            mean: 0.0,
+            measured: Time::ZERO,
+            weather: 0.0,
+            large_share: 0.0,
+            full_until: Time::ZERO,
+            is_full: false,
+        }
     }
 
-    pub fn delay(&self) -> Duration {
-        self.delay
+    #[inline]
+    pub fn load(&self) -> Load {
+        if self.is_full {
+            Load::Full
+        } else if self.bulk.is_limited() || self.rest.is_limited() {
+            Load::Busy
+        } else {
+            Load::Normal
+        }
+    }
+
+    /// How long packets queue.
+    pub fn delay(&self) -> f64 {
+        (self.mean - self.weather).max(0.0)
+    }
+
+    /// Whether a limit may be about to start, so that samples should come quickly.
+    pub fn wants_samples(&self) -> bool {
+        self.rest.is_queue_seen() || (self.bulk.is_queue_seen() && !self.bulk.is_limited())
+    }
+
+    /// Whether the route's lane has a queue that is too long, and longer than the others'.
+    pub fn is_jammed(&self, now: Time, route: Route) -> bool {
+        let most = self.mean.max(self.weather + JAMMED);
+        let lane = self.lanes.get((route.local >> 16) as usize);
+        lane.is_some_and(|it| now - it.measured < FRESH && it.delay > most)
+    }
+
+    #[inline]
+    pub fn on_arrival(&mut self, datagram: &[u8]) {
+        self.large_share += (f32::from(datagram.len() >= LARGE) - self.large_share) / 128.0;
     }
 
     pub fn on_delay(&mut self, now: Time, lane: u16, delay: Duration) {
-        let lane = usize::from(lane);
-        self.lanes
-            .resize(self.lanes.len().max(lane + 1), Lane::default());
+        let (lane, delay) = (usize::from(lane), delay.as_secs_f64());
+        let len = self.lanes.len().max(lane + 1);
+        self.lanes.resize(len, Lane::default());
         self.lanes[lane] = Lane {
             delay,
             measured: now,
         };
-        let fresh = self.lanes.iter().filter(|it| now - it.measured < FRESH);
-        let mut delays: Vec<_> = fresh.map(|it| it.delay).collect();
-        // One slow balancer must not hold back the phones of the others.
-        delays.sort_unstable();
-        delays.truncate((delays.len() * 3).div_ceil(4));
-        let mean = delays.iter().sum::<Duration>() / delays.len() as u32;
-        // A single slow answer may be a hiccup of the balancer's.
-        let lasting = mean.min(std::mem::replace(&mut self.delay, mean));
-        let ms = lasting.as_secs_f64() * 1e3;
-        if ms > tune!("FULL", 15.0) {
-            self.full_until = now + LINGER;
+        self.mean = self.mean_of_lanes(now);
+        let seconds = (now - std::mem::replace(&mut self.measured, now)).as_secs_f64();
+        if self.load() == Load::Normal {
+            // A stall counts for no more than a jam.
+            let change = (WEATHER.0 * delay - self.weather).min(JAMMED);
+            self.weather += change * (seconds / WEATHER.1).min(0.1);
         }
-        if ms > tune!("ENTER", 4.0) {
-            (self.busy_until, self.last_queued) = (now + LINGER, now);
-            if self.load == Load::Normal {
-                self.age(now);
-                (self.allowance, self.balance) = (self.spent * tune!("START", 0.7), 0.0);
-                self.load = Load::Busy;
+
+        let delay = delay - self.weather;
+        self.bulk.on_sample(now, delay);
+        self.rest.on_sample(now, self.beyond_bulk(delay));
+        if self.rest.is_limited() && self.delay().min(delay) > BULK.threshold {
+            self.bulk.begin(now);
+            if self.beyond_bulk(self.delay().min(delay)) > REST.target {
+                (self.is_full, self.full_until) = (true, now + FULL_LASTS);
             }
         }
     }
 
-    /// Call it every `STEP` while the load is not normal.
-    pub fn step(&mut self, now: Time, is_work_waiting: bool) {
-        let seconds = self.age(now).min(0.1);
-        if self.lanes.iter().all(|it| now - it.measured >= FRESH) {
-            self.delay = Duration::ZERO;
+    /// Call it every few milliseconds while the load is not normal. If bulk work waits, `bulk_wait`
+    /// is how long the oldest upload has.
+    pub fn step(&mut self, now: Time, bulk_wait: Option<Duration>, is_rest_waiting: bool) {
+        if now - self.measured >= FRESH {
+            self.mean = 0.0;
         }
-        let error = (1.0 - self.delay.as_secs_f64() * 1e3 / tune!("TARGET", 6.0)).max(-1.0);
-        if is_work_waiting || error < 0.0 {
-            // Queues that stay empty while work waits mean that there is much more room.
-            let is_far_off = now - self.last_queued > FRESH;
-            let gain = if is_far_off {
-                tune!("FAST", 2.0)
-            } else {
-                tune!("I", 0.5)
-            };
-            self.allowance *= 1.0 + gain * error * seconds;
-        }
-        self.allowance = self.allowance.max(tune!("MIN", 400.0));
-        let rate = (self.allowance * (1.0 + error)).max(FLOOR);
-        let most = f64::from(UPLOAD_PACKETS) + rate * 4.0 * STEP.as_secs_f64();
-        self.balance = (self.balance + rate * seconds).min(most);
-        self.load = if now < self.full_until {
-            Load::Full
-        } else if now < self.busy_until || (is_work_waiting && self.load > Load::Normal) {
-            Load::Busy
-        } else {
-            Load::Normal
-        };
+        // All workers see the same queues. One whose uploads have waited longer puts up with more
+        // delay, and so gains on the others until the waits are even.
+        let waited = bulk_wait.unwrap_or_default();
+        let tolerance = (1.0 + waited.div_duration_f64(TOLERANCE_GROWS)).min(MOST_TOLERANCE);
+        let delay = self.delay();
+        self.bulk.step(now, delay / tolerance, bulk_wait.is_some());
+        (self.rest).step(now, self.beyond_bulk(delay), is_rest_waiting);
+        self.is_full = now < self.full_until;
     }
 
-    /// Small work may run into debt, so it never waits for the balance that an upload needs.
-    pub fn affords(&self, packets: u32) -> bool {
-        let least = if packets < UPLOAD_PACKETS {
-            -tune!("DEBT", 50.0)
-        } else {
-            f64::from(packets)
-        };
-        self.load == Load::Normal || self.balance >= least
+    /// One slow balancer must not hold back the phones of the others.
+    fn mean_of_lanes(&self, now: Time) -> f64 {
+        let fresh = self.lanes.iter().filter(|it| now - it.measured < FRESH);
+        let mut delays: Vec<_> = fresh.map(|it| it.delay).collect();
+        delays.sort_unstable_by(f64::total_cmp);
+        let ordinary = delays.partition_point(|&delay| delay < OUTLIER);
+        delays.truncate(ordinary.max((delays.len() * 3).div_ceil(4)));
+        delays.iter().sum::<f64>() / delays.len() as f64
     }
 
-    pub fn spend(&mut self, now: Time, packets: u32) {
-        if self.load == Load::Normal {
-            self.age(now);
-        }
-        self.balance -= f64::from(packets);
-        self.spent += f64::from(packets);
-    }
-
-    /// Whether the route's lane has a queue that is longer than the others, and too long.
-    pub fn is_jammed(&self, now: Time, route: Route) -> bool {
-        let lane = self.lanes.get((route.local >> 16) as usize);
-        lane.is_some_and(|it| {
-            now - it.measured < FRESH
-                && it.delay
-                    > self
-                        .delay
-                        .max(Duration::from_secs_f64(tune!("GATE", 15.0) / 1e3))
-        })
-    }
-
-    /// Lets `spent` decay, and returns the seconds since it last did.
-    fn age(&mut self, now: Time) -> f64 {
-        let seconds = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
-        self.spent /= 1.0 + seconds;
-        seconds
+    /// What a delay counts for against `REST`. Large datagrams can be stopped at their source, and
+    /// will take their queue with them.
+    fn beyond_bulk(&self, delay: f64) -> f64 {
+        let share = f64::from(self.large_share) / LARGE_SHARE_THAT_HALVES;
+        delay / (1.0 + share * share).min(MOST_DISCOUNT)
     }
 }

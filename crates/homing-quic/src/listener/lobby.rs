@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Listener;
-use super::governor::HANDSHAKE_PACKETS;
 use super::shares::{Origin, Shares, is_spent};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{DropReason, Ecn, IdIssuer, Route, Time};
@@ -112,7 +111,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if caught_up || now >= lobby.next_turn {
             lobby.next_turn = now + LONGEST_GAP;
             for _ in 0..A_TURN {
-                if self.governor.affords(HANDSHAKE_PACKETS)
+                if self.governor.rest.has_room()
                     && let Some(mut next) = lobby.leave()
                     && let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram)
                 {
@@ -121,7 +120,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             }
         }
         self.lobby = Some(lobby);
-        self.has_waiting_handshakes() && self.governor.affords(HANDSHAKE_PACKETS)
+        self.has_waiting_handshakes() && self.governor.rest.has_room()
     }
 
     /// Whether first packets come faster than they are served, so that fewer should be read.

@@ -1,6 +1,8 @@
 //! All the sessions of one worker.
 
 mod admission;
+mod allowance;
+mod deferral;
 mod directory;
 mod governor;
 mod lobby;
@@ -21,6 +23,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
 use self::governor::Governor;
 use self::lobby::Lobby;
@@ -84,6 +87,8 @@ pub struct OverloadStats {
     pub uploads_waiting: u64,
     /// Turns that were not granted at once.
     pub uploads_delayed: u64,
+    /// Times that a session had to wait before it sent anything.
+    pub sessions_deferred: u64,
 }
 
 /// Makes an observer for a session, given its first ID.
@@ -103,6 +108,7 @@ struct Slot {
     origin: Origin,
     started: Time,
     charge: Charge,
+    standing: Standing,
     /// The application has been, or will be, told of it and has not released it.
     held: bool,
     awaits_send: bool,
@@ -124,6 +130,7 @@ impl Slot {
             origin: name.1.into(),
             started: now,
             charge: Charge::default(),
+            standing: Standing::default(),
             held: false,
             awaits_send: false,
             awaits_report: false,
@@ -145,6 +152,7 @@ pub struct Listener<I: ?Sized> {
     lobby: Option<Lobby>,
     ledger: Ledger,
     turns: Turns,
+    deferred: Deferred,
     governor: Governor,
     to_send: VecDeque<u32>,
     to_report: VecDeque<u32>,
@@ -179,7 +187,8 @@ impl<I: IdIssuer> Listener<I> {
             lobby: None,
             ledger: Ledger::default(),
             turns: Turns::default(),
-            governor: Governor::default(),
+            governor: Governor::new(),
+            deferred: Deferred::default(),
             to_send: VecDeque::new(),
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
@@ -198,6 +207,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Takes one datagram. [`receive_run`](Self::receive_run) is cheaper for several.
     pub fn receive(&mut self, now: Time, route: Route, ecn: Ecn, datagram: &mut [u8]) -> Received {
         self.stats.datagrams_received += 1;
+        self.governor.on_arrival(datagram);
         let Err(reason) = self.deliver(now, route, ecn, datagram) else {
             return Received::Handled;
         };
@@ -356,11 +366,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             handshakes_in_progress: self.handshakes.len() as u64,
             overload: OverloadStats {
                 load: self.load(),
-                queue_delay: self.governor.delay(),
+                queue_delay: Duration::from_secs_f64(self.governor.delay()),
                 buffered_bytes: self.ledger.buffers as u64,
                 memory_budget: self.config.memory as u64,
                 evictions: self.ledger.evictions,
                 uploads_waiting: self.turns.uploads_waiting() as u64,
+                sessions_deferred: self.deferred.total,
                 uploads_delayed: self.turns.uploads_delayed,
             },
             ..self.stats
@@ -403,6 +414,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         };
         let (key, id) = owner.ok_or(DropReason::UnknownId)?;
         let slot = &mut self.slots[key as usize];
+        let asked = slot.session.unanswered_since();
         let result = slot.session.receive_under(now, route, ecn, id, datagram);
         self.stats.new_addresses += u64::from(slot.session.take_address_claims());
         if slot.handshake.is_some() && slot.session.is_confirmed() {
@@ -412,6 +424,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.stats.sessions_started += 1;
             self.end_handshake(key);
         }
+        self.note_heard(now, key, asked);
         self.touch(key);
         result
     }
@@ -436,11 +449,14 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             let key = *self.to_send.front()?;
             if self.slots.get(key as usize).is_some() {
                 self.take_requests(now, key);
-                let load = self.load();
+                let (load, is_deferred) = (self.load(), self.defer(now, key));
                 let slot = &mut self.slots[key as usize];
-                slot.session.set_fleet_load(now, load);
+                slot.session
+                    .set_fleet_load(now, slot.standing.load(now, load));
                 let mut source = self.directory.for_session(key, slot.first_block);
-                if let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source)) {
+                if !is_deferred
+                    && let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source))
+                {
                     return Some(transmit);
                 }
                 slot.awaits_send = false;
@@ -473,7 +489,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.queue_report(key);
         self.charge(key);
         let slot = &mut self.slots[key as usize];
-        self.timers.set(key, slot.session.next_timeout());
+        let timeout = slot.session.next_timeout();
+        (self.timers).set(key, timeout.filter(|_| !slot.standing.is_waiting));
         if !slot.session.is_drained() {
             return;
         }

@@ -96,9 +96,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         };
         let slot = &mut self.slots[key as usize];
         self.stats.datagrams_received += run.len() as u64;
+        run.iter().for_each(|it| self.governor.on_arrival(it));
         let dropped = |reason: DropReason| self.stats.dropped[reason as usize] += 1;
+        let asked = slot.session.unanswered_since();
         slot.session.receive_run(now, route, ecn, id, run, dropped);
         self.stats.new_addresses += u64::from(slot.session.take_address_claims());
+        self.note_heard(now, key, asked);
         self.touch(key);
         SmallVec::new()
     }

@@ -4,17 +4,23 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use super::Listener;
-use super::governor::{STEP, UPLOAD_PACKETS};
 use crate::{Account, IdIssuer, Load, StreamId, Time};
 
+/// How often waiting work is looked at.
+const STEP: Duration = Duration::from_millis(5);
+/// The packets that an upload's turn is taken to cost. The allowance adapts to any error.
+const UPLOAD_PACKETS: u32 = 200;
 /// What one turn lets an upload send while others may be waiting: most photos whole.
 const TURN_BYTES: u32 = 512 << 10;
 /// No upload's window is a larger part of the memory budget, so that it fits in an account's part.
 const WINDOWS_IN_BUDGET: usize = 64;
 /// One account's uploads stand this far apart in the queue, however fast they come.
-const SPACING: Duration = Duration::from_secs(1);
+const SPACING: Duration = Duration::from_secs(2);
+/// An upload that comes this soon after its account's last turn is taken to have waited behind that
+/// one, on the phone. It gets the place that it would have had if it had asked at once.
+const FOLLOWS: Duration = Duration::from_secs(2);
 /// An upload on a jammed lane lets those behind it pass, from among this many.
-const PASSING: usize = 16;
+const PASSING: usize = 32;
 /// Uploads that have ended are swept out when the queue has doubled, from this length up.
 const SHORTEST_SWEEP: usize = 1024;
 
@@ -29,12 +35,19 @@ struct Upload {
 /// An account, or the key of a session that answers for itself.
 type Claimant = (Account, u32);
 
+#[derive(Clone, Copy)]
+struct Claim {
+    last_place: Time,
+    /// Until then the account's next upload goes by `last_place`, and not by the clock.
+    lapses: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Turns {
     /// By place in the queue, which is the time of asking unless the account has others waiting.
     uploads: BTreeSet<(Time, Upload)>,
-    /// The last place given to each account that may still be ahead of the clock.
-    last_places: HashMap<Claimant, Time>,
+    /// The accounts that have uploads waiting, or have had a turn lately.
+    claims: HashMap<Claimant, Claim>,
     swept_len: usize,
     /// The keys of sessions that have bulk data to send.
     downloads: VecDeque<u32>,
@@ -48,9 +61,16 @@ impl Turns {
     }
 
     fn enqueue(&mut self, now: Time, claimant: Claimant, upload: Upload) {
-        let last = self.last_places.get(&claimant);
-        let place = last.map_or(now, |&last| now.max(last + SPACING));
-        self.last_places.insert(claimant, place);
+        let place = match self.claims.get(&claimant) {
+            Some(claim) if now < claim.lapses => claim.last_place + SPACING,
+            Some(claim) => now.max(claim.last_place + SPACING),
+            None => now,
+        };
+        let claim = Claim {
+            last_place: place,
+            lapses: Time::ZERO,
+        };
+        self.claims.insert(claimant, claim);
         self.uploads.insert((place, upload));
         self.uploads_delayed += 1;
     }
@@ -73,8 +93,16 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.governor.on_delay(now, lane, delay);
     }
 
+    /// Whether the last delay reported was long enough that the next should come soon.
+    pub fn wants_delay_reports(&self) -> bool {
+        self.governor.wants_samples()
+    }
+
     pub(super) fn turns_deadline(&self) -> Option<Time> {
-        let is_active = self.load() > Load::Normal || !self.turns.downloads.is_empty();
+        let is_active = self.load() > Load::Normal
+            || !self.turns.downloads.is_empty()
+            || self.deferred.has_unasked()
+            || self.deferred.has_returns();
         is_active.then_some(self.turns.next_step)
     }
 
@@ -95,13 +123,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 self.grant(now, upload, u32::MAX);
                 continue;
             }
-            let account = slot.session.account();
-            let claimant = (account, if account == Account::Own { key } else { 0 });
-            self.turns.enqueue(now, claimant, upload);
+            self.turns.enqueue(now, self.claimant(key), upload);
             self.sweep(now);
         }
         // Sending frees memory, so downloads wait only for the queues.
-        let is_rationed = self.governor.load() > Load::Normal;
+        let is_rationed = self.governor.bulk.is_limited();
         let streams = &mut self.slots[key as usize].session.streams;
         if streams.ration_downloads(is_rationed) {
             self.turns.downloads.push_back(key);
@@ -114,30 +140,38 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             return;
         }
         self.turns.next_step = now + STEP;
-        let is_work_waiting = self.has_waiting_handshakes()
-            || !self.turns.downloads.is_empty()
+        let is_bulk_waiting = !self.turns.downloads.is_empty()
+            || self.deferred.has_returns()
             || !(self.turns.uploads.is_empty() || self.is_short_of_memory());
-        self.governor.step(now, is_work_waiting);
-        while self.governor.affords(1)
+        let is_rest_waiting = self.has_waiting_handshakes() || self.deferred.has_unasked();
+        let oldest = self.turns.uploads.first().map_or(now, |it| it.0);
+        let bulk_wait = is_bulk_waiting.then(|| now - oldest);
+        self.governor.step(now, bulk_wait, is_rest_waiting);
+        self.release_deferred(now);
+        while self.governor.bulk.has_room()
             && let Some(key) = self.turns.downloads.pop_front()
         {
             if let Some(slot) = self.slots.get_mut(key as usize) {
                 let packets = slot.session.streams.grant_download();
-                self.governor.spend(now, packets);
+                self.governor.bulk.spend(now, packets);
                 self.touch(key);
             }
         }
-        while self.governor.affords(UPLOAD_PACKETS)
+        while self.governor.bulk.has_room()
             && !self.is_short_of_memory()
             && let Some(upload) = self.next_upload(now)
         {
             if self.is_arriving(upload) {
                 self.grant(now, upload, TURN_BYTES);
+                let claimant = self.claimant(upload.key);
+                if let Some(claim) = self.turns.claims.get_mut(&claimant) {
+                    claim.lapses = now + FOLLOWS;
+                }
                 self.touch(upload.key);
             }
         }
         if self.turns.uploads.is_empty() {
-            (self.turns.last_places, self.turns.swept_len) = Default::default();
+            (self.turns.claims, self.turns.swept_len) = Default::default();
         }
     }
 
@@ -155,7 +189,14 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let session = &mut self.slots[upload.key as usize].session;
         let affordable = (self.config.memory / WINDOWS_IN_BUDGET).min(most as usize);
         session.streams.grant_turn(upload.stream, affordable as u32);
-        self.governor.spend(now, UPLOAD_PACKETS);
+        self.governor.bulk.spend(now, UPLOAD_PACKETS);
+    }
+
+    fn claimant(&self, key: u32) -> Claimant {
+        match self.slots[key as usize].session.account() {
+            Account::Own => (Account::Own, key),
+            shared => (shared, 0),
+        }
     }
 
     fn is_arriving(&self, upload: Upload) -> bool {
@@ -168,15 +209,16 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     /// Bounds the queue by the streams that are open, whatever peers open and reset.
     fn sweep(&mut self, now: Time) {
-        let len = self.turns.uploads.len().max(self.turns.last_places.len());
+        let len = self.turns.uploads.len().max(self.turns.claims.len());
         if len < SHORTEST_SWEEP.max(2 * self.turns.swept_len) {
             return;
         }
         let mut uploads = std::mem::take(&mut self.turns.uploads);
         uploads.retain(|&(_, upload)| self.is_arriving(upload));
         let turns = &mut self.turns;
-        turns.last_places.retain(|_, last| *last + SPACING > now);
-        turns.swept_len = uploads.len().max(turns.last_places.len());
+        let first_place = uploads.first().map_or(now, |it| it.0);
+        (turns.claims).retain(|_, it| it.last_place >= first_place || now < it.lapses);
+        turns.swept_len = uploads.len().max(turns.claims.len());
         turns.uploads = uploads;
     }
 }

@@ -10,6 +10,8 @@ use crate::{Route, Time};
 
 /// However many packets come from an address, it is challenged at most this often.
 pub(super) const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while the fleet is full, when the last challenge is more likely queued than lost.
+const CROWDED_INTERVAL: Duration = Duration::from_millis(400);
 const TIMED_REPEATS: u8 = 2;
 const UNANSWERED_LIFETIME: Duration = Duration::from_secs(3);
 /// A standby path lapses after this long without a new answer.
@@ -148,12 +150,20 @@ impl Candidate {
     }
 
     /// Decides whether a packet that did not move the session draws a challenge.
-    pub fn consider_challenge(&mut self, now: Time, arrival: &Arrival) -> bool {
+    pub fn consider_challenge(&mut self, now: Time, arrival: &Arrival, crowded: bool) -> bool {
+        if crowded && self.mere_replay {
+            return false;
+        }
+        let interval = if crowded {
+            CROWDED_INTERVAL
+        } else {
+            CHALLENGE_INTERVAL
+        };
         let proof = self.proof.filter(|proof| proof.id == arrival.id);
         let proven = proof.is_some_and(|proof| now < proof.answered + PROOF_REFRESH);
         let earliest = self
             .last_challenge
-            .map_or(now, |last| (last + CHALLENGE_INTERVAL).max(now));
+            .map_or(now, |last| (last + interval).max(now));
         // What comes too soon waits its turn, unless a proof or a coming challenge will serve it.
         // A move cannot wait for one that was timed for a standby path, by another's round trip.
         let begins_move = self.original && self.claim.is_some() && !self.hurried;

@@ -13,6 +13,8 @@ use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
 const KEPT_CANDIDATES: usize = 8;
+/// While the fleet is full, a way that has delivered this lately needs no replacement.
+const STILL_WORKS: std::time::Duration = std::time::Duration::from_secs(2);
 /// Between one round of sending and the next there may be more, so that none misses its challenge.
 const MAX_CANDIDATES: usize = 128;
 /// Tries at the full-size validation that follows a small one (RFC 9000 §8.2.1).
@@ -36,6 +38,8 @@ pub(crate) struct ServerPaths {
     size_checks_left: u8,
     /// New addresses that have claimed the session, since this was last taken.
     pub claims: u32,
+    /// When a fresh packet last came by any way but a port that the client is only trying.
+    last_heard: Time,
     candidates: Vec<Candidate>,
 }
 
@@ -53,6 +57,7 @@ impl ServerPaths {
             last_answer: None,
             size_checks_left: 0,
             claims: 0,
+            last_heard: Time::ZERO,
             candidates: Vec::new(),
         }
     }
@@ -122,6 +127,13 @@ impl ServerPaths {
         let now = context.now;
         let from_active = arrival.route.remote == self.route.remote;
         let is_highest = arrival.non_probing && arrival.number >= self.claimed_below;
+        let is_check = |data| Purpose::of(data) == Purpose::Check;
+        if from_active || !(context.homing && arrival.challenges.iter().any(is_check)) {
+            self.last_heard = if arrival.fresh { now } else { self.last_heard };
+        } else if context.crowded && now < self.last_heard + STILL_WORKS {
+            // The client is trying further ports because of a queue, which they all share.
+            return Change::default();
+        }
         let (mut from, mut persists) = (None, false);
         if from_active {
             // A replay to another address of the server must not turn the replies that way.
@@ -167,7 +179,7 @@ impl ServerPaths {
         }
         let contends = from.is_some_and(|index| {
             let candidate = &mut self.candidates[index];
-            (candidate.consider_challenge(now, arrival) || persists)
+            (candidate.consider_challenge(now, arrival, context.crowded) || persists)
                 && !candidate.mere_replay
                 && !candidate.only_checks
         });

@@ -177,7 +177,12 @@ impl Driver {
         let waiting = engine.listener_mut().admit_waiting(now, caught_up);
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         let is_lobby_backed_up = engine.listener().is_lobby_backed_up(now);
-        (self.shedder).review(now, &self.sockets.main(), is_lobby_backed_up);
+        (self.shedder).review(
+            now,
+            &self.sockets.main(),
+            self.intake.backlog(),
+            is_lobby_backed_up,
+        );
         let next = engine.next_timeout().min(self.shedder.deadline());
         self.deadline = if more { now } else { next };
         state.core.least_share = self.shedder.least_share();

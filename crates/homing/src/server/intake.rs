@@ -30,7 +30,10 @@ pub(super) struct Intake {
     batches: [RecvBatch; 2],
     long_runs: bool,
     last_read: Instant,
-    wait: Duration,
+    /// The time between the last two reads.
+    read_gap: Duration,
+    /// How long the last datagram read had waited, if it left others behind.
+    backlog: Duration,
 }
 
 impl Intake {
@@ -44,7 +47,8 @@ impl Intake {
             batches: SLOTS.map(RecvBatch::new),
             long_runs: false,
             last_read: Instant::now(),
-            wait: Duration::ZERO,
+            read_gap: Duration::ZERO,
+            backlog: Duration::ZERO,
         })
     }
 
@@ -57,7 +61,7 @@ impl Intake {
             }
             self.read();
         }
-        let wait = self.wait + self.last_read.elapsed();
+        let wait = self.backlog + self.read_gap + self.last_read.elapsed();
         (
             self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES),
             wait,
@@ -78,6 +82,11 @@ impl Intake {
     /// then each phone gets one, and no probe goes out for an acknowledgement that is still unread.
     pub fn is_reading_backlog(&self) -> bool {
         (self.headroom.awake_for()).is_some_and(|time| time < LONGEST_HUSH)
+    }
+
+    /// How far behind it is. What came during a pause is no sign of overload, and does not count.
+    pub fn backlog(&self) -> Duration {
+        self.backlog * u32::from(!self.is_reading_backlog())
     }
 
     pub fn poll_readable(&mut self, cx: &mut Context<'_>) -> Poll<()> {
@@ -104,10 +113,11 @@ impl Intake {
         };
         self.readable = !outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
         // A batch that emptied the socket began to gather after the read before it.
-        self.wait = std::mem::replace(&mut self.last_read, Instant::now()).elapsed();
-        if self.readable {
-            self.wait += self.socket.get_ref().last_wait().unwrap_or_default();
-        }
+        self.read_gap = std::mem::replace(&mut self.last_read, Instant::now()).elapsed();
+        let waited = self
+            .readable
+            .then(|| self.socket.get_ref().last_wait().ok());
+        self.backlog = waited.flatten().unwrap_or_default();
     }
 }
 

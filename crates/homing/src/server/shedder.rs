@@ -16,7 +16,9 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// while it is not.
 const NARROWING: f32 = 0.8;
 const WIDENING: f32 = 1.15;
-const LEAST_NEWCOMERS: f32 = 1.0 / 256.0;
+/// The share must fall by this factor before it counts, so that a short rush changes nothing.
+const SLACK: f32 = 2.0;
+const LEAST_NEWCOMERS: f32 = 1.0 / 512.0;
 
 pub(super) struct Shedder {
     shedding: Shedding,
@@ -53,7 +55,13 @@ impl Shedder {
             .map_or(Time::NEVER, |_| self.next_period)
     }
 
-    pub fn review(&mut self, now: Time, socket: &Socket, is_lobby_backed_up: bool) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        socket: &Socket,
+        backlog: Duration,
+        is_lobby_backed_up: bool,
+    ) {
         if now >= self.next_period {
             self.next_period = now + PERIOD;
             let factor = if is_lobby_backed_up {
@@ -62,10 +70,10 @@ impl Shedder {
                 WIDENING
             };
             self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
-            self.shedding.limit_newcomers(self.newcomers);
+            self.shedding
+                .limit_newcomers((self.newcomers * SLACK).min(1.0));
         }
-        let wait = || socket.last_wait().unwrap_or_default();
-        if self.shedding.review(now - Time::ZERO, wait) {
+        if self.shedding.review(now - Time::ZERO, || backlog) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
             let sieve = self.shedding.sieve().map(let_backlogs_in);
             // Without its sieve the worker still serves, from a longer queue.

@@ -80,6 +80,7 @@ impl ServerStats {
         sum.memory_budget += other.memory_budget;
         sum.evictions += other.evictions;
         sum.uploads_waiting += other.uploads_waiting;
+        sum.sessions_deferred += other.sessions_deferred;
         sum.uploads_delayed += other.uploads_delayed;
     }
 
