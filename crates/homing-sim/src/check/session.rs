@@ -302,7 +302,8 @@ impl Session {
             results.sessions.broken += 1;
             results.check(Promise::P3, at, false, describe);
         } else if faults.lost(owner, self.opened, at) {
-            results.sessions.ended_with_owner += 1;
+            // A session that the application left has not ended, even if its owner was lost.
+            results.sessions.ended_with_owner += u64::from(*ending != Ending::Left);
             self.judge_close(at, true, faults, results);
         } else if *ending == Ending::Left {
             // P3 calls this a choice, and not an ending.
