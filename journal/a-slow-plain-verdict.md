@@ -37,7 +37,7 @@ The wait is measured between timestamps. A pause, or a loss of footing, starts i
 | The majority | A rack loses power with a balancer in it. Stock clients need a verdict, and a balancer that is cut off must give none. |
 | Inquiries and the relay | One broken link. Without them, 1 in 16 of a backend's phones is stranded at Pelican's size. |
 | Holding every key after all balancers restart at once | A paused worker that none of them remembers (seeds 145597 and 316527 in 0.1). It is two flags. |
-| The search for a lost epoch | A cluster on ephemeral disks restarts whole after a week. No old ID opens, so nobody is reset. |
+| The search for a lost epoch | A cluster on ephemeral disks restarts whole after a week. No old ID opens, so nobody is reset. The packet thread now searches, since with nothing held the first packet was lost (dense seed 539197). |
 | Keys for sessions that began meanwhile | We removed them, and dense seed 27685 broke P4 within 40,000 |
 | The flood guard, and XDP's detector that feeds it | [Measured against a plain one](flood-at-one-id.md#a-plainer-guard) |
 | Pinning by load | Eight threads do 6.2 to 6.7 times one with it, and 5.2 without ([the runs](balancer-packet-path.md)). A setting cannot have that as its default, since behind a card with one queue it gives one thread everything. |

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use homing_quic::{Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{Decision, Decoded, ID_LEN, Owner};
+use homing_route::{Decision, Decoded, Owner, Unroutable};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +15,7 @@ use super::View;
 use super::guard::Guard;
 use super::retired;
 use super::view::Reach;
+use crate::keys::Keys;
 use crate::secret::Retired;
 
 /// Of each kind, between two calls of `take_sightings`.
@@ -91,8 +93,6 @@ pub struct Sightings {
     pub(super) strangers: FxHashMap<Owner, u32>,
     /// Nodes that hold only a retired secret.
     pub(super) retired: FxHashMap<SocketAddr, Retired>,
-    /// An ID that no key opened.
-    pub(super) unopened: Option<[u8; ID_LEN]>,
 }
 
 impl Sightings {
@@ -113,6 +113,8 @@ impl Sightings {
 pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
+    /// The keys of a lost epoch that this thread has found, until a view has them.
+    found: Option<Box<Keys>>,
     sightings: Sightings,
     rng: ChaCha12Rng,
 }
@@ -123,6 +125,7 @@ impl Forwarder {
         let mut rng = ChaCha12Rng::from_seed(seed);
         Self {
             view,
+            found: None,
             guard: Guard::new(&mut rng),
             sightings: Sightings::default(),
             rng,
@@ -134,6 +137,7 @@ impl Forwarder {
     }
 
     pub fn set_view(&mut self, view: Arc<View>) {
+        self.found.take_if(|found| found.epoch() <= view.epoch());
         self.view = view;
     }
 
@@ -144,10 +148,8 @@ impl Forwarder {
             heard,
             strangers,
             retired,
-            unopened,
         } = &self.sightings;
         let news = *epoch > self.view.epoch()
-            || unopened.is_some()
             || !(heard.is_empty() && strangers.is_empty() && retired.is_empty());
         news.then(|| std::mem::take(&mut self.sightings))
     }
@@ -207,6 +209,19 @@ impl Forwarder {
         }
     }
 
+    #[inline]
+    fn route_under_lost_epoch<'a>(&mut self, packet: &'a [u8]) -> Option<Decision<'a>> {
+        if self.found.is_none()
+            && self.view.searches.load(Relaxed) > 0
+            && let [..0x80, rest @ ..] = packet
+        {
+            let found = self.view.look_for_epoch(rest.first_chunk()?)?;
+            self.sightings.epoch = self.sightings.epoch.max(found.epoch());
+            self.found = Some(found.into());
+        }
+        Some(self.view.route_under(self.found.as_ref()?, packet))
+    }
+
     #[cold]
     fn refuse(&mut self, from: SocketAddr, datagram: &[u8]) -> Discard {
         let Some(retired) = retired::recognise(&self.view.keys.secrets, datagram) else {
@@ -226,18 +241,16 @@ impl Forwarder {
         relayed: bool,
         buffer: &mut [u8],
     ) -> Action {
-        let view = &*self.view;
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
-        let routed = view.route(packet);
+        let mut routed = self.view.route(packet);
+        if matches!(routed, Decision::Drop(Unroutable::InvalidId)) {
+            routed = self.route_under_lost_epoch(packet).unwrap_or(routed);
+        }
+        let view = &*self.view;
         let id = match routed {
             Decision::Owner { wire_id, .. } => wire_id,
             Decision::New { first_id } => first_id,
-            Decision::Drop(homing_route::Unroutable::InvalidId) => {
-                if let [..0x80, rest @ ..] = packet {
-                    self.sightings.unopened = rest.first_chunk().copied();
-                }
-                return Action::Drop(Discard::InvalidId);
-            }
+            Decision::Drop(Unroutable::InvalidId) => return Action::Drop(Discard::InvalidId),
             Decision::Drop(_) => return Action::Drop(Discard::Malformed),
         };
         if !self.guard.admit(now, id, header.client, packet) {

@@ -60,9 +60,6 @@ impl Balancer {
         for (node, retired) in sightings.retired {
             self.tell_retired(now, node, retired);
         }
-        if let Some(id) = sightings.unopened {
-            self.look_for_epoch(now, &id);
-        }
         for (owner, epoch) in sightings.strangers {
             self.note_id_epoch(now, owner, epoch);
             if self.members.note_stranger(now, owner) {

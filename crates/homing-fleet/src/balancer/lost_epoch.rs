@@ -1,11 +1,14 @@
 //! Learning the epoch from phones' IDs, when every node that answers has lost it with its disk.
 
-use homing_quic::Time;
-use homing_route::{BackendRange, ID_LEN, LABELS, label_in, label_of};
+use std::sync::atomic::Ordering::Relaxed;
 
-use super::Balancer;
+use homing_quic::Time;
+use homing_route::{ID_LEN, LABELS, label_in, label_of};
+
+use super::{Balancer, View};
 use crate::State;
 use crate::epoch::oldest_routable;
+use crate::keys::Keys;
 use crate::timing::{CATCH_UP, FRESH};
 
 /// Eleven years of daily rotations. A search tries one key in seven, in about a millisecond.
@@ -18,38 +21,40 @@ const SEARCHES: u8 = 16;
 /// starts. With a /16 and 256 ports it is once in 10^8.
 const WIDEST_RANGE: u64 = 1 << 32;
 
-/// How many searches a balancer may make after it starts.
-pub(super) fn searches_allowed(range: &BackendRange) -> u8 {
-    if range.size() <= WIDEST_RANGE {
-        SEARCHES
-    } else {
-        0
+impl View {
+    /// The keys of the far later epoch that `id` is from, if a search is still allowed and finds it.
+    /// Packet threads search for themselves, so that not even that packet is lost.
+    #[cold]
+    pub(super) fn look_for_epoch(&self, id: &[u8; ID_LEN]) -> Option<Keys> {
+        let (epoch, label, secrets) = (self.epoch(), label_in(id), &self.keys.secrets);
+        let spend = |left: u8| left.checked_sub(1).filter(|_| u32::from(label) < LABELS);
+        self.searches.fetch_update(Relaxed, Relaxed, spend).ok()?;
+        let opens = |epoch: &u32| {
+            let mut opened = secrets
+                .iter()
+                .filter_map(|secret| secret.id_key(*epoch).decode(id));
+            opened.any(|id| self.range.contains(id.owner.worker))
+        };
+        let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD);
+        let found = ahead.filter(|it| label_of(*it) == label).find(opens)?;
+        Some(Keys::new(secrets.clone(), self.keys.uses_new, found))
     }
 }
 
 impl Balancer {
-    /// Takes an ID that no key opened.
-    pub(super) fn look_for_epoch(&mut self, now: Time, id: &[u8; ID_LEN]) {
-        let (epoch, label) = (self.node.epoch.number(), label_in(id));
-        // A false find would drop every live key, so it first listens for a node that knows better.
-        if self.searches_left == 0
-            || !(CATCH_UP..self.config.phone_memory).contains(&(now - self.started))
-            || u32::from(label) >= LABELS
+    /// Runs every tick. A false find would drop every live key, so the balancer first listens for a
+    /// node that knows better. Sessions that are there before it has caught up show that one does.
+    pub(super) fn ration_searches(&mut self, now: Time) {
+        let mut reports = self.members.by_address.values().filter_map(|it| it.report);
+        let age = now - self.started;
+        if self.state() == State::Starting && reports.any(|report| report.sessions > 0)
+            || age >= self.config.phone_memory
+            || self.config.range.size() > WIDEST_RANGE
         {
-            return;
-        }
-        self.searches_left -= 1;
-        let secrets = &self.node.keys.secrets;
-        let opens = |epoch: &u32| {
-            std::iter::once(&secrets.old)
-                .chain(&secrets.new)
-                .filter_map(|secret| secret.id_key(*epoch).decode(id))
-                .any(|id| self.config.range.contains(id.owner.worker))
-        };
-        let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD);
-        if let Some(found) = ahead.filter(|it| label_of(*it) == label).find(opens) {
-            self.node.raise_epoch(now, found);
-            self.fleet_ran = true;
+            self.view.searches.store(0, Relaxed);
+            self.searches_rationed = true;
+        } else if age >= CATCH_UP && !std::mem::replace(&mut self.searches_rationed, true) {
+            self.view.searches.store(SEARCHES, Relaxed);
         }
     }
 
@@ -61,13 +66,5 @@ impl Balancer {
         let lately = nodes.filter(|(contact, _)| contact.heard.is_some_and(|at| now - at <= FRESH));
         let oldest = lately.filter_map(|(_, report)| report?.oldest_epoch).min();
         oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))
-    }
-
-    /// Sessions that are there before this balancer has caught up show that the fleet has its epoch.
-    pub(super) fn stop_looking_if_epoch_is_known(&mut self) {
-        let mut reports = self.members.by_address.values().filter_map(|it| it.report);
-        if self.state() == State::Starting && reports.any(|report| report.sessions > 0) {
-            self.searches_left = 0;
-        }
     }
 }

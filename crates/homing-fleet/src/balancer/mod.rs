@@ -85,8 +85,8 @@ pub struct Balancer {
     heard_anyone: Option<Time>,
     /// It has had the epoch from a worker, or from a balancer that had caught up.
     knows_epoch: bool,
-    /// How many more IDs it may try under far later keys.
-    searches_left: u8,
+    /// It has decided whether packet threads may search for a lost epoch.
+    searches_rationed: bool,
     last_tick: Time,
     next_tick: Time,
     next_beat: Time,
@@ -119,13 +119,20 @@ impl Balancer {
             peers.add(now, address);
         }
         Ok(Self {
-            view: Arc::new(View::new(now, &node, config.range, &members, None)),
+            view: Arc::new(View::new(
+                now,
+                &node,
+                config.range,
+                &members,
+                None,
+                Arc::default(),
+            )),
             footing: Footing::default(),
             outrun: Outrun::default(),
             fleet_ran: node.is_veteran(),
             caught_up_alone: false,
             next_retired_log: now,
-            searches_left: lost_epoch::searches_allowed(&config.range),
+            searches_rationed: false,
             config,
             node,
             members,
@@ -197,7 +204,7 @@ impl Balancer {
             self.watch_peers(now);
             let since = before(now, self.config.phone_memory);
             self.census = self.members.census(since, &self.node.keys.secrets);
-            self.stop_looking_if_epoch_is_known();
+            self.ration_searches(now);
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.hold_keys_of_the_lost(now);
             self.signal_across_cut(now);
@@ -254,6 +261,7 @@ impl Balancer {
             self.config.range,
             &self.members,
             self.stranded_epoch(now),
+            self.view.searches.clone(),
         ));
         self.directory = directory::Directory::new(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 
 use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
@@ -21,6 +22,8 @@ pub struct View {
     pub(super) keys: Arc<Keys>,
     /// The keys around an epoch that is out of date, and that sessions still use.
     stranded: Option<Keys>,
+    /// How many searches for a lost epoch are left. All of a balancer's views share it.
+    pub(super) searches: Arc<AtomicU8>,
     pub(super) range: BackendRange,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
@@ -42,6 +45,7 @@ impl View {
         range: BackendRange,
         members: &Members,
         stranded: Option<u32>,
+        searches: Arc<AtomicU8>,
     ) -> Self {
         let keys = &node.keys;
         let reach = members.by_address.iter().filter_map(|(worker, member)| {
@@ -78,6 +82,7 @@ impl View {
             placement: Placement::new(keys.placement, &workers.unwrap_or_default()),
             keys: keys.clone(),
             stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
+            searches,
             range,
             reach: reach.collect(),
             dead: members.deaths.keys().copied().collect(),
@@ -103,7 +108,7 @@ impl View {
     }
 
     #[cold]
-    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
+    pub(super) fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
         route(packet, &keys.ids, &self.range)
     }
 

@@ -392,3 +392,18 @@ fn sessions_that_began_while_the_epoch_was_lost_outlive_its_return() {
     rig.run(secs(10));
     assert_eq!(rig.arrive(0, from, &old), Action::Drop(Discard::InvalidId));
 }
+
+#[test]
+fn the_packet_that_shows_a_lost_epoch_is_routed_too() {
+    let mut rig = Rig::busy(1, 1, 1);
+    (0..30).for_each(|_| rig.rotate(0));
+    (rig.workers[0].life, rig.phones[0].dark) = (Life::Paused, true);
+    rig.run(ms(100));
+    rig.start_balancer(0, Disk::Empty);
+    rig.start_worker(1, Disk::Empty);
+    rig.until(secs(1), "it serves", |rig| rig.balancers[0].core.is_ready());
+    assert_eq!(rig.balancers[0].core.report().epoch, 0);
+    assert_routes_to_owners(&mut rig, 0);
+    rig.run(ms(100));
+    assert_eq!(rig.balancers[0].core.report().epoch, 30);
+}
