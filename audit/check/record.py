@@ -71,7 +71,8 @@ class Record:
         }
         self.incoming = {
             file.name: file.stat().st_mtime
-            for file in (folder / "fleet/photos/v1/incoming").glob("*")
+            for file in (folder / "fleet/photos/v1/incoming").rglob("*")
+            if file.is_file()
         }
         self.syscalls = [
             line

@@ -180,7 +180,7 @@ def one_move_stalls_the_uplink(record: Record) -> None:
 def downstream_never_follows(record: Record) -> None:
     move = next(handover.clear_moves(record))
     move.session.down = [
-        p for p in move.session.down if p.event.outer != move.path.outer
+        p for p in move.session.down if p.event.outer not in move.outers
     ]
 
 
@@ -213,7 +213,7 @@ def copies_stall_the_downstream(record: Record) -> None:
 def move_never_completes_while_the_machine_is_late(record: Record) -> None:
     move = next(handover.clear_moves(record))
     move.session.down = [
-        p for p in move.session.down if p.event.outer != move.path.outer
+        p for p in move.session.down if p.event.outer not in move.outers
     ]
     for kind in ("late", "backlog", "overflow"):
         record[kind].append(Event(t=move.t + 0.2, by=1, who="router", host="0.0.0.0"))
