@@ -12,6 +12,8 @@ MIB = 1 << 20
 HOARDED_STREAMS = 8
 # A gateway's window, the phone's unsent bytes, TCP's two buffers, and the service's own.
 UNREAD_PER_STREAM = (256 + 64 + 2 * 64 + 192) << 10
+# A backend needs the revocations before it is ready, and without NATS it polls the store for them.
+STORE_IS_READ_EVERY = 5
 BAD_KEY = "no_such_key"
 
 
@@ -46,7 +48,13 @@ def nodes_stay_up(record: Record, verdict: Verdict) -> None:
     ):
         ready = record.next_status(event.node, event.t, ready=True)
         since = no_backend_answers_until(record, event)
-        verdict.in_time(since, ready, 3, f"starting {event.node} ({event.disk} disk)")
+        outages = {e.service: e for e in record["outage"] if e.since < event.t < e.t}
+        if "store" in outages:
+            since = outages["store"].t
+        bound = 3 + STORE_IS_READ_EVERY * ("nats" in outages)
+        verdict.in_time(
+            since, ready, bound, f"starting {event.node} ({event.disk} disk)"
+        )
 
 
 def bad_settings(record: Record, verdict: Verdict) -> None:
