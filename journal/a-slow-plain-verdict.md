@@ -23,7 +23,7 @@ The wait is measured between timestamps. A pause, or a loss of footing, starts i
 |---|---|---|
 | Probes and detours | The 21.5 s wait. A balancer that workers hear and the judge does not blocks any verdict. | A worker that only a mute balancer reaches is not relayed to, and dies after 21.5 s. With a rejecting firewall as well, it dies at once. Relays are found as fast as before: 750 ms, 1 s one way, 300 ms after one fails. |
 | The beacon | Heartbeats, and one empty packet with each that goes unanswered | Two silences must be 1 s apart to count as two, where 5 ms did |
-| Late resets, 2 MiB a thread, 21 bytes of credit and XDP's allowance for them | The phone asks again within 0.9 s | Close at p99 in `backend-killed` went from 322 to 720 ms, and in `most-killed` from 323 to 467 ms (virtual clock). A phone whose last packet is a bare acknowledgement waits for its next ping: the worst in `most-killed` went from 0.7 to 10 s. |
+| Late resets, 2 MiB a thread, 21 bytes of credit and XDP's allowance for them | The phone asks again within 0.9 s | Close at p99 in `backend-killed` went from 322 to 720 ms, and to 495 ms once the client followed up more packets. In `most-killed` it went from 323 to 467 ms (virtual clock). A phone whose last packet is a bare acknowledgement waits for its next ping: the worst in `most-killed` went from 0.7 to 10 s. |
 | Held packets | A silent balancer's last report holds up rotations for 200 s, so it wakes at most six behind | One that sleeps for longer, through over seven rotations, drops packets until it reads one datagram from the fleet. A seventh rotation waits up to 200 s after a balancer is lost. |
 | Telling a new balancer of recent deaths, and burying a starting worker's predecessors | It asks when a phone names one; the new worker resets its own | One more packet from that phone |
 | Rumoured balancers | Workers name only balancers that answer them | None seen |
