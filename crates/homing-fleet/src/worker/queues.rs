@@ -17,7 +17,7 @@ const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
 /// Up to this much of the wait in the worker's own socket counts for less. Only one direction meets it, and a worker
 /// that serves larger batches does more.
-const USEFUL_OWN_WAIT: Duration = Duration::from_millis(20);
+const USEFUL_OWN_WAIT: Duration = Duration::from_millis(10);
 const OWN_WAIT_DIVISOR: u32 = 4;
 /// A balancer that sheds packets keeps its queue short, so it counts as having this one.
 const SHEDDING_DELAY: Duration = Duration::from_millis(8);
