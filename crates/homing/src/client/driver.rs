@@ -6,7 +6,6 @@ use std::io::IoSliceMut;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 use std::{io, thread};
 
 use homing_quic::{Ecn, MAX_DATAGRAM, PathEvent, Route, Time};
@@ -25,10 +24,6 @@ const RECV_SLOTS: usize = 8;
 const RUN_DATAGRAMS: usize = 40;
 /// Runs sent before the sockets and other tasks get a turn.
 const RUNS_PER_TURN: usize = 4;
-
-/// With nothing due for this long, the timer is moved, so that an answered packet's probe timeout
-/// does not wake the phone.
-const IDLE: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Shared by a thread's clients, so that an idle one holds no buffer.
@@ -84,11 +79,10 @@ impl Driver {
         self.dead.retain(|local| phone.dialer.uses_path(*local));
         phone.paths.forget_unused(&phone.dialer);
         self.start_lookups(phone, now);
-        let deadline = phone.dialer.next_timeout();
-        let is_idle = deadline.is_some_and(|deadline| deadline > now + IDLE);
-        if std::mem::take(&mut phone.timer_is_late) || is_idle {
+        if std::mem::take(&mut phone.timer_is_late) {
             alarm.clear();
         }
+        let deadline = phone.dialer.next_timeout();
         again |= unsent || state.dirty || self.ports.iter().any(|port| port.socket.is_dead());
         if !again && state.core.abandoned && state.entries.is_empty() {
             return Poll::Ready(());
