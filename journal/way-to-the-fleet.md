@@ -25,12 +25,12 @@ and its path starts afresh under a new connection ID as soon as a lookup brings 
 Lookups happen for a new path, after a failed round of handshakes, and at the second, fourth and eighth unanswered
 port, and so on. One dead balancer therefore rarely sends its phones to their resolvers.
 
-| Case, with real processes on one busy machine and no added delay | Next echo |
-|---|---|
-| The session's balancer is stopped, one of four; five rounds | 31 to 58 ms |
-| A default route that leads nowhere | 7 ms at most, over 100 echoes |
-| From IPv4 to NAT64 (tayga), by name; by IPv4 address | 42 ms; 4 ms, of which up to 50 ms is the wait for the next route check |
-| The fleet's address changes and its name follows | 151 ms, on the same TCP connection |
+| Case, with real processes on one busy machine and no added delay | Next echo, with the first dialer | With the final dialer |
+|---|---|---|
+| The session's balancer is stopped, one of four; five rounds | 31 to 58 ms | 153 to 305 ms |
+| A default route that leads nowhere | 7 ms at most, over 100 echoes | 3 ms |
+| From IPv4 to NAT64 (tayga), by name; by IPv4 address | 42 ms; 4 ms, of which up to 50 ms is the wait for the next route check | 155 ms; 18 ms |
+| The fleet's address changes and its name follows | 151 ms, on the same TCP connection | 170 ms |
 
 ## What went wrong on the way
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use homing_courier::{ALPN, ClientOptions, CourierClient, Name, TokenSource, Updates};
-use parking_lot::Mutex;
+use homing_courier::{ALPN, ClientError, ClientOptions, CourierClient, Name, TokenSource, Updates};
+use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::link::Link;
 use crate::runtime::RUNTIME;
@@ -30,9 +30,9 @@ pub struct PhotoOutcome {
 #[derive(uniffi::Object)]
 pub struct Courier {
     link: Arc<Link>,
-    /// Both are `None` after a shutdown, which frees the folder.
-    client: Mutex<Option<CourierClient>>,
-    updates: tokio::sync::Mutex<Option<Updates>>,
+    /// Both are `None` after a shutdown, which waits for every call to let go and so frees the folder.
+    client: RwLock<Option<CourierClient>>,
+    updates: Mutex<Option<Updates>>,
 }
 
 #[uniffi::export]
@@ -82,29 +82,39 @@ impl Courier {
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has it.
     pub async fn ping(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        self.link.run(self.client()?.ping(&data)).await
+        self.link
+            .run(async { self.client().await?.ping(&data).await })
+            .await
     }
 
     /// Like `ping`, but returns only when a backend has the ping.
     pub async fn ping_confirmed(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        self.link.run(self.client()?.ping_confirmed(&data)).await
+        self.link
+            .run(async { self.client().await?.ping_confirmed(&data).await })
+            .await
     }
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.
     pub async fn queue_photo(&self, delivery: String, photo: Vec<u8>) -> Result<(), HomingError> {
         let delivery: Name = delivery.parse().map_err(HomingError::invalid)?;
-        self.link.run(self.client()?.enqueue(delivery, photo)).await
+        self.link
+            .run(async { self.client().await?.enqueue(delivery, photo).await })
+            .await
     }
 
     /// The deliveries whose photos have no outcome yet, oldest first.
     pub fn queued_photos(&self) -> Result<Vec<String>, HomingError> {
-        let queued = self.client()?.queued();
+        let client = self.client.try_read().map_err(|_| HomingError::ShutDown)?;
+        let queued = client.as_ref().ok_or(HomingError::ShutDown)?.queued();
         Ok(queued.iter().map(|name| name.as_str().into()).collect())
     }
 
     /// The next outcome of a queued photo, which may be one that an earlier run queued.
     pub async fn next_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
-        let (delivery, outcome) = self.link.run(self.client()?.next_outcome()).await?;
+        let (delivery, outcome) = self
+            .link
+            .run(async { self.client().await?.next_outcome().await })
+            .await?;
         Ok(PhotoOutcome {
             delivery: delivery.as_str().into(),
             refusal: outcome.err().map(Into::into),
@@ -118,14 +128,17 @@ impl Courier {
 
     /// Ends every call that is waiting, closes the session and frees the folder.
     pub async fn shutdown(&self) {
-        self.client.lock().take();
-        self.link.shutdown().await;
-        self.updates.lock().await.take();
+        let release = async {
+            self.client.write().await.take();
+            self.updates.lock().await.take();
+        };
+        self.link.shutdown(release).await;
     }
 }
 
 impl Courier {
-    fn client(&self) -> Result<CourierClient, HomingError> {
-        self.client.lock().clone().ok_or(HomingError::ShutDown)
+    async fn client(&self) -> Result<RwLockReadGuard<'_, CourierClient>, ClientError> {
+        let client = RwLockReadGuard::try_map(self.client.read().await, Option::as_ref);
+        client.map_err(|_| ClientError::ShutDown)
     }
 }

@@ -125,10 +125,13 @@ impl Link {
         .await
     }
 
-    pub async fn shutdown(&self) {
-        if let Some(client) = self.client.send_replace(None) {
-            let _ =
-                in_place(async { tokio::time::timeout(GOODBYE, client.shutdown()).await }).await;
+    /// Ends every call, runs `release`, which drops what else holds the client, and says goodbye.
+    pub async fn shutdown(&self, release: impl Future<Output = ()>) {
+        let client = self.client.send_replace(None);
+        release.await;
+        if let Some(client) = client {
+            let goodbye = async { tokio::time::timeout(GOODBYE, client.shutdown()).await };
+            let _ = in_place(goodbye).await;
         }
     }
 

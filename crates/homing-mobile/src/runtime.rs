@@ -3,6 +3,7 @@
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::LazyLock;
+use std::task::Poll;
 use std::thread;
 
 use tokio::runtime::{Builder, Handle};
@@ -20,10 +21,16 @@ pub(crate) static RUNTIME: LazyLock<Handle> = LazyLock::new(|| {
     handle
 });
 
-/// Polls `future` on the caller's thread. A call that is cancelled then takes nothing from a queue.
+/// Polls `future` on the caller's thread, so that a call that is cancelled takes nothing from a
+/// queue. The first poll leaves it alone, because Kotlin makes that one even for a coroutine that
+/// is cancelled already, and discards the outcome.
 pub(crate) async fn in_place<T>(future: impl Future<Output = T>) -> T {
-    let mut future = pin!(future);
+    let (mut future, mut is_first) = (pin!(future), true);
     poll_fn(|cx| {
+        if std::mem::take(&mut is_first) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let _entered = RUNTIME.enter();
         future.as_mut().poll(cx)
     })

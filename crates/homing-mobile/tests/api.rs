@@ -1,7 +1,10 @@
 //! The objects that Kotlin and Swift get, called from Rust. `e2e/run` calls them from those languages.
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::{Context, Waker};
+use std::time::Duration;
 
 use homing::{Server, Session};
 use homing_mobile::*;
@@ -200,9 +203,38 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
         .unwrap();
     assert!(matches!(open().err(), Some(HomingError::Storage { .. })));
 
-    let (update, outcome, ()) =
-        tokio::join!(biased; first.next_update(), first.next_photo_outcome(), first.shutdown());
-    assert_eq!(update, Err(HomingError::ShutDown));
-    assert_eq!(outcome, Err(HomingError::ShutDown));
-    assert_eq!(open().unwrap().queued_photos(), Ok(vec!["parcel".into()]));
+    // The calls are under way before the shutdown, and are polled again only after it has begun.
+    let (mut update, mut outcome) = (pin!(first.next_update()), pin!(first.next_photo_outcome()));
+    for _ in 0..2 {
+        assert!(is_pending(update.as_mut()) && is_pending(outcome.as_mut()));
+    }
+    let reopen = async {
+        first.shutdown().await;
+        open().unwrap().queued_photos()
+    };
+    let calls = async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        (update.await.err(), outcome.await.err())
+    };
+    let (queued, errors) = tokio::join!(reopen, calls);
+    assert_eq!(
+        errors,
+        (Some(HomingError::ShutDown), Some(HomingError::ShutDown))
+    );
+    assert_eq!(queued, Ok(vec!["parcel".into()]));
+}
+
+/// Kotlin polls a call once even if its coroutine is cancelled already.
+#[tokio::test]
+async fn a_call_that_is_polled_once_and_dropped_takes_nothing() {
+    let (_server, settings) = start_server();
+    let client = connect(settings);
+    let stream = client.accept_stream().await.unwrap();
+    assert!(is_pending(pin!(stream.read())));
+    assert_eq!(stream.read().await, Ok(Some(b"hello".to_vec())));
+}
+
+fn is_pending(call: Pin<&mut impl Future>) -> bool {
+    call.poll(&mut Context::from_waker(Waker::noop()))
+        .is_pending()
 }
