@@ -246,7 +246,7 @@ impl Driver {
     /// Fails the callers whose work has no session. Pings and the queue on disk are sent later.
     fn fail_waiting(&mut self, error: &ClientError) {
         let is_stuck = |ticket: &u64, (persistence, _): &mut (Persistence, Reply)| {
-            *persistence == Persistence::Brief && !self.phone.is_sending(*ticket)
+            *persistence == Persistence::UntilStored && !self.phone.is_sending(*ticket)
         };
         let stuck: Vec<_> = self.uploads.extract_if(.., is_stuck).collect();
         for (ticket, (_, reply)) in stuck {

@@ -4,6 +4,7 @@ mod credentials;
 mod driver;
 mod folder;
 mod queue;
+mod update_log;
 mod updates;
 
 use std::fs::File;
@@ -94,11 +95,12 @@ impl CourierClient {
         Ok(Self::start(client, token, source, folder))
     }
 
-    /// Returns once the photo is in the fleet's store, however many sessions that takes. If this
-    /// future is dropped, the photo is not sent any further, but may have been stored.
+    /// Returns once the photo is in the fleet's store, however many sessions that takes, and however
+    /// long the store fails or is full. If this future is dropped, the photo is not sent any further,
+    /// but may have been stored.
     pub async fn upload(&self, delivery: Name, photo: impl Into<Bytes>) -> Result<(), ClientError> {
         let photo = photo.into();
-        self.ask(|reply| Command::Upload(delivery, photo, Persistence::Brief, reply))
+        self.ask(|reply| Command::Upload(delivery, photo, Persistence::UntilStored, reply))
             .await
     }
 

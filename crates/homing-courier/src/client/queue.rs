@@ -127,7 +127,7 @@ impl Queue {
                     let Some(commands) = commands.upgrade() else { return };
                     let (size, (reply, outcome)) = (photo.len(), oneshot::channel());
                     let delivery = entry.delivery.clone();
-                    let upload = Command::Upload(delivery, photo, Persistence::UntilStored, reply);
+                    let upload = Command::Upload(delivery, photo, Persistence::Brief, reply);
                     _ = commands.send(upload).await;
                     loaded_bytes += size;
                     uploads.spawn(async move { (entry, size, outcome.await) });
@@ -136,6 +136,10 @@ impl Queue {
                     loaded_bytes -= size;
                     match outcome {
                         Ok(Ok(())) => self.settle(entry, Ok(())).await,
+                        // It gives up its place in memory, in case the fault is its own.
+                        Ok(Err(ClientError::Refused(Refusal::StoreFailed | Refusal::DiskFull))) => {
+                            self.state.lock().unloaded.push_back(entry)
+                        }
                         Ok(Err(ClientError::Refused(why))) => self.settle(entry, Err(why)).await,
                         _ => return,
                     }

@@ -1,8 +1,12 @@
 //! The hand-over of updates to the application, one at a time, so that "read" means read.
 
-use tokio::sync::mpsc;
+use std::fs::File;
+use std::sync::Arc;
 
-use super::folder::UpdateLog;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::update_log::UpdateLog;
 use crate::UpdateId;
 
 type Offer = (Option<UpdateId>, Vec<u8>);
@@ -21,6 +25,9 @@ pub(super) struct Hatch {
     offers: mpsc::Sender<Offer>,
     taken: mpsc::Receiver<()>,
     is_occupied: bool,
+    log: Option<Arc<File>>,
+    /// Makes the record of the update that was taken durable.
+    syncing: Option<JoinHandle<()>>,
 }
 
 pub(super) fn channel(log: Option<UpdateLog>) -> (Hatch, Updates) {
@@ -30,6 +37,8 @@ pub(super) fn channel(log: Option<UpdateLog>) -> (Hatch, Updates) {
         offers: offering,
         taken,
         is_occupied: false,
+        log: log.as_ref().map(|log| log.file.clone()),
+        syncing: None,
     };
     let updates = Updates {
         offers: offered,
@@ -73,12 +82,18 @@ impl Hatch {
         _ = self.offers.try_send((id, update.to_vec()));
     }
 
-    /// Waits for the update on offer to go, and says whether the application read it.
+    /// Waits for the update on offer to go, and says whether the application read it. With a folder,
+    /// that is said only once a loss of power can no longer undo it. It is cancel-safe.
     pub async fn emptied(&mut self) -> bool {
         if !self.is_occupied {
             return std::future::pending().await;
         }
-        let was_read = self.taken.recv().await.is_some();
+        let was_read = self.syncing.is_some() || self.taken.recv().await.is_some();
+        if let Some(log) = self.log.clone().filter(|_| was_read) {
+            let sync = || spawn_blocking(move || drop(log.sync_data()));
+            _ = self.syncing.get_or_insert_with(sync).await;
+            self.syncing = None;
+        }
         self.is_occupied = false;
         was_read
     }

@@ -21,7 +21,10 @@ pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
 pub use marks::{Mark, Origin, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
-pub use phone::{End, Persistence, Phone, PhoneEvent, Photo, REMEMBERED_UPDATES, Sessions};
+pub use phone::{
+    End, Memory, Persistence, Phone, PhoneEvent, Photo, REMEMBERED_SENDERS, REMEMBERED_UPDATES,
+    Sessions,
+};
 pub use phone_session::{Contents, Event, PhoneSession};
 pub use wire::{
     ALPN, CONTROL_STREAM, Fault, MAX_MESSAGE_BYTES, Owner, PROBE_BYTES, PROBE_STREAM, Refusal,

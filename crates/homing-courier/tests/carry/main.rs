@@ -201,10 +201,53 @@ fn a_failing_store_is_tried_ever_more_rarely_and_another_backend_at_once() {
 
     world.send_photo(1, 1000, Persistence::UntilStored);
     world.run(150_000);
-    assert!((13..=15).contains(&world.count(is_start)));
+    assert!((9..=11).contains(&world.count(is_start)));
     world.drain(0, Duration::from_secs(10));
     world.run(1000);
     assert_eq!(world.outcomes()[1].1, Ok(()));
+}
+
+#[test]
+fn photos_that_the_store_never_takes_hold_up_no_other() {
+    for stuck in [1, 20] {
+        let mut world = connected(10);
+        world.unstorable = (0..stuck).map(Into::into).collect();
+        (0..stuck)
+            .for_each(|delivery| world.send_photo(delivery, 50_000, Persistence::UntilStored));
+        // Many failures in a row look like an outage, until a receipt shows otherwise.
+        world.run(if stuck == 1 { 200_000 } else { 1_100_000 });
+        (100..120)
+            .for_each(|delivery| world.send_photo(delivery, 50_000, Persistence::UntilStored));
+        world.run(if stuck == 1 { 3000 } else { 78_000 });
+        assert!(world.outcomes().iter().map(|it| it.0).eq(100..120));
+    }
+}
+
+#[test]
+fn a_backlog_is_tried_rarely_in_an_outage_and_then_goes_round_a_photo_that_still_fails() {
+    let mut world = connected(11);
+    (world.backends[0].store_fails, world.unstorable) = (true, vec![0.into()]);
+    (0..10).for_each(|delivery| world.send_photo(delivery, 100_000, Persistence::UntilStored));
+    world.run(300_000);
+    let before = world.count(is_start);
+    world.run(300_000);
+    assert!(world.count(is_start) - before <= 14);
+    world.backends[0].store_fails = false;
+    world.run(155_000);
+    assert_eq!(world.outcomes().len(), 9);
+}
+
+#[test]
+fn a_second_photo_for_a_delivery_never_passes_a_first_that_has_failed() {
+    let mut world = connected(12);
+    world.backends[0].store_fails = true;
+    world.send_photo(0, 1000, Persistence::UntilStored);
+    world.run(10_000);
+    world.backends[0].store_fails = false;
+    world.send_photo(0, 2000, Persistence::UntilStored);
+    // The world checks each receipt against the stored bytes.
+    world.run(20_000);
+    assert_eq!(world.outcomes().len(), 2);
 }
 
 #[test]
@@ -237,7 +280,8 @@ fn updates_for_a_phone_that_is_gone_are_never_called_read_and_soon_refused() {
 #[test]
 fn an_update_too_old_to_be_remembered_is_not_read_again_and_senders_are_independent() {
     let mut world = connected(8);
-    let last = REMEMBERED_UPDATES as u64;
+    // The sender's last update before the latest ones is remembered too.
+    let last = REMEMBERED_UPDATES as u64 + 1;
     for sequence in 0..=last {
         world.send_update(0, id(sequence)).unwrap();
         world.run(2);
@@ -250,11 +294,40 @@ fn an_update_too_old_to_be_remembered_is_not_read_again_and_senders_are_independ
         world.send_update(0, again).unwrap();
     }
     world.run(1000);
-    let outcomes = world.seen.outcomes.iter().skip(REMEMBERED_UPDATES + 1);
+    let outcomes = world.seen.outcomes.iter().skip(REMEMBERED_UPDATES + 2);
     let outcomes: Vec<_> = outcomes.map(|it| it.1).collect();
     use UpdateOutcome::{Read, Unknown};
     assert_eq!(outcomes, [Unknown, Read, Read]);
-    assert_eq!(world.seen.read_updates.len(), REMEMBERED_UPDATES + 2);
+    assert_eq!(world.seen.read_updates.len(), REMEMBERED_UPDATES + 3);
+}
+
+#[test]
+fn a_quiet_senders_update_is_not_read_again_however_many_others_follow() {
+    let mut world = connected(13);
+    let quiet = |sequence| UpdateId {
+        sender: 8,
+        sequence,
+    };
+    let others = (0..2 * REMEMBERED_UPDATES as u64).map(id);
+    let late = UpdateId {
+        sender: 9,
+        sequence: 4,
+    };
+    let early = UpdateId {
+        sequence: 5,
+        ..late
+    };
+    let last = [quiet(5), quiet(4), quiet(6), early, late];
+    for update in [quiet(5)].into_iter().chain(others).chain(last) {
+        world.send_update(0, update).unwrap();
+        world.run(2);
+    }
+    world.run(1000);
+    let outcomes = world.seen.outcomes.iter().skip(2 * REMEMBERED_UPDATES + 1);
+    use UpdateOutcome::{Overtaken, Read, Unknown};
+    let outcomes: Vec<_> = outcomes.map(|it| it.1).collect();
+    assert_eq!(world.seen.read_updates.len(), 2 * REMEMBERED_UPDATES + 3);
+    assert_eq!(outcomes, [Read, Unknown, Read, Read, Overtaken]);
 }
 
 #[test]

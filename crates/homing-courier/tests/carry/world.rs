@@ -35,6 +35,8 @@ pub struct World {
     pub uplink_bits_per_s: u64,
     pub loss_percent: u64,
     pub is_reading: bool,
+    /// Every backend's store fails these deliveries.
+    pub unstorable: Vec<Name>,
     pub seen: Seen,
     server: ServerConfig,
     uplink_free_at: Time,
@@ -59,6 +61,7 @@ pub struct Backend {
     sessions: BTreeMap<u32, Served>,
     pub paused_until: Time,
     pub store_fails: bool,
+    unstorable: Vec<Name>,
     stops_at: Option<Time>,
     inbox: Vec<(u32, Vec<u8>)>,
 }
@@ -121,6 +124,7 @@ impl World {
             uplink_bits_per_s: 5_000_000,
             loss_percent: 0,
             is_reading: true,
+            unstorable: Vec::new(),
             seen: Seen::default(),
             server,
             dice,
@@ -217,6 +221,7 @@ impl World {
 
     fn run_backend(&mut self, index: usize) {
         let (now, backend) = (self.now, &mut self.backends[index]);
+        backend.unstorable.clone_from(&self.unstorable);
         backend.serve(now, &mut self.seen);
         let has_stopped = backend.stops_at.is_some_and(|at| at <= now);
         for &key in backend.sessions.keys().filter(|_| has_stopped) {
@@ -306,6 +311,7 @@ impl Backend {
             sessions: BTreeMap::new(),
             paused_until: Time::ZERO,
             store_fails: false,
+            unstorable: Vec::new(),
             stops_at: None,
             inbox: Vec::new(),
         }
@@ -359,7 +365,8 @@ impl Backend {
         }
         for stream in std::mem::take(&mut served.photos.whole) {
             let (delivery, photo) = served.photos.partial.remove(&stream).unwrap();
-            let outcome = (!self.store_fails).then(|| _ = seen.stored.insert(delivery, photo));
+            let fails = self.store_fails || self.unstorable.contains(&delivery);
+            let outcome = (!fails).then(|| _ = seen.stored.insert(delivery, photo));
             (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
         }
         for report in served.protocol.take_reports() {

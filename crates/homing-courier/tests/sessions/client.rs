@@ -73,13 +73,25 @@ async fn a_refusal_names_its_cause_and_the_session_goes_on() {
             Ok(())
         ]
     );
+}
 
-    std::fs::remove_dir_all(depot.root.path().join("v1/incoming")).unwrap();
-    assert_eq!(
-        upload(&courier, 4, 900_000).await.unwrap(),
-        refused(Refusal::StoreFailed)
-    );
+#[tokio::test]
+async fn an_upload_waits_for_as_long_as_the_store_fails() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    let incoming = depot.root.path().join("v1/incoming");
+    std::fs::remove_dir_all(&incoming).unwrap();
+    let waiting = tokio::spawn(async move { courier.upload(4.into(), photo(4, 900_000)).await });
+    soon(async {
+        while depot.store.stats().failures < 5 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
     assert_eq!(depot.stored(4), None);
+    std::fs::create_dir(incoming).unwrap();
+    assert_eq!(soon(waiting).await.unwrap(), Ok(()));
+    assert!(depot.stored(4) == Some(photo(4, 900_000)));
 }
 
 #[tokio::test]

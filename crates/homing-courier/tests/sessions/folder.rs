@@ -62,6 +62,20 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
 }
 
 #[tokio::test]
+async fn a_large_queued_photo_that_the_store_never_takes_holds_up_no_other() {
+    let (depot, _server) = Depot::start(config()).await;
+    let obstacle = depot.store.path(&driver(), &0.into());
+    std::fs::create_dir_all(&obstacle).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    courier.enqueue(0.into(), vec![7; 8_000_000]).await.unwrap();
+    courier.enqueue(1.into(), photo(1)).await.unwrap();
+    assert_eq!(soon(courier.next_outcome()).await, Ok((1.into(), Ok(()))));
+    std::fs::remove_dir(obstacle).unwrap();
+    assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), Ok(()))));
+}
+
+#[tokio::test]
 async fn an_update_that_an_earlier_run_read_is_not_read_again() {
     let (depot, _server) = Depot::start(config()).await;
     let folder = tempfile::tempdir().unwrap();

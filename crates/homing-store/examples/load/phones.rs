@@ -64,15 +64,10 @@ async fn drive(args: Args, driver: String, token: String) -> Result<()> {
 
 async fn upload(phone: &CourierClient, driver: &str, delivery: &str, variant: u8) -> Result<()> {
     let photo = crate::photo(driver, delivery, variant);
-    let outcome = loop {
-        match phone.upload(delivery.parse()?, photo.clone()).await {
-            Ok(()) => break "receipt",
-            Err(ClientError::Refused(Refusal::Conflict)) => break "conflict",
-            Err(ClientError::Refused(Refusal::StoreFailed | Refusal::DiskFull)) => {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            Err(error) => return Err(error.into()),
-        }
+    let outcome = match phone.upload(delivery.parse()?, photo).await {
+        Ok(()) => "receipt",
+        Err(ClientError::Refused(Refusal::Conflict)) => "conflict",
+        Err(error) => return Err(error.into()),
     };
     println!("{driver} {delivery} {variant} {outcome}");
     Ok(())

@@ -42,20 +42,9 @@ fn phone_with(fleet: &Fleet, token: &str) -> CourierClient {
     CourierClient::new(homing::Client::new(config).unwrap(), token.trim()).0
 }
 
-/// Tries again after a fault of the store, as an application should.
 async fn upload(phone: &CourierClient, delivery: &str, photo: &[u8]) -> Result<(), ClientError> {
-    within("a final answer", async {
-        loop {
-            match phone
-                .upload(delivery.parse().unwrap(), photo.to_vec())
-                .await
-            {
-                Err(ClientError::Refused(Refusal::StoreFailed)) => {}
-                outcome => return outcome,
-            }
-        }
-    })
-    .await
+    let upload = phone.upload(delivery.parse().unwrap(), photo.to_vec());
+    within("a final answer", upload).await
 }
 
 async fn store_becomes(node: &Node, ready: bool) {

@@ -7,10 +7,8 @@ use std::collections::VecDeque;
 
 use super::Sessions;
 use super::link::Link;
+use super::memory::Memory;
 use crate::protocol::{UpdateId, UpdateOutcome};
-
-/// How many of the latest updates a phone can recognise when they come again.
-pub const REMEMBERED_UPDATES: usize = 1024;
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
@@ -22,8 +20,7 @@ const MAX_ORPHAN_BYTES: usize = 4 * 1024 * 1024;
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
     unread: VecDeque<Update>,
-    /// The oldest is first.
-    read: VecDeque<UpdateId>,
+    pub read: Memory,
 }
 
 #[derive(Debug)]
@@ -71,7 +68,7 @@ impl Inbox {
         sessions: &mut impl Sessions,
         links: &mut [Link],
     ) -> Option<(Option<UpdateId>, &[u8])> {
-        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
+        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.read.recall(id)) {
             self.answer(sessions, links, outcome);
         }
         let next = self.unread.front()?;
@@ -83,31 +80,9 @@ impl Inbox {
             return self.answer(sessions, links, UpdateOutcome::Unknown);
         }
         if let Some(id) = self.unread.front().and_then(|update| update.id) {
-            self.remember(id);
+            self.read.remember(id);
         }
         self.answer(sessions, links, UpdateOutcome::Read);
-    }
-
-    pub fn remember(&mut self, id: UpdateId) {
-        if self.read.len() == REMEMBERED_UPDATES {
-            self.read.pop_front();
-        }
-        self.read.push_back(id);
-    }
-
-    /// The outcome of an update that the application must not be shown.
-    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
-        let same_sender = self.read.iter().filter(|read| read.sender == id.sender);
-        let mut sequences = same_sender.map(|read| read.sequence);
-        let oldest = sequences.clone().next()?;
-        match sequences.find(|&sequence| sequence >= id.sequence)? {
-            sequence if sequence == id.sequence => Some(UpdateOutcome::Read),
-            // It is older than all that is remembered, so it may have been read.
-            sequence if sequence == oldest && self.read.len() == REMEMBERED_UPDATES => {
-                Some(UpdateOutcome::Unknown)
-            }
-            _ => Some(UpdateOutcome::Overtaken),
-        }
     }
 
     /// Removes the first update, and tells its backend.

@@ -3,6 +3,7 @@
 
 mod inbox;
 mod link;
+mod memory;
 mod photos;
 mod pings;
 
@@ -10,8 +11,8 @@ use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber
 use smallvec::SmallVec;
 
 use self::inbox::Inbox;
-pub use self::inbox::REMEMBERED_UPDATES;
 use self::link::Link;
+pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 use self::photos::Photos;
 pub use self::photos::{Persistence, Photo};
 use self::pings::Pings;
@@ -173,7 +174,7 @@ impl Phone {
 
     /// When to call [`Self::advance`], if nothing else happens first.
     pub fn deadline_us(&self) -> Option<u64> {
-        self.photos.paused_until_us()
+        self.photos.deadline_us()
     }
 
     /// Queues a ping, and returns its number. Numbers count from 0.
@@ -225,7 +226,7 @@ impl Phone {
 
     /// Counts an update as read, because an earlier run of the application read it.
     pub fn remember_update(&mut self, id: UpdateId) {
-        self.inbox.get_or_insert_default().remember(id);
+        self.inbox.get_or_insert_default().read.remember(id);
     }
 
     /// Whether a probe waits for its echo, or a photo for its receipt.

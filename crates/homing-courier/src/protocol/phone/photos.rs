@@ -1,5 +1,9 @@
 //! The photos that have no receipt. They go one after another, oldest first, so that each receipt
 //! comes as early as the link allows and a session's end cuts off only one.
+//!
+//! A refusal does not say whether the store has failed, or cannot take that one photo. So a refused
+//! photo goes to the back, and its failures pause only the photos that have failed too. The others
+//! pause only when their own first tries fail.
 
 use std::collections::VecDeque;
 
@@ -17,7 +21,7 @@ const MAX_UNCONFIRMED: usize = 16;
 /// The pause after a store's first failure. It doubles with each further one.
 const FIRST_PAUSE_US: u64 = 500_000;
 const LONGEST_PAUSE_US: u64 = 60_000_000;
-/// A [`Persistence::Brief`] photo is given up at this many failures, after about seven seconds.
+/// A [`Persistence::Brief`] photo is given up at this many failures.
 const BRIEF_TRIES: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -32,7 +36,7 @@ pub struct Photo {
 /// How long a photo is tried while the backend's store fails or is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Persistence {
-    /// A few times, because a caller is waiting for the outcome.
+    /// A few times, because others are waiting on disk for its place in memory.
     Brief,
     UntilStored,
 }
@@ -42,7 +46,27 @@ pub(super) struct Photos {
     /// Each has a count of the times that a store has failed it. An answer names only a delivery,
     /// so of two photos for one delivery, only the first is ever on a session.
     waiting: VecDeque<(Photo, u32)>,
-    paused_until_us: Option<u64>,
+    /// The pause of first tries, and that of retries. They are made when a store first fails.
+    pauses: Option<Box<[Pause; 2]>>,
+}
+
+#[derive(Debug, Default)]
+struct Pause {
+    /// How many times it has begun since the last receipt.
+    count: u32,
+    until_us: Option<u64>,
+}
+
+impl Pause {
+    /// Photos that were sent together fail together, and begin only one pause.
+    fn begin(&mut self, earlier_failures: u32, now_us: u64, luck: u64) {
+        if self.until_us.is_none() {
+            let doublings = self.count.max(earlier_failures).min(16);
+            let pause_us = LONGEST_PAUSE_US.min(FIRST_PAUSE_US << doublings);
+            self.until_us = Some(now_us + pause_us * 3 / 4 + mix(luck) % (pause_us / 2));
+            self.count = doublings + 1;
+        }
+    }
 }
 
 impl Photos {
@@ -54,17 +78,18 @@ impl Photos {
         self.waiting.push_back((photo, 0));
     }
 
-    pub fn paused_until_us(&self) -> Option<u64> {
-        self.paused_until_us
+    pub fn deadline_us(&self) -> Option<u64> {
+        let pauses = self.pauses.as_deref()?;
+        pauses.iter().filter_map(|pause| pause.until_us).min()
     }
 
-    /// Ends a pause, because a new session may have a backend whose store works.
+    /// Ends the pauses, because a new session may have a backend whose store works.
     pub fn resume(&mut self) {
-        self.paused_until_us = None;
+        self.pauses_mut().for_each(|pause| pause.until_us = None);
     }
 
     pub fn is_carried(&self, links: &[Link], ticket: u64) -> bool {
-        let mut waiting = self.waiting.iter().take(MAX_UNCONFIRMED).enumerate();
+        let mut waiting = self.waiting.iter().enumerate();
         waiting.any(|(index, (photo, _))| {
             photo.ticket == ticket
                 && self.position(&photo.delivery) == Some(index)
@@ -80,16 +105,21 @@ impl Photos {
         now_us: u64,
         events: &mut Vec<PhoneEvent>,
     ) {
-        self.paused_until_us.take_if(|until_us| *until_us <= now_us);
+        for pause in self.pauses_mut() {
+            pause.until_us.take_if(|until_us| *until_us <= now_us);
+        }
         let [older @ .., newest] = links else { return };
         // What began there would probably have to begin again.
-        if newest.is_draining || newest.is_silent || self.paused_until_us.is_some() {
+        if newest.is_draining || newest.is_silent {
             return;
         }
-        for (photo, _) in self.waiting.iter().take(MAX_UNCONFIRMED) {
+        let waiting = self.waiting.iter().enumerate();
+        let due = waiting.filter(|(_, (_, failures))| !self.is_paused(*failures));
+        for (index, (photo, _)) in due.take(MAX_UNCONFIRMED) {
             let delivery = &photo.delivery;
             let is_moving = |link: &Link| !link.is_silent && link.carries(delivery);
-            if is_moving(newest) || older.iter().any(is_moving) {
+            let is_first = self.position(delivery) == Some(index);
+            if !is_first || is_moving(newest) || older.iter().any(is_moving) {
                 continue;
             }
             let moving = older.iter_mut().chain([&mut *newest]);
@@ -123,13 +153,21 @@ impl Photos {
         let index = self.position(delivery)?;
         let (photo, failures) = &mut self.waiting[index];
         if let Err(Refusal::StoreFailed | Refusal::DiskFull) = outcome {
-            let pause_us = LONGEST_PAUSE_US.min(FIRST_PAUSE_US << (*failures).min(16));
+            let [first_tries, retries] = &mut **self.pauses.get_or_insert_default();
+            retries.begin(*failures, now_us, luck);
+            if *failures == 0 {
+                first_tries.begin(0, now_us, luck);
+            }
             *failures = failures.saturating_add(1);
             if photo.persistence == Persistence::UntilStored || *failures < BRIEF_TRIES {
-                let until_us = now_us + pause_us * 3 / 4 + mix(luck) % (pause_us / 2);
-                self.paused_until_us = self.paused_until_us.max(Some(until_us));
+                let waiting = self.waiting.make_contiguous();
+                waiting.sort_by_key(|(photo, _)| photo.delivery == *delivery);
                 return None;
             }
+        } else if outcome.is_ok() {
+            self.pauses_mut().for_each(|pause| pause.count = 0);
+            self.pauses
+                .take_if(|pauses| pauses.iter().all(|it| it.until_us.is_none()));
         }
         self.remove(sessions, links, index)
     }
@@ -138,6 +176,15 @@ impl Photos {
         if let Some(index) = self.waiting.iter().position(|(it, _)| it.ticket == ticket) {
             self.remove(sessions, links, index);
         }
+    }
+
+    fn is_paused(&self, failures: u32) -> bool {
+        let pauses = self.pauses.as_deref();
+        pauses.is_some_and(|pauses| pauses[usize::from(failures > 0)].until_us.is_some())
+    }
+
+    fn pauses_mut(&mut self) -> impl Iterator<Item = &mut Pause> {
+        self.pauses.as_deref_mut().into_iter().flatten()
     }
 
     fn position(&self, delivery: &Name) -> Option<usize> {
@@ -158,7 +205,7 @@ impl Photos {
             });
         }
         if self.waiting.is_empty() {
-            *self = Self::default();
+            self.waiting = VecDeque::new();
         }
         Some(photo)
     }
