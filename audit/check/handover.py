@@ -63,18 +63,22 @@ def clear_sessions(
             yield session, record.outages(session) + edges
 
 
+def active_socket(session: Session, t: float) -> str | None:
+    """Where the session's data last left from. The rebinding of any other port is no move for it."""
+    earlier = (p for p in reversed(session.up) if p.event.sent < t)
+    data = (p for p in earlier if p.has("STREAM") and not p.has("PATH_CHALLENGE"))
+    return next((packet.event.inner for packet in data), None)
+
+
 def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
     for session, unclear in clear_sessions(record, lossy):
         events = record.streams[session.stream]
         served = arrivals(events["wrote"], events["served"])
         moves = move_times(record, session.phone)
-        data = (p for p in session.up if p.has("STREAM"))
-        used = {p.event.outer for p in data if not p.has("PATH_CHALLENGE")}
         for t, path in moves:
             end = t + 2 * (path.round_trip + SLACK)
             overtaken = any(t < other < end for other, _ in moves)
-            # The rebinding of a port that this session at most probes is no move for it.
-            elsewhere = path.rebound and path.outer not in used
+            elsewhere = path.rebound and path.inner != active_socket(session, t)
             if not (overtaken or elsewhere or overlaps(unclear, t, end)):
                 # A rebinding shows only in a packet, so its message was written just before.
                 since = t - 0.005 * path.rebound

@@ -1,4 +1,4 @@
-"""Moves that are late because a raced copy retired their ID."""
+"""Moves that are late because a raced copy retired their ID, or that never carry data."""
 
 from .. import handover
 from ..handover import Move
@@ -16,6 +16,14 @@ def hold_data(record: Record, move: Move) -> None:
     for packet, _ in each(move.session.down, "STREAM"):
         if packet.event.outer in move.outers:
             packet.event.t = max(packet.event.t, sent)
+
+
+@caught_by(handover.downlink)
+def no_data_passes_either_way_after_a_rebinding(record: Record) -> None:
+    move = next(move for move in handover.clear_moves(record) if move.path.rebound)
+    session = move.session
+    session.up = [p for p in session.up if p.event.outer not in move.outers]
+    session.down = [p for p in session.down if p.event.outer not in move.outers]
 
 
 @caught_by(handover.downlink_when_outrun)
