@@ -12,7 +12,7 @@ use crate::{ConnectionId, ErrorCode, ResetToken, TransportError};
 /// Gaps in the retired numbers, beyond those that held IDs leave, that reordering could explain.
 const MAX_GAPS: usize = 64;
 
-/// This many spares are never few, however deep the pool.
+/// A search of further ports may leave this many spares, while it holds the other IDs itself.
 const LOW_SPARES: u32 = 18;
 
 #[derive(Debug)]
@@ -101,7 +101,8 @@ impl PeerIds {
 
     /// Moves have outrun the replacement of IDs, which takes a path that lasts two round trips.
     pub fn is_low(&self) -> bool {
-        self.spare() < (self.limit * 3 / 4).min(LOW_SPARES)
+        let most = self.limit * 3 / 4;
+        self.held.len() as u32 <= most || self.spare() < most.min(LOW_SPARES)
     }
 
     /// An ID that has never been sent anywhere.

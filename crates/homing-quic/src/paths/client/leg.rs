@@ -238,7 +238,8 @@ impl Leg {
         let challenge = (context.key).challenge(context.now, Purpose::Check, self.local);
         PathFrames {
             challenge: Some(challenge),
-            padded: !context.homing || self.may_be_narrow(),
+            padded: !context.homing || self.may_be_narrow() || context.wants_ids(),
+            with_ids: context.wants_ids(),
             ..PathFrames::default()
         }
     }

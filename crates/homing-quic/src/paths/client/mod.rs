@@ -336,11 +336,13 @@ impl ClientPaths {
             leg.await_answer(self.caution, context);
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
+            let probe = leg.take_check(context);
+            // Retirements travel with the copies, and new IDs come only for those.
+            let is_worth_it = !self.superseded || probe.with_ids;
             (
                 leg.local,
                 leg.id,
-                leg.take_check(context)
-                    .with_copies(with_copies && !self.superseded),
+                probe.with_copies(with_copies && is_worth_it),
             )
         } else {
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
