@@ -3,6 +3,7 @@
 //! Each is authenticated by itself. The rest of what a packet does is done once for them all.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -11,7 +12,12 @@ use super::receive::Envelope;
 use crate::frame::{Frame, Frames};
 use crate::paths::Arrival;
 use crate::protection::Opened;
-use crate::{DropReason, Ecn, Route, StreamId, Time};
+use crate::wire::header::MIN_DATAGRAM;
+use crate::{DropReason, Ecn, Load, Route, StreamId, Time};
+
+/// How long a busy server lets an upload wait for an acknowledgement, if a round trip is no shorter.
+/// Uploads are slow then, and at the usual pace their acknowledgements take a fifth of the link.
+const BUSY_ACK_DELAY: Duration = Duration::from_millis(22);
 
 /// Packets with consecutive numbers, each with nothing but the next bytes of one stream.
 struct Streak<'a> {
@@ -135,7 +141,12 @@ impl Connection {
             ..envelope.arrival(numbers.end - 1, true)
         };
         self.data.received.age(now);
+        let ack_due = self.data.received.ack_due();
         self.log_fresh(envelope, numbers, true);
+        if self.fleet_load(now) > Load::Normal && envelope.len >= MIN_DATAGRAM {
+            let due = ack_due.min(now + self.stats().rtt.min(BUSY_ACK_DELAY));
+            self.data.received.put_off_ack(due);
+        }
         self.on_arrival(now, &arrival);
     }
 }

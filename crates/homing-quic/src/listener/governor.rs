@@ -177,3 +177,83 @@ impl Governor {
         delay / (1.0 + share * share).min(MOST_DISCOUNT)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The worst load over a minute of samples, 20 ms apart, from four lanes in turn.
+    fn worst_load(mut delay: impl FnMut(u32, u16) -> Duration) -> Load {
+        let (mut governor, mut worst) = (Governor::new(), Load::Normal);
+        for sample in 0..3000 {
+            let (now, lane) = (Time::ZERO + FRESH + 20 * MS * sample, sample as u16 % 4);
+            governor.on_delay(now, lane, delay(sample, lane));
+            governor.step(now, None, false);
+            worst = worst.max(governor.load());
+        }
+        worst
+    }
+
+    #[test]
+    fn one_slow_lane_and_single_slow_answers_hold_nothing_back() {
+        let slow_lane = |_, lane| 150 * MS * u32::from(lane == 0);
+        assert_eq!(worst_load(slow_lane), Load::Normal);
+        let hiccups = |sample, _| 400 * MS * u32::from(sample % 10 < 2);
+        assert_eq!(worst_load(hiccups), Load::Normal);
+    }
+
+    #[test]
+    fn jitter_is_learned_and_a_queue_on_top_of_it_is_still_seen() {
+        for seed in 0..20 {
+            let mut random = StdRng::seed_from_u64(seed);
+            // It sets in over ten seconds.
+            let mut jitter =
+                |sample: u32| random.random_range(0..20 * sample.clamp(1, 500)) * MS / 1000;
+            assert!(
+                worst_load(|sample, _| jitter(sample)) < Load::Full,
+                "seed {seed}"
+            );
+            let queue = |sample| 40 * MS * u32::from(sample > 2000);
+            assert_eq!(worst_load(|at, _| jitter(at) + queue(at)), Load::Full);
+        }
+    }
+
+    /// Uploads of 200 packets cross a link that carries `capacity` of them a second. Each takes half
+    /// a second, and begins a round trip after its turn.
+    #[test]
+    fn endless_uploads_fill_a_link_and_keep_its_queue_short() {
+        for capacity in [3000.0, 10_000.0, 50_000.0] {
+            let (mut governor, mut arriving) = (Governor::new(), vec![0.0; 61_000]);
+            let (mut queue, mut carried, mut longest) = (0.0_f64, 0.0, 0.0_f64);
+            governor.bulk.begin(Time::ZERO);
+            for ms in 0..60_000 {
+                let now = Time::ZERO + MS * ms as u32;
+                let sent = (queue + arriving[ms]).min(capacity / 1000.0);
+                queue += arriving[ms] - sent;
+                governor.on_arrival(&[0; LARGE]);
+                if ms % 25 == 0 {
+                    governor.on_delay(now, 0, Duration::from_secs_f64(queue / capacity));
+                }
+                governor.step(now, Some(TOLERANCE_GROWS), false);
+                while governor.bulk.has_room() {
+                    governor.bulk.spend(now, 200);
+                    arriving[ms + 50..][..500]
+                        .iter_mut()
+                        .for_each(|it| *it += 0.4);
+                }
+                if ms >= 30_000 {
+                    (carried, longest) = (carried + sent, longest.max(queue / capacity));
+                }
+            }
+            let used = carried / 30.0 / capacity;
+            assert!(
+                used > 0.75 && longest < 0.1,
+                "{capacity}: {used}, {longest}"
+            );
+        }
+    }
+}

@@ -135,6 +135,14 @@ impl ReceivedLog {
         self.ack_due
     }
 
+    /// Puts off the acknowledgement of the packets just logged until `due`, unless enough wait.
+    #[cfg(feature = "server")]
+    pub fn put_off_ack(&mut self, due: Time) {
+        if self.unacked < ACK_EVERY {
+            self.ack_due = due;
+        }
+    }
+
     pub fn has_unacked(&self) -> bool {
         self.unacked > 0
     }

@@ -282,3 +282,50 @@ fn while_memory_is_short_our_client_sends_only_an_opening_and_a_stock_one_its_fi
     }
     assert_eq!(crowd.phones[ours].0.fleet_load(crowd.now), Load::Normal);
 }
+
+/// Reports this delay every 10 ms.
+fn queue_for(crowd: &mut Crowd, delay_ms: u64, ms: u64) {
+    for _ in 0..ms / 10 {
+        let delay = Duration::from_millis(delay_ms);
+        crowd.listener.on_queue_delay(crowd.now, 0, delay);
+        crowd.run(10);
+    }
+}
+
+#[test]
+fn a_driver_with_many_uploads_waiting_does_not_keep_a_later_one_behind_them() {
+    let mut crowd = Crowd::new();
+    let greedy = [(); 2].map(|()| crowd.join(Account::named(b"ann")));
+    let other = crowd.join(Account::named(b"bob"));
+    queue_for(&mut crowd, 0, 100);
+    queue_for(&mut crowd, 7, 200);
+    for phone in greedy.into_iter().cycle().take(60) {
+        crowd.begin_upload(phone);
+    }
+    let id = crowd.begin_upload(other);
+    assert!(crowd.stats().uploads_waiting >= 55);
+    assert!(crowd.pour(other, id, 2500) > 100_000);
+    assert!(crowd.stats().uploads_waiting >= 20);
+}
+
+#[test]
+fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() {
+    let mut crowd = Crowd::new();
+    let phones: Vec<_> = (0..40).map(|_| crowd.join(Account::Own)).collect();
+    queue_for(&mut crowd, 0, 1000);
+    queue_for(&mut crowd, 120, 200);
+    for &phone in &phones {
+        let id = crowd.served(phone).open(Dir::Uni).unwrap();
+        crowd.served(phone).write(id, b"update").unwrap();
+    }
+    crowd.ping(39);
+    queue_for(&mut crowd, 120, 200);
+    let has_update = |crowd: &Crowd, phone: usize| crowd.phones[phone].0.open_streams() > 0;
+    let updated = |crowd: &Crowd| (0..39).filter(|&it| has_update(crowd, it)).count();
+    assert!((1..10).contains(&updated(&crowd)), "{}", updated(&crowd));
+    assert!(crowd.phones[39].0.accept(Dir::Uni).is_some());
+    assert_eq!(crowd.phones[39].0.fleet_load(crowd.now), Load::Full);
+
+    queue_for(&mut crowd, 0, 3000);
+    assert_eq!((updated(&crowd), crowd.stats().load), (39, Load::Normal));
+}
