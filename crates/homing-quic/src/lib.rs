@@ -19,7 +19,6 @@ mod key_cache;
 #[cfg(feature = "server")]
 mod listener;
 mod paths;
-pub mod prefetch;
 mod protection;
 mod range_set;
 mod recovery;

@@ -4,6 +4,7 @@
 #[macro_use(eprintln)]
 extern crate anstream;
 
+mod cache;
 pub mod check;
 pub mod command;
 pub mod deterministic;

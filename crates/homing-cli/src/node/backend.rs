@@ -159,7 +159,7 @@ impl Service for Backend {
         let stats = self.server.stats();
         add_sessions(metrics, &stats);
         add_packets(metrics, &stats);
-        overload::add_metrics(metrics, &stats.listener.overload);
+        overload::add_metrics(metrics, &stats);
         self.courier.photos.metrics(metrics);
         if let Some(dispatch) = self.courier.dispatch() {
             super::dispatch::add_metrics(metrics, dispatch);

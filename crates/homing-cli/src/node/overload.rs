@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homing::quic::OverloadStats;
+use homing::ServerStats;
 
 use super::metrics::Metrics;
 use crate::config::Config;
@@ -25,7 +25,12 @@ pub async fn return_free_memory() {
     }
 }
 
-pub fn add_metrics(metrics: &mut Metrics, stats: &OverloadStats) {
+pub fn add_metrics(metrics: &mut Metrics, server: &ServerStats) {
+    let stats = &server.listener.overload;
+    let shed = "The largest share of senders that a worker's socket turns away";
+    metrics.gauge("shed_percent", shed, server.shed_percent);
+    let deferred = "Times that a session waited before it sent anything";
+    metrics.counter("sessions_deferred", deferred, stats.sessions_deferred);
     let load = "The most loaded worker's state: 0 normal, 1 uploads take turns, 2 full";
     let delay_us = stats.queue_delay.as_micros() as u64;
     for (name, help, value) in [

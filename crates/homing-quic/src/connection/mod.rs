@@ -101,13 +101,6 @@ impl Connection {
         }
     }
 
-    /// Starts loading what a packet needs from the session's other allocations.
-    pub fn prefetch_parts(&self) {
-        self.data.sent.packets.prefetch();
-        self.data.received.prefetch();
-        self.streams.prefetch();
-    }
-
     /// The validated path that the session runs on, or last ran on.
     pub fn route(&self) -> Route {
         self.paths.route()

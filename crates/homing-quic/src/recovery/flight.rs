@@ -41,12 +41,6 @@ impl Flight {
         }
         places.filter_map(|_| self.pop_front()).for_each(&mut take);
     }
-
-    pub fn prefetch(&self) {
-        if self.packets.spilled() {
-            crate::prefetch::prefetch(&**self);
-        }
-    }
 }
 
 impl IntoIterator for Flight {

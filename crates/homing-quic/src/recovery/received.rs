@@ -61,10 +61,6 @@ impl Default for ReceivedLog {
 }
 
 impl ReceivedLog {
-    pub fn prefetch(&self) {
-        crate::prefetch::prefetch(&*self.ranges);
-    }
-
     pub fn expected(&self) -> u64 {
         self.ranges.last().map_or(0, |range| range.end)
     }

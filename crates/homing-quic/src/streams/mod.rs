@@ -137,12 +137,6 @@ impl Streams {
         }
     }
 
-    pub fn prefetch(&self) {
-        if self.table.spilled() {
-            crate::prefetch::prefetch(self.table.as_slice());
-        }
-    }
-
     pub fn len(&self) -> usize {
         self.table.len()
     }

@@ -5,8 +5,8 @@
 
 use std::net::SocketAddrV4;
 
+use crate::cache::{prefetch, prefetch_bytes};
 use homing_quic::Time;
-use homing_quic::prefetch::{prefetch, prefetch_bytes};
 use smallvec::SmallVec;
 
 use super::phone::Phone;
@@ -70,5 +70,4 @@ fn for_clients(clients: &[u32], phones: &[Phone], stage: &Stage) {
         phones.flat_map(Phone::connections)
     };
     connections().for_each(prefetch);
-    connections().for_each(|connection| connection.prefetch_parts());
 }
