@@ -15,5 +15,10 @@ A fleet that starts from nothing has no witness. Requiring two backends would sh
 passes, unless its folder's inode shows a copy or proven backends have passed it over for 15 s. Backends with a disk each all stop,
 since none can show more than another.
 
+**A lone backend** once passed on any store that had the right inode, such as a snapshot of the whole disk. Now each backend leaves a step
+in the store every minute and notes it in its own state, which costs 400 backends 20 requests a second. Steps are separate objects, since
+a write that timed out could land late and turn one counter back. Any later step serves, so a backend's old disk shuts nobody out.
+Balancers could remember too, but they start with no state, and a fleet of one machine loses theirs with the backend's.
+
 **A wrong guess.** We checked a folder's identity only before a receipt. The audit swapped a running backend's folder, and got a final
 `Conflict` from a photo that was only in the wrong one. Every answer now needs the check, and so does every write.

@@ -29,8 +29,9 @@ impl PhotoStore {
 
     /// Proves that this is the store of `server`'s fleet, and impairs `server` whenever the store
     /// cannot be used. Call it once. It takes the server's note, and ends with the server.
-    pub fn watch(&self, server: &Arc<Server>) {
-        self.0.watch(Backend(Arc::downgrade(server)));
+    /// With a `state_dir`, the backend remembers its store across restarts.
+    pub fn watch(&self, server: &Arc<Server>, state_dir: Option<PathBuf>) {
+        self.0.watch(Backend(Arc::downgrade(server)), state_dir);
     }
 
     /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.

@@ -16,6 +16,7 @@ mod registry;
 mod shelf;
 mod store;
 mod threads;
+mod trail;
 mod upload;
 mod watch;
 

@@ -120,7 +120,7 @@ impl Proof {
             }
             (Standing::Founder, None) => Err("no balancer has said which backends there are"),
             _ => Err(
-                "no backend has been shown to share this store, which is a copy or is not the fleet's",
+                "no backend has been shown to share this store, which is a copy, an older state, or not the fleet's",
             ),
         };
         Ok(verdict)

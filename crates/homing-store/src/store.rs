@@ -57,8 +57,8 @@ impl PhotoStore {
         Ok(store.trusting(identity))
     }
 
-    /// Like [`connect`](Self::connect), but makes the store if there is none. A folder that is a copy
-    /// becomes a store in its own right. A bucket must exist already.
+    /// Like [`connect`](Self::connect), but makes the store if there is none. A copy or an older
+    /// state of a store becomes a store in its own right. A bucket must exist already.
     pub async fn create(location: Location) -> io::Result<Self> {
         let store = Self::new(location.clone())?;
         match store.0.shelf.folder.clone() {
@@ -69,6 +69,9 @@ impl PhotoStore {
                     .await?
             }
         }
+        store
+            .run(async |it| crate::trail::vouch(&it.0.shelf).await)
+            .await?;
         Self::connect(location).await
     }
 

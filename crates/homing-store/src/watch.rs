@@ -1,6 +1,7 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
 use std::io;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
@@ -16,6 +17,7 @@ use crate::layout::{self, CHECKS};
 use crate::proof::{Peers, Proof};
 use crate::shelf::{Identity, Objects, Shelf};
 use crate::threads::{RUNTIME, blocking};
+use crate::trail::Trail;
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
 const ROUND: Duration = Duration::from_millis(200);
@@ -46,15 +48,9 @@ pub trait Fleet: Send + Sync + 'static {
 
 impl PhotoStore {
     /// Checks the store, proves that it is the fleet's, and goes on doing both in the background.
-    pub fn watch(&self, fleet: impl Fleet) {
-        let mut checker = Checker {
-            proof: Proof::new(),
-            identity: None,
-            is_copy: false,
-            looked: None,
-            written: Instant::now(),
-            is_suspect: false,
-        };
+    /// With a `state_dir`, the backend remembers its store across restarts.
+    pub fn watch(&self, fleet: impl Fleet, state_dir: Option<PathBuf>) {
+        let proof = Proof::new();
         let mut reporter = Reporter {
             store: self.clone(),
             fleet,
@@ -63,8 +59,18 @@ impl PhotoStore {
             reported: None,
         };
         // Said at once, so that no backend that starts with this one takes itself to be alone.
-        reporter.announce(checker.proof.note(true));
+        reporter.announce(proof.note(true));
         RUNTIME.spawn(async move {
+            let file = state_dir.map(|dir| dir.join("photo-store"));
+            let mut checker = Checker {
+                proof,
+                trail: Trail::load(file, &reporter.store.0.shelf).await,
+                identity: None,
+                is_copy: false,
+                looked: None,
+                written: Instant::now(),
+                is_suspect: false,
+            };
             while !reporter.fleet.is_gone() {
                 let pause = reporter.round(&mut checker).await;
                 sleep(pause).await;
@@ -75,8 +81,10 @@ impl PhotoStore {
 
 struct Checker {
     proof: Proof,
+    trail: Trail,
     /// The store that holds this backend's mark.
     identity: Option<Identity>,
+    /// It is not the store that was created, or not the one that this backend last used.
     is_copy: bool,
     looked: Option<Instant>,
     written: Instant,
@@ -102,6 +110,15 @@ impl Checker {
         };
         let verdict = self.proof.advance(shelf, peers.as_ref(), Instant::now());
         (verdict.await?).map_err(|reason| Cause::Unproven.because(reason))?;
+        if self.trail.is_due() {
+            // A copy gets this far only with a witness, whose word outweighs the trail.
+            if !self.is_copy && !self.trail.leads_to(shelf).await? {
+                (self.identity, self.proof) = (None, Proof::new());
+                return Err(Cause::Unproven.because("the store has gone back to an older state"));
+            }
+            self.trail.extend(shelf).await?;
+            self.is_copy = self.is_copy && self.finds_copy(shelf).await?;
+        }
         Ok(identity)
     }
 
@@ -111,7 +128,7 @@ impl Checker {
         if let Some(known) = self.identity
             && shelf.objects.exists(&mark).await?
             && (shelf.folder.is_none() || shelf.identify().await? == known)
-            && (!self.is_copy || is_copy(shelf).await?)
+            && (!self.is_copy || self.finds_copy(shelf).await?)
         {
             if self.is_suspect || self.written.elapsed() > WRITE_EVERY {
                 self.try_writing(shelf).await?;
@@ -126,7 +143,7 @@ impl Checker {
         if let Identity::Bucket(races) = identity {
             races.check(&shelf.objects, &self.proof.mark()).await?;
         }
-        self.is_copy = is_copy(shelf).await?;
+        self.is_copy = self.finds_copy(shelf).await?;
         if self.is_copy {
             self.proof.doubt();
         }
@@ -154,12 +171,13 @@ impl Checker {
         self.written = Instant::now();
         Ok(())
     }
-}
 
-async fn is_copy(shelf: &Shelf) -> io::Result<bool> {
-    match shelf.folder.clone() {
-        Some(folder) => blocking(move || folder.is_original().map(|original| !original)).await,
-        None => Ok(false),
+    async fn finds_copy(&self, shelf: &Shelf) -> io::Result<bool> {
+        let is_original = match shelf.folder.clone() {
+            Some(folder) => blocking(move || folder.is_original()).await?,
+            None => true,
+        };
+        Ok(!is_original || !self.trail.leads_to(shelf).await?)
     }
 }
 

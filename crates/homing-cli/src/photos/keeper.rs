@@ -8,7 +8,7 @@ use homing_courier::PhotoStore;
 
 use super::settings;
 use crate::config::Config;
-use crate::node::Metrics;
+use crate::node::{Metrics, Role};
 
 #[derive(Default)]
 pub struct Keeper {
@@ -39,7 +39,9 @@ impl Keeper {
             _ => true,
         };
         if let Some(store) = self.store.get().filter(is_needed) {
-            self.watched.get_or_init(|| store.watch(server));
+            // The backend has made this directory already.
+            let state_dir = config.state_dir(Role::Backend).ok();
+            self.watched.get_or_init(|| store.watch(server, state_dir));
         }
     }
 

@@ -35,9 +35,13 @@ struct Backend {
 
 impl Backend {
     fn start(root: &Path) -> Self {
+        Self::start_with(root, None)
+    }
+
+    fn start_with(root: &Path, state: Option<&Path>) -> Self {
         let store = PhotoStore::new(Location::Folder(root.into())).unwrap();
         let is_impaired = Arc::default();
-        store.watch(Alone(Arc::downgrade(&is_impaired)));
+        store.watch(Alone(Arc::downgrade(&is_impaired)), state.map(Into::into));
         Self { store, is_impaired }
     }
 
@@ -103,6 +107,50 @@ async fn a_copy_that_takes_the_place_of_a_running_backends_store_gives_no_receip
         .await
         .unwrap_err();
     backend.becomes(Some(Cause::Unproven)).await;
+}
+
+#[tokio::test]
+async fn a_lone_backend_gives_no_receipt_from_a_snapshot_or_a_new_store_until_an_operator_says_so()
+{
+    for is_snapshot in [true, false] {
+        let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+        let start = || Backend::start_with(root.path(), Some(state.path()));
+        let [checks, snapshot] = ["v1/checks", "snapshot"].map(|it| root.path().join(it));
+        start().becomes(None).await;
+        run("cp", &["-a".as_ref(), &checks, &snapshot]);
+        start().becomes(None).await;
+        // The folder keeps its inode, as it does in a snapshot of its whole disk.
+        fs::remove_dir_all(&checks).unwrap();
+        if is_snapshot {
+            fs::rename(&snapshot, &checks).unwrap();
+        }
+        let backend = start();
+        backend.becomes(Some(Cause::Unproven)).await;
+        PhotoStore::create(Location::Folder(root.path().into()))
+            .await
+            .unwrap();
+        backend.becomes(None).await;
+        start().becomes(None).await;
+    }
+}
+
+#[tokio::test]
+async fn an_old_or_damaged_state_or_another_location_shuts_no_backend_out() {
+    let ((root, _), (other, _), state) = (new_store(), new_store(), tempfile::tempdir().unwrap());
+    let file = state.path().join("photo-store");
+    let start = async |root: &Path| {
+        Backend::start_with(root, Some(state.path()))
+            .becomes(None)
+            .await
+    };
+    start(root.path()).await;
+    let old = fs::read(&file).unwrap();
+    start(root.path()).await;
+    for contents in [&old[..], b"\xff", b"", &old[..30]] {
+        fs::write(&file, contents).unwrap();
+        start(root.path()).await;
+    }
+    start(other.path()).await;
 }
 
 #[tokio::test]
