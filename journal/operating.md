@@ -46,3 +46,6 @@ counted. The rate limit is per statement, so that a storm of closes cannot hide 
   30 ms later and spoilt its disk, and the rotation was gone. The command now waits for a second node.
 - rustls 0.23.49 ranks P-384 above X25519, so every client without ML-KEM paid a HelloRetryRequest, unnoticed
   until ngtcp2 crashed on one during resumption. Backends no longer offer P-384, and a test counts the hellos.
+- A balancer drained for a fixed 2 s, and cloud health checks take 10 to 60 s to act. A longer default would slow every
+  restart behind BGP, so it now watches what matters: it goes once phones' packets have stopped for 2 s.
+- The admin port refused its 129th connection, so idle ones could keep a health check out. The oldest now makes way.

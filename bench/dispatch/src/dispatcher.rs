@@ -15,7 +15,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves every `step`th phone.
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(servers: Vec<String>, record: &'static Record, first: usize, step: usize) {
+pub async fn run(
+    servers: Vec<String>,
+    record: &'static Record,
+    first: usize,
+    step: usize,
+    via: bool,
+) {
     let options = ConnectOptions::new()
         .retain_servers_order()
         .request_timeout(None);
@@ -44,12 +50,12 @@ pub async fn run(servers: Vec<String>, record: &'static Record, first: usize, st
                 phase,
                 sent_us: record.now_us(),
             };
-            tokio::spawn(push(client.clone(), record, label));
+            tokio::spawn(push(client.clone(), record, label, via));
         }
     }
 }
 
-async fn push(client: Client, record: &Record, label: Label) {
+async fn push(client: Client, record: &Record, label: Label, via: bool) {
     let (tally, read) = (&record.tallies[label.phase], &record.read[label.phone]);
     // An update must not overtake the one before, if that is still being retried.
     while read.load(Relaxed) + 1 < label.number {
@@ -61,12 +67,19 @@ async fn push(client: Client, record: &Record, label: Label) {
         let request = Request::new()
             .headers(headers)
             .payload(label.message(UPDATE_BYTES).into());
-        let answer = client.send_request(format!("homing.update.{}", label.phone), request);
+        let subject = match record.via[label.phone].swap(0, Relaxed) {
+            0 => format!("homing.update.{}", label.phone),
+            backend => format!("homing.via.{backend:016x}.{}", label.phone),
+        };
+        let answer = client.send_request(subject, request);
         if let Ok(Ok(answer)) = timeout(PATIENCE, answer).await {
             let answer: serde_json::Value =
                 serde_json::from_slice(&answer.payload).unwrap_or_default();
             match answer["result"].as_str() {
                 Some("read") if read.load(Relaxed) >= label.number => {
+                    let backend = answer["via"].as_str().filter(|_| via);
+                    let backend = backend.and_then(|id| u64::from_str_radix(id, 16).ok());
+                    record.via[label.phone].store(backend.unwrap_or(0), Relaxed);
                     return tally.update_answered.add(record.now_us() - label.sent_us);
                 }
                 Some("unknown" | "backed-up") => {}

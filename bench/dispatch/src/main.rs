@@ -34,6 +34,9 @@ struct Args {
     /// The length of the steady period, and of the one after the kill
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=200))]
     seconds: u64,
+    /// Send each update by way of the backend that the driver's last answer named
+    #[arg(long)]
+    via: bool,
 }
 
 fn main() -> Result<()> {
@@ -54,9 +57,10 @@ fn main() -> Result<()> {
     for first in 0..dispatchers {
         let mut servers = cluster.nats_urls.clone();
         servers.rotate_left(first % 3);
-        spawn(move || dispatcher::run(servers, record, first, dispatchers));
+        spawn(move || dispatcher::run(servers, record, first, dispatchers, args.via));
     }
-    sleep(Duration::from_secs(3));
+    // Every phone gets one update before the measuring starts.
+    sleep(Duration::from_micros(record::UPDATE_EVERY_US) + Duration::from_secs(1));
 
     let period = Duration::from_secs(args.seconds);
     record.next_phase();

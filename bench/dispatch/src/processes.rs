@@ -54,6 +54,12 @@ impl Cluster {
                         "-c",
                         concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
                     ])
+                    // The first two are as nats.conf advises. The last is a server's share of the machine.
+                    .envs([
+                        ("GOGC", "2000"),
+                        ("GOMEMLIMIT", "1GiB"),
+                        ("GOMAXPROCS", "8"),
+                    ])
                     .args(["-a", "127.0.0.1", "-p", &ports[server].to_string()])
                     .args(["--cluster_name", "bench", "--cluster", &routes[server]])
                     .args(["--routes", &routes.join(",")])

@@ -22,6 +22,8 @@ pub struct Record {
     /// For each phone, how many updates it has read, and a bit for each of its pings that has come.
     pub read: Vec<AtomicU64>,
     pub pinged: Vec<AtomicU64>,
+    /// The backend that each phone's last answer named, or 0.
+    pub via: Vec<AtomicU64>,
     /// A message counts in the phase in which it was first sent.
     pub tallies: [Tally; KILLED + 1],
     pub faults: Mutex<BTreeMap<String, u64>>,
@@ -56,6 +58,7 @@ impl Record {
             welcomed: 0.into(),
             read: counters(),
             pinged: counters(),
+            via: counters(),
             tallies: Default::default(),
             faults: Mutex::default(),
         }

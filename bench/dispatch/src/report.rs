@@ -13,7 +13,8 @@ pub fn usage(args: &Args, before: &Usage, after: &Usage) {
     let scale = 2e6 / args.phones as f64;
     let cpu = |processes: &[(f64, f64)]| processes.iter().map(|it| it.0).sum::<f64>();
     let most = |processes: &[(f64, f64)]| processes.iter().map(|it| it.1).fold(0.0, f64::max);
-    println!("{} phones, {} backends", args.phones, args.backends);
+    let via = if args.via { ", with --via" } else { "" };
+    println!("{} phones, {} backends{via}", args.phones, args.backends);
     for (name, used_s, memory) in [
         (
             "NATS servers",

@@ -78,6 +78,8 @@ impl Link {
             sequence: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
             error: Option<&'a str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            via: Option<String>,
         }
         self.shared.answers[verdict as usize].fetch_add(1, Relaxed);
         if let Some(reply) = reply {
@@ -85,6 +87,7 @@ impl Link {
                 result: verdict.name(),
                 sequence,
                 error,
+                via: (verdict == Verdict::Read).then(|| self.shared.events.backend.to_string()),
             };
             let answer = serde_json::to_vec(&answer).expect("text and numbers are JSON");
             self.post(Letter::new(reply.to_owned(), answer));

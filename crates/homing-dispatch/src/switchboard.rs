@@ -98,6 +98,12 @@ impl<L: Ledger> Switchboard<L> {
             Some(("update", name)) => {
                 request::update(name, message, unix_micros()).map(|push| self.agent.push(push))
             }
+            // If the driver has left this backend, the update then takes the usual way.
+            Some(("via", rest)) => {
+                let name = rest.split_once('.').unwrap_or_default().1;
+                let push = request::update(name, message, unix_micros());
+                push.map(|push| self.agent.host.deliver(push))
+            }
             Some(("revoke", name)) => {
                 request::revocation(name, &message.payload, unix_micros() / 1_000_000)
                     .map(|(driver, until_s)| self.revoke(driver, until_s, reply))
@@ -164,6 +170,9 @@ async fn subscribe(client: &Client, shared: &Shared) -> Result<(Inbox, Inbox), S
     let requests = [
         any_one("update.>").await?,
         any_one("revoke.>").await?,
+        client
+            .subscribe(prefix.join(format!("via.{own}.>")))
+            .await?,
         client.subscribe(prefix.join("online")).await?,
     ];
     let own = prefix.join(format_args!("fleet.{own}.>"));

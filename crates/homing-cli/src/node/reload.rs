@@ -112,13 +112,6 @@ fn fixed_at_start(old: &Config, new: &Config) -> Vec<&'static str> {
         log.format,
         log.qlog
     ];
-    let photos = |config: &Config| config.served_courier().map(|courier| courier.photos);
-    let moved = photos(old)
-        .zip(photos(new))
-        .is_some_and(|(old, new)| old != new);
-    let optional = [
-        moved.then_some("courier.photos"),
-        (old.dispatch != new.dispatch).then_some("dispatch"),
-    ];
-    keys.into_iter().chain(optional).flatten().collect()
+    let dispatch = (old.dispatch != new.dispatch).then_some("dispatch");
+    keys.into_iter().chain([dispatch]).flatten().collect()
 }

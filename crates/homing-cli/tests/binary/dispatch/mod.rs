@@ -67,6 +67,31 @@ async fn a_dispatcher_hears_and_reaches_each_driver_whatever_the_name() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
+async fn an_update_by_way_of_any_backend_is_read_and_its_answer_names_the_right_one() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut arrivals = dispatcher.follow("homing.arrived.*").await;
+    let mut phone = Phone::of(&fleet, "ann").await;
+    let holder = json(&next(&mut arrivals).await)["backend"].clone();
+
+    let mut pages = dispatcher.follow("pages").await;
+    let asked = dispatcher
+        .0
+        .publish_with_reply("homing.online", "pages", "".into());
+    asked.await.unwrap();
+    for _ in 0..2 {
+        let backend = json(&next(&mut pages).await)["backend"].clone();
+        let subject = format!("homing.via.{}.ann", backend.as_str().unwrap());
+        let asked = dispatcher.0.request(subject, "route".into());
+        let (answer, read) = tokio::join!(asked, within("the update", phone.updates.recv()));
+        assert_eq!(read.unwrap(), b"route");
+        assert_eq!(json(&answer.unwrap())["via"], holder);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
 async fn a_consumer_that_was_away_can_list_who_is_online() {
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 3).await;

@@ -1,0 +1,48 @@
+# Finding a driver
+
+**The problem.** A dispatcher knows a driver's name and nothing else, and must learn the truth about each update with
+one request. A first trial of `send_update` reached only one backend's drivers, and returned `Ok` 195 times for a phone
+that was gone.
+
+## Who is where
+
+| Option | Outcome |
+|---|---|
+| A subscription for each driver | Tried at 2 million: 1.5 GiB on every server, 30 s to subscribe, and 9 to 12 s of failures when one server died. With a subscription for each backend, it was 18 MiB and under 1 s |
+| The dispatcher keeps the map, from arrivals | One hop fewer, but every dispatcher in every language must get losses and races right. Not built |
+| Every backend holds the whole map | About 300 MB on each of 400 backends, and each arrival goes to all. Not built |
+| JetStream's key-value store | A consensus write for each arrival, and a dead backend's entries stay. Not built |
+| A sharded directory, kept exact by sequence numbers and resynchronisation | It is still wrong for a driver whose arrival is in flight. Dropped on paper |
+| **A sharded directory of hints, and a roll call on a miss** | Chosen |
+
+The choice follows from asking what each answer rests on. `read` is the phone's word, and the phone drops repeats by
+sequence, so routing cannot make it wrong. Only `offline` is a claim about the whole fleet. So the directory needs no
+agreement at all, provided that `offline` never comes from it.
+
+A roll call cannot count answers against the backends that NATS hears, because a backend that has lost NATS looks
+dead while it serves its phones. A timeout would only delay that wrong answer. The balancers hear every backend that
+can have a phone, so their count is the one to meet. Each answer carries it, and the caller takes the highest.
+
+Calls are batched, and spaced by 1 ms for each backend. With at most 64 keepers, that bounds the answers at 64,000 a
+second whatever the fleet's size. The price is that `offline` takes up to 400 ms at 400 backends.
+
+## Revocations
+
+A backend's disk may be lost at any start, so revocations live in the photo store, as names that one listing reads. NATS
+spreads them at once, and heartbeats carry a digest, so a backend can also catch up from a peer while the store is down.
+With neither, a starting backend stays unready. Without both it could deliver nothing anyway.
+
+## What went wrong
+
+- Each SIGHUP made a new `Courier`, so the drivers already connected would have dropped out of reach. There is one now.
+- A backend that hangs stays in NATS's queue group and swallows its share of the requests. Short server pings were
+  expected to cure that, but NATS 2.9 counts what it sends as a sign of life. The fault tests passed, in 338 s, with
+  a dispatcher that waited 10 s for each answer. Retrying after 1 s, they take under a minute, and the manual says to.
+- With 120,000 phones on a starved machine, killing a server set off 811,539 retries, and echoes took 10 s. Each retry
+  went to the phone again. A retry now waits for the answer to the copy that is on its way. The benchmark's dispatcher
+  began to back off in the same change, so the gain of each is not known apart.
+
+## Left open
+
+A backend that loses NATS while others keep it should send its phones elsewhere. It cannot yet tell that from a general
+outage, in which declaring itself impaired would leave a backend with a failed store nowhere to send its own.
