@@ -26,6 +26,21 @@ can have a phone, so their count is the one to meet. Each answer carries it, and
 Calls are batched, and spaced by 1 ms for each backend. With at most 64 keepers, that bounds the answers at 64,000 a
 second whatever the fleet's size. The price is that `offline` takes up to 400 ms at 400 backends.
 
+## What NATS costs
+
+At 250,000 phones, the first runs collapsed: three of four in steady load, and the fourth added 583 ms at p99. The
+servers used 5.5 to 9.3 cores of 32, so something was serial. A profile put about a third of a server's time in Go's
+collector and allocator, on a heap of tens of megabytes, and a tenth in matching subjects that are seldom seen twice.
+
+| Change | NATS adds, p99 | NATS cores |
+|---|--:|--:|
+| Defaults | 583 to 3,142 ms | 5.5 to 9.3 |
+| `GOGC=2000`, `GOMAXPROCS=8` and no subject cache, tried only together | 5.4 to 5.7 ms | 7.9 to 8.3 |
+| And `via`, which takes the least that is possible: a request and its answer | 2.7 to 2.8 ms | 5.4 to 5.6 |
+
+`via` is the dispatcher's choice, since it must remember a value for each driver. A stale one is harmless. Batching messages
+between backends would flatter a benchmark with 8 of them, and gain nothing with 400, so it was not built.
+
 ## Revocations
 
 A backend's disk may be lost at any start, so revocations live in the photo store, as names that one listing reads. NATS
