@@ -21,7 +21,7 @@ The wait is measured between timestamps. A pause, or a loss of footing, starts i
 
 | Mechanism | Its replacement | What that costs by itself |
 |---|---|---|
-| Probes and detours | The 21.5 s wait. A balancer that workers hear and the judge does not blocks any verdict. | A worker that only a mute balancer reaches is not relayed to, and dies after 21.5 s. With a rejecting firewall as well, it dies at once. Relays are found as fast as before: 750 ms, 1 s one way, 300 ms after one fails. |
+| Probes about silence, and remembered detours | The 21.5 s wait. A balancer that workers hear and the judge does not blocks any verdict. | A worker that only a mute balancer reaches is not relayed to, and dies after 21.5 s. Relays are found as fast as before: 750 ms, 1 s one way, 300 ms after one fails. |
 | The beacon | Heartbeats, and one empty packet with each that goes unanswered | Two silences must be 1 s apart to count as two, where 5 ms did |
 | Late resets, 2 MiB a thread, 21 bytes of credit and XDP's allowance for them | The phone asks again within 0.9 s | Close at p99 in `backend-killed` went from 322 to 720 ms, and to 495 ms once the client followed up more packets. In `most-killed` it went from 323 to 467 ms (virtual clock). A phone whose last packet is a bare acknowledgement waits for its next ping: the worst in `most-killed` went from 0.7 to 10 s. |
 | Held packets | A silent balancer's last report holds up rotations for 200 s, so it wakes at most six behind | One that sleeps for longer, through over seven rotations, drops packets until it reads one datagram from the fleet. A seventh rotation waits up to 200 s after a balancer is lost. |
@@ -35,6 +35,7 @@ The wait is measured between timestamps. A pause, or a loss of footing, starts i
 | Mechanism | The case |
 |---|---|
 | The majority | A rack loses power with a balancer in it. Stock clients need a verdict, and a balancer that is cut off must give none. |
+| Probes about a closed port | A firewall rule rejects one balancer of two, at a backend and at the other balancer. We removed them, and that living backend was declared dead in 300 ms. Waiting for silent balancers instead breaks P2. |
 | Inquiries and the relay | One broken link. Without them, 1 in 16 of a backend's phones is stranded at Pelican's size. |
 | Holding every key after all balancers restart at once | A paused worker that none of them remembers (seeds 145597 and 316527 in 0.1). It is two flags. |
 | The search for a lost epoch | A cluster on ephemeral disks restarts whole after a week. No old ID opens, so nobody is reset. The packet thread now searches, since with nothing held the first packet was lost (dense seed 539197). |
@@ -56,4 +57,4 @@ Queues of 1 s each way with up to 70% loss, for two minutes, kill nobody (`tests
 - A balancer that drained and fell silent was taken to have stopped. It was only mute, and still served a worker (dense seed 19611).
 - Holding a lost balancer's oldest key in every case looked harmless. It kept `balancer-restarts.toml` from making its nine rotations, which the scenario does not check.
 - A balancer that had heard no worker only because it was cut off then took the 12 s wait (dense seeds 225267 and 265667).
-- We expected the crate to shrink. The rebuild deleted five files, but notes, impairment, retired secrets, partitions and the reply path were added beside it, and it went from 5,900 to 6,100 lines.
+- We expected the crate to shrink. The rebuild deleted three files, but notes, impairment, retired secrets, partitions and the reply path were added beside it, and it went from 5,900 to 6,300 lines.

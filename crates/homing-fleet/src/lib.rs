@@ -14,6 +14,7 @@ mod keys;
 mod message;
 mod node;
 mod note;
+mod probe;
 mod report;
 mod secret;
 mod stored;

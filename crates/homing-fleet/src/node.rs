@@ -251,7 +251,7 @@ impl Node {
         fresh
     }
 
-    fn stamp(&self, now: Time) -> Stamp {
+    pub fn stamp(&self, now: Time) -> Stamp {
         Stamp {
             run: self.run,
             micros: now.as_micros(),

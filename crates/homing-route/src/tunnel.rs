@@ -30,10 +30,18 @@ pub enum Kind {
     Relayed = 2,
     /// A message between nodes. The MAC covers all of it.
     Control = 3,
+    /// A balancer's test of the way to a worker, passed from node to node. The MAC covers all of it.
+    Probe = 4,
 }
 
 impl Kind {
-    pub const ALL: [Self; 4] = [Self::ToBackend, Self::ToPhone, Self::Relayed, Self::Control];
+    pub const ALL: [Self; 5] = [
+        Self::ToBackend,
+        Self::ToPhone,
+        Self::Relayed,
+        Self::Control,
+        Self::Probe,
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +201,7 @@ impl Header<Endpoint> {
             (VERSION, 1) => Kind::ToPhone,
             (VERSION, 2) => Kind::Relayed,
             (VERSION, 3) => Kind::Control,
+            (VERSION, 4) => Kind::Probe,
             _ => return None,
         };
         Some(Self {
@@ -214,7 +223,7 @@ impl Header<Endpoint> {
 #[inline]
 fn covered(kind: Kind, payload: &[u8]) -> &[u8] {
     match payload.first_chunk::<COVERED_LEN>() {
-        Some(start) if kind != Kind::Control => start,
+        Some(start) if !matches!(kind, Kind::Control | Kind::Probe) => start,
         _ => payload,
     }
 }

@@ -69,7 +69,11 @@ fn the_fields_have_the_documented_layout() {
 #[test]
 fn no_covered_bit_can_change() {
     let data = header("192.0.2.1:1000", "203.0.113.7:443");
-    for (header, covered) in [(data, COVERED_LEN), (Header::control(5), 100)] {
+    let probe = Header {
+        kind: Kind::Probe,
+        ..data
+    };
+    for (header, covered) in [(data, COVERED_LEN), (Header::control(5), 100), (probe, 100)] {
         for bit in 0..(HEADER_LEN + covered) * 8 {
             let mut datagram = sealed(&header, &[9; 100]);
             datagram[bit / 8] ^= 1 << (bit % 8);

@@ -49,7 +49,9 @@ impl StubWorker {
                         .and_then(Header::read_unchecked)
                         .map(|header| header.kind)
                     {
-                        Some(Kind::Control) => worker.receive(now, from, &mut buffer[..len]),
+                        Some(Kind::Control | Kind::Probe) => {
+                            worker.receive(now, from, &mut buffer[..len])
+                        }
                         _ => sender.send(buffer[..len].to_vec()).unwrap(),
                     }
                 }

@@ -29,7 +29,9 @@ pub(super) struct Footing {
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
     /// The latest time at which something that it sent is known to have reached another node.
+    /// It lags by a tick, so that an inquiry made after a cut heals is answered before a verdict.
     pub reached: Option<Time>,
+    reached_next: Option<Time>,
     /// When it last ran again after a pause.
     pub woke: Time,
 }
@@ -63,7 +65,8 @@ impl Balancer {
             footing.last_without_workers = now;
         }
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
-        footing.reached = if self.peers.is_only_balancer(now) {
+        footing.reached = footing.reached_next;
+        footing.reached_next = if self.peers.is_only_balancer(now) {
             Some(now)
         } else {
             self.node.reached

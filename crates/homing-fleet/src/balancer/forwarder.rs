@@ -16,6 +16,7 @@ use super::guard::Guard;
 use super::retired;
 use super::view::Reach;
 use crate::keys::Keys;
+use crate::probe::{Hop, Probe};
 use crate::secret::Retired;
 
 /// Of each kind, between two calls of `take_sightings`.
@@ -183,6 +184,11 @@ impl Forwarder {
         self.sightings.epoch = self.sightings.epoch.max(header.epoch);
         match header.kind {
             Kind::Control => Action::Control,
+            Kind::Probe => match Probe::pass_on(&self.view.keys, None, buffer) {
+                Some(Hop::To(to)) => Action::ToFleet { to },
+                Some(Hop::Home) => Action::Control,
+                None => Action::Drop(Discard::Malformed),
+            },
             Kind::Relayed => {
                 let (kind, epoch) = (Kind::ToBackend, self.view.epoch());
                 self.forward(

@@ -34,7 +34,7 @@ impl Balancer {
     /// Takes a datagram for which a forwarder said [`Action::Control`](super::Action::Control).
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.node.open(now, datagram) else {
-            return;
+            return self.hear_probe(now, datagram);
         };
         let from_worker = match &message.body {
             Body::Request(request) => return self.answer(now, from, &message, *request),

@@ -20,7 +20,7 @@ const BYSTANDERS: usize = 4;
 impl Balancer {
     /// Asks the workers in doubt for heartbeats, and the other balancers when they last heard them.
     pub(super) fn inquire(&mut self, now: Time) {
-        let (mut workers, mut suspects, mut any_closed) = (Vec::new(), Vec::new(), false);
+        let (mut workers, mut suspects, mut closed) = (Vec::new(), Vec::new(), Vec::new());
         for (&worker, member) in &mut self.members.by_address {
             // A deaf worker may only be overloaded, so it gets many chances to hear.
             let deaf = member.is_deaf(now);
@@ -28,13 +28,9 @@ impl Balancer {
                 continue;
             };
             // Phones wait on a relay and on a closed port. A long silence can take its time.
-            let urgent = now
-                - doubt
-                    .asking_since
-                    .max(doubt.port_closed.unwrap_or_default())
-                < UNHEARD;
+            let urgent = doubt.port_closed.is_some() || now - doubt.asking_since < UNHEARD;
             doubt.next_inquiry = now + if urgent || deaf { TICK } else { BEAT };
-            any_closed |= doubt.port_closed.is_some();
+            closed.extend(doubt.port_closed.map(|_| worker));
             workers.push(worker);
             suspects.extend(doubt.silent_since.keys().map(|&incarnation| Suspect {
                 worker: self.config.range.expand(worker),
@@ -43,9 +39,10 @@ impl Balancer {
             }));
         }
         // An answer shows that what this balancer sends gets through, even if no other is running.
-        if any_closed {
+        if !closed.is_empty() {
             let heard = self.members.heard();
             let first = self.node.rng.next_u32() as usize % heard.len().max(1);
+            self.probe(now, &closed, heard.get(first).copied());
             let bystanders = heard.iter().cycle().skip(first);
             workers.extend(bystanders.take(BYSTANDERS.min(heard.len())));
         }
@@ -137,13 +134,18 @@ impl Balancer {
 }
 
 impl Doubt {
-    /// Takes the word of a `witness` that it `heard` the worker then. True if it is the new relay.
-    fn heard_by(&mut self, now: Time, witness: SocketAddr, heard: Time) -> bool {
+    /// Takes evidence that the worker was running at this time.
+    pub fn ran_at(&mut self, time: Time) {
         for since in self.silent_since.values_mut() {
-            *since = heard.max(*since);
+            *since = time.max(*since);
         }
-        self.asking_since = self.asking_since.max(heard);
-        self.port_closed.take_if(|closed| *closed < heard);
+        self.asking_since = self.asking_since.max(time);
+        self.port_closed.take_if(|closed| *closed < time);
+    }
+
+    /// Takes the word of a `witness` that it `heard` the worker then. True if it is the new relay.
+    pub fn heard_by(&mut self, now: Time, witness: SocketAddr, heard: Time) -> bool {
+        self.ran_at(heard);
         // A relay stays until another witness is clearly ahead of it.
         let is_better = |(relay, last)| {
             heard

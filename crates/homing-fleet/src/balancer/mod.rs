@@ -1,6 +1,7 @@
 //! A balancer: a control part that publishes a [`View`], and a [`Forwarder`] for each packet
 //! thread, which decides from that view alone.
 
+mod detour;
 mod directory;
 mod footing;
 mod forwarder;

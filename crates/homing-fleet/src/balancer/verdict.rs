@@ -9,9 +9,7 @@ use super::footing::Footing;
 use super::members::Member;
 use super::{Balancer, TICK};
 use crate::message::{Body, Finding, PAGE};
-use crate::timing::{
-    CLOSED_VERDICT, FRESH, MEMORY, OVERDUE, QUICK_VERDICT, SLOW_VERDICT, UNANSWERED, UNHEARD,
-};
+use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, OVERDUE, QUICK_VERDICT, SLOW_VERDICT, UNHEARD};
 use crate::{Cause, Event};
 
 /// This many deaths are kept however old they are. An ID routes for days, and one whose owner is
@@ -163,11 +161,8 @@ impl Member {
     fn verdicts(&self, now: Time, footing: &Footing) -> impl Iterator<Item = (u32, Cause)> {
         self.doubt.iter().flat_map(move |doubt| {
             // An answer from another node tells a dead process from a firewall that refuses all.
-            let asked = doubt
-                .port_closed
-                .map(|at| at.min(doubt.asking_since + UNANSWERED));
-            let closed = asked.is_some()
-                && footing.reached >= asked
+            let closed = doubt.port_closed.is_some()
+                && footing.reached >= Some(doubt.asking_since + TICK / 2)
                 && doubt.relay.is_none()
                 && now - doubt.asking_since.max(footing.woke) >= CLOSED_VERDICT;
             doubt

@@ -13,6 +13,7 @@ use super::impairment::Impairment;
 use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook};
 use crate::node::Contact;
+use crate::probe::{Hop, Probe};
 use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED};
 use crate::{Event, Neighbours, Note, Report, Role, State};
 
@@ -135,6 +136,13 @@ impl Worker {
     ) {
         match kind {
             Kind::Control => self.receive_control(now, from, datagram),
+            Kind::Probe => {
+                let mut probe = datagram.to_vec();
+                match Probe::pass_on(&self.node.keys, Some(self.node.address), &mut probe) {
+                    Some(Hop::To(to)) => self.node.queue(to, probe),
+                    Some(Hop::Home) | None => self.stats.malformed += 1,
+                }
+            }
             _ => self.stats.malformed += 1,
         }
     }

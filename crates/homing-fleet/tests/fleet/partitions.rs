@@ -21,13 +21,14 @@ fn is_blind_spot(sent: &Datagram) -> bool {
 
 #[test]
 fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
-    for phase in 0..5 {
+    for (phase, refused) in (0..5).flat_map(|phase| [(phase, false), (phase, true)]) {
         let mut rig = Rig::busy(2, 4, 24);
         rig.run(ms(100 * phase));
         let mute = |sent: &Datagram| sent.is_control() && touches(sent, balancer(1));
         rig.lose = Box::new(mute);
         rig.run(secs(2));
         rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
+        rig.refuse = Box::new(move |sent| refused && is_blind_spot(sent));
         rig.run(secs(2));
         // Hearing no worker while it is cut off itself does not make it hasty.
         let cut = move |sent: &Datagram| phase == 0 && touches(sent, balancer(0));
@@ -36,6 +37,8 @@ fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
         rig.lose = Box::new(move |sent| mute(sent) || is_blind_spot(sent));
         rig.run(secs(16));
         rig.lose = Box::new(mute);
+        rig.refuse = Box::new(|_| false);
+        assert!(rig.deaths().is_empty(), "phase {phase}, refused {refused}");
         rig.assert_flowing();
         assert!(rig.deaths().is_empty());
 
@@ -88,8 +91,8 @@ fn a_firewall_that_refuses_only_what_a_balancer_sends_kills_nobody() {
     }
 }
 
-/// Each direction of each link may lose everything, or its heartbeats alone. Worker 0 and balancer 1
-/// hear each other, and worker 1 hears every balancer.
+/// Each direction of each link may lose or refuse everything, or lose its heartbeats alone.
+/// Worker 0 and balancer 1 hear each other, and worker 1 hears every balancer.
 #[test]
 fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
     for seed in 0..200 {
@@ -106,7 +109,10 @@ fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
                 || link.contains(&worker(0)) && link.contains(&balancer(1));
             loses_all.extend((!needed && rng.u8(..4) > 0).then(|| (link, rng.bool())));
         }
-        let drawn = format!("{loses_all:?}");
+        let mut refusing = loses_all.clone();
+        refusing.retain(|_, all| *all && rng.bool());
+        let drawn = format!("{loses_all:?}, refusing {refusing:?}");
+        rig.refuse = Box::new(move |sent| refusing.contains_key(&[sent.from, sent.to]));
         rig.lose = Box::new(move |sent| {
             (loses_all.get(&[sent.from, sent.to])).is_some_and(|all| *all || sent.is_control())
         });

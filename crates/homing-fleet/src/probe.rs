@@ -1,0 +1,85 @@
+//! A test of the way that sessions' packets would take to a worker, and back.
+//!
+//! A firewall that rejects a balancer's packets looks like a closed port, and the balancers that
+//! still reach the worker may be unable to say so. A probe needs only the packet path of each node
+//! on its way, and no state there.
+
+use std::net::SocketAddr;
+
+use homing_route::tunnel::{HEADER_LEN, Header, Kind};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Keys;
+use crate::message::Stamp;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// How many nodes have passed it on. One byte, so that it changes in place.
+    passed: u8,
+    /// Its sender's clock. A probe that returns shows that the worker has run since then.
+    pub stamp: Stamp,
+    /// Its sender, the nodes between, and the node that it is for.
+    pub path: Vec<SocketAddr>,
+}
+
+/// What a node does with a probe.
+pub(crate) enum Hop {
+    /// The datagram has been made ready for this address.
+    To(SocketAddr),
+    /// It has come back to its sender.
+    Home,
+}
+
+impl Probe {
+    pub fn new(stamp: Stamp, path: Vec<SocketAddr>) -> Self {
+        Self {
+            passed: 0,
+            stamp,
+            path,
+        }
+    }
+
+    pub fn seal(&self, keys: &Keys) -> Vec<u8> {
+        let mut datagram =
+            postcard::to_extend(self, vec![0; HEADER_LEN]).expect("plain data always encodes");
+        seal_in_place(keys, &mut datagram);
+        datagram
+    }
+
+    /// `payload` is what follows an authentic probe's header.
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        postcard::from_bytes(payload).ok()
+    }
+
+    pub fn is_home(&self) -> bool {
+        usize::from(self.passed) + 3 == 2 * self.path.len()
+    }
+
+    /// Takes an authentic probe. `own` is a worker's address: only the worker that a probe names
+    /// turns it round, so a copy sent to another node vouches for nobody.
+    pub fn pass_on(keys: &Keys, own: Option<SocketAddr>, datagram: &mut [u8]) -> Option<Hop> {
+        let probe = Self::parse(&datagram[HEADER_LEN..])?;
+        if probe.is_home() {
+            return Some(Hop::Home);
+        }
+        let (turn, reached) = (
+            probe.path.len().checked_sub(1)?,
+            usize::from(probe.passed) + 1,
+        );
+        if reached == turn && own != Some(probe.path[turn]) {
+            return None;
+        }
+        let next = turn.checked_sub(turn.abs_diff(reached + 1))?;
+        datagram[HEADER_LEN] = probe.passed.checked_add(1)?;
+        seal_in_place(keys, datagram);
+        Some(Hop::To(probe.path[next]))
+    }
+}
+
+fn seal_in_place(keys: &Keys, datagram: &mut [u8]) {
+    let header = Header {
+        kind: Kind::Probe,
+        ..Header::control(keys.epoch())
+    };
+    header.seal_in_place(&keys.tunnel.current, datagram);
+}
