@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod control;
+mod convoy;
 mod counters;
 mod crowd;
 mod packets;
