@@ -18,11 +18,6 @@ const CROWD: u32 = 16;
 const GATHER_RUNS: u32 = 12;
 const LONGEST_GATHER: Duration = Duration::from_micros(500);
 
-fn longest() -> Duration {
-    static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("G").map_or(500, |v| v.parse().unwrap()));
-    Duration::from_micros(*V)
-}
-
 #[derive(Default)]
 pub(crate) struct Crowd {
     /// A bit for each phone of this period, by a hash of its address.
@@ -51,7 +46,7 @@ impl Crowd {
             let phones = std::mem::take(&mut self.seen).count_ones();
             let runs = std::mem::take(&mut self.runs);
             self.gather = match phones >= CROWD && now < self.period_ends + PERIOD {
-                true => longest().min(PERIOD * GATHER_RUNS / runs.max(1)),
+                true => LONGEST_GATHER.min(PERIOD * GATHER_RUNS / runs.max(1)),
                 false => Duration::ZERO,
             };
             self.period_ends = now + PERIOD;

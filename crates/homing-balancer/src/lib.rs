@@ -7,7 +7,6 @@
 #![forbid(unsafe_code)]
 
 mod control;
-mod convoy;
 mod counters;
 mod crowd;
 mod packets;

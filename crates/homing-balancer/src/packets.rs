@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::control::Input;
-use crate::convoy::Convoy;
 use crate::counters::Tally;
 use crate::crowd::Crowd;
 use crate::shared::Shared;
@@ -54,9 +53,6 @@ pub(crate) struct PacketThread {
     pinned: bool,
     public: Outlet,
     tunnel: Outlet,
-    /// The tunnel again, for the datagrams that wait in the convoy.
-    uploads: Outlet,
-    convoy: Convoy,
     forwarder: Forwarder,
     control: SyncSender<Input>,
     crowd: Crowd,
@@ -91,8 +87,6 @@ impl PacketThread {
             pinned: false,
             shared,
             public: Outlet::new(public, TO_PHONES),
-            uploads: Outlet::new(tunnel.clone(), TO_FLEET),
-            convoy: Convoy::default(),
             tunnel: Outlet::new(tunnel, TO_FLEET),
             forwarder,
             control,
@@ -105,6 +99,7 @@ impl PacketThread {
     pub fn run(mut self) -> io::Result<()> {
         let shared = self.shared.clone();
         let lane = &shared.lanes[self.index];
+        let timeout = Timespec::try_from(SIGHTINGS_EVERY).map_err(io::Error::other)?;
         let mut sightings_due = None;
         while !shared.is_stopped() {
             let mut waiting = [
@@ -113,10 +108,7 @@ impl PacketThread {
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
             let has_chores = sightings_due.is_some() || self.shedding.sieve().is_some();
-            let convoy_waits = self.convoy.leaves().map(|leaves| leaves - shared.now());
-            let timeout = convoy_waits.or(has_chores.then_some(SIGHTINGS_EVERY));
-            let timeout = timeout.map(Timespec::try_from).transpose();
-            match poll(&mut waiting, timeout.map_err(io::Error::other)?.as_ref()) {
+            match poll(&mut waiting, has_chores.then_some(&timeout)) {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -140,10 +132,6 @@ impl PacketThread {
                 self.flush(&lane.tally);
             }
 
-            if self.convoy.leaves().is_some_and(|leaves| leaves <= now) {
-                lane.tally.to_fleet.add(self.uploads.flush());
-                self.convoy.depart(now);
-            }
             self.review_load(&lane.tally);
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
@@ -211,11 +199,7 @@ impl PacketThread {
                 self.crowd.note(datagram.from);
                 self.shedding.took(datagram.bytes);
                 let len = HEADER_LEN + datagram.bytes.len();
-                let outlet = match self.convoy.takes(now, datagram.from, datagram.bytes) {
-                    true => &mut self.uploads,
-                    false => &mut self.tunnel,
-                };
-                let buffer = outlet.batch().space(len);
+                let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);
                 match self.forwarder.phone_packet(
                     now,
@@ -224,7 +208,7 @@ impl PacketThread {
                     datagram.ecn,
                     buffer,
                 ) {
-                    Action::ToFleet { to } => outlet.batch.commit(Envelope::to(to), len),
+                    Action::ToFleet { to } => self.tunnel.batch.commit(Envelope::to(to), len),
                     Action::ToPhone {
                         client,
                         public,
