@@ -37,6 +37,8 @@ pub struct RecvBatch {
     /// These point into `bytes` and `slots`.
     messages: Box<[libc::mmsghdr]>,
     filled: usize,
+    /// How many of the messages must be set up again. The kernel changes only those that it fills.
+    spent: usize,
     runs: Vec<Run>,
     /// Where `take` goes on.
     next_run: usize,
@@ -71,6 +73,7 @@ impl RecvBatch {
             slots: vec![slot; slots].into(),
             messages: vec![message; slots].into(),
             filled: 0,
+            spent: slots,
             runs: Vec::new(),
             next_run: 0,
             next_offset: 0,
@@ -232,7 +235,8 @@ impl Socket {
         (batch.filled, batch.next_run, batch.next_offset) = (0, 0, 0);
         batch.runs.clear();
         let buffers = batch.slots.iter_mut().zip(batch.bytes.chunks_mut(SLOT_LEN));
-        for (message, (slot, bytes)) in batch.messages.iter_mut().zip(buffers) {
+        let spent = &mut batch.messages[..std::mem::take(&mut batch.spent)];
+        for (message, (slot, bytes)) in spent.iter_mut().zip(buffers) {
             slot.part = [libc::iovec {
                 iov_base: bytes.as_mut_ptr().cast(),
                 iov_len: bytes.len(),
@@ -240,12 +244,13 @@ impl Socket {
             *message = sys::message(&mut slot.name, &mut slot.part, &mut slot.control.0);
         }
         let (messages, count) = (batch.messages.as_mut_ptr(), batch.messages.len() as _);
-        // SAFETY: each message was just pointed at buffers that the batch owns.
+        // SAFETY: each message points at buffers that the batch owns, and that never move.
         batch.filled =
             check(
                 unsafe { libc::recvmmsg(self.as_raw_fd(), messages, count, 0, ptr::null_mut()) }
                     as isize,
             )?;
+        batch.spent = batch.filled;
         let filled = batch.messages[..batch.filled].iter().zip(&batch.slots);
         let runs = filled.enumerate().map(|(index, (message, slot))| {
             Run::read(message, slot, index * SLOT_LEN, self.local_addr())
