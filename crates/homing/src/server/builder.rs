@@ -91,7 +91,7 @@ impl ServerBuilder {
             config,
             handler: Arc::new(move |session| drop(tokio::spawn(handler(session)))),
             qlog_dir: None,
-            gather: Duration::from_millis(1),
+            gather: Duration::from_millis(4),
         }
     }
 
@@ -101,8 +101,9 @@ impl ServerBuilder {
         self
     }
 
-    /// A worker that hears from more than one session in each such span wakes only this often. That
-    /// saves much of its CPU and delays each datagram by up to this long. The default is 1 ms.
+    /// A worker that hears from more than one session in each such span lets datagrams gather for
+    /// up to this long, which saves much of its CPU. The default is 4 ms. A worker that gets over
+    /// 16,000 datagrams a second waits less, down to 1 ms.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
         self

@@ -146,20 +146,14 @@ impl Driver {
         let (hub, (turn, wait)) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
-        let batch = turn
-            .into_iter_mut()
-            .inspect(|(_, bytes)| self.shedder.took(bytes));
+        let mut datagrams = 0;
+        let batch = turn.into_iter_mut().inspect(|(_, bytes)| {
+            datagrams += 1;
+            self.shedder.took(bytes);
+        });
         let served = state.core.engine.receive_batch(now, batch, wait);
-        self.nap.note(
-            now,
-            state
-                .core
-                .engine
-                .listener()
-                .touched()
-                .take(served)
-                .map(|id| id.0),
-        );
+        let sessions = state.core.engine.listener().touched().take(served);
+        self.nap.note(now, datagrams, sessions.map(|id| id.0));
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }

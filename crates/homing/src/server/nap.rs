@@ -1,8 +1,9 @@
 //! Lets datagrams gather on a worker that many sessions keep waking.
 //!
 //! Waking a thread costs more than serving a datagram. So such a worker wakes at a steady beat and
-//! serves what came meanwhile as one batch. Work that fills the beat leaves no nap, and a worker
-//! with few active sessions takes none: it would save little, and slow their round trips.
+//! serves what came meanwhile as one batch. The beat is as long as a batch takes to gather, within
+//! limits. Work that fills the beat leaves no nap, and a worker with few active sessions takes
+//! none: it would save little, and slow their round trips.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +16,17 @@ use crate::clock::Clock;
 const BEATS_A_PERIOD: u32 = 64;
 /// How many of the 64 bits make a period busy. About 64 sessions set this many.
 const CROWD: u32 = 40;
+/// This many datagrams share a wake-up nearly as well as more would, and fit in any socket.
+const BATCH: u32 = 64;
+const SHORTEST_BEAT: Duration = Duration::from_millis(1);
 /// A shorter nap is not worth its system call.
 const SHORTEST: Duration = Duration::from_micros(100);
 
 pub(super) struct Nap {
     /// A bit for each session heard in this period, by a hash of its key.
     heard: u64,
-    period: Duration,
+    datagrams: u32,
+    longest_beat: Duration,
     period_ends: Time,
     beat: Arc<Mutex<Beat>>,
 }
@@ -30,17 +35,22 @@ pub(super) struct Nap {
 struct Beat {
     /// Naps are taken until then.
     busy_until: Time,
+    length: Duration,
     woke: Time,
 }
 
 impl Nap {
-    /// Sets up a runtime to sleep, whenever it runs out of tasks, until `beat` after it last woke.
-    pub fn install(runtime: &mut tokio::runtime::Builder, clock: Clock, beat: Duration) -> Self {
+    /// Sets up a runtime to sleep, whenever it runs out of tasks, until a beat after it last woke.
+    pub fn install(
+        runtime: &mut tokio::runtime::Builder,
+        clock: Clock,
+        longest_beat: Duration,
+    ) -> Self {
         let shared = Arc::<Mutex<Beat>>::default();
         let state = shared.clone();
         runtime.on_thread_park(move || {
             let (mut state, now) = (state.lock(), clock.now());
-            let rest = (state.woke + beat) - now;
+            let rest = (state.woke + state.length) - now;
             state.woke = now;
             if now < state.busy_until && rest >= SHORTEST {
                 std::thread::sleep(rest);
@@ -49,18 +59,25 @@ impl Nap {
         });
         Self {
             heard: 0,
-            period: beat * BEATS_A_PERIOD,
+            datagrams: 0,
+            longest_beat,
             period_ends: Time::ZERO,
             beat: shared,
         }
     }
 
-    pub fn note(&mut self, now: Time, keys: impl Iterator<Item = u32>) {
+    /// A turn has brought this many datagrams, for the sessions with these keys.
+    pub fn note(&mut self, now: Time, datagrams: u32, keys: impl Iterator<Item = u32>) {
+        self.datagrams = self.datagrams.saturating_add(datagrams);
         if now >= self.period_ends {
+            let period = self.longest_beat * BEATS_A_PERIOD;
+            let batch_takes = period * BATCH / std::mem::take(&mut self.datagrams).max(1);
             if std::mem::take(&mut self.heard).count_ones() >= CROWD {
-                self.beat.lock().busy_until = self.period_ends + 2 * self.period;
+                let mut beat = self.beat.lock();
+                beat.busy_until = self.period_ends + 2 * period;
+                beat.length = batch_takes.max(SHORTEST_BEAT).min(self.longest_beat);
             }
-            self.period_ends = now + self.period;
+            self.period_ends = now + period;
         }
         for key in keys {
             let mixed = key.wrapping_mul(0x9e37_79b9);
@@ -74,15 +91,26 @@ mod tests {
     use super::*;
 
     /// A packet comes every `gap` microseconds.
-    fn naps_with(beat_ms: u64, gap: u64, sessions: u32) -> bool {
+    fn beat_with(beat_ms: u64, gap: u64, sessions: u32) -> Option<Duration> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let mut nap = Nap::install(&mut runtime, Clock::start(), Duration::from_millis(beat_ms));
         let mut now = Time::ZERO;
-        for key in 0..2000 {
+        for key in 0..100_000 {
             now += Duration::from_micros(gap);
-            nap.note(now, std::iter::once(key % sessions));
+            nap.note(now, 1, std::iter::once(key % sessions));
         }
-        now < nap.beat.lock().busy_until
+        let beat = nap.beat.lock();
+        (now < beat.busy_until).then_some(beat.length)
+    }
+
+    fn naps_with(beat_ms: u64, gap: u64, sessions: u32) -> bool {
+        beat_with(beat_ms, gap, sessions).is_some()
+    }
+
+    #[test]
+    fn the_busier_the_worker_the_shorter_the_beat() {
+        let beats = [200, 40, 10].map(|gap| beat_with(4, gap, 5000).unwrap().as_micros());
+        assert_eq!(beats, [4000, 2560, 1000]);
     }
 
     #[test]
