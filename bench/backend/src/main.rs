@@ -1,6 +1,6 @@
 //! Runs Homing's backend and its peers in turn under one load, and checks every answer.
 //!
-//! `docs/performance.md` describes the method.
+//! `docs/results.md` has the method and the figures.
 
 mod bulk;
 mod floor;

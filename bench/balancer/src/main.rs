@@ -1,5 +1,5 @@
 //! Homing's balancers beside nginx and nftables, on one rig and one load. Start it with `./run`.
-//! `docs/performance-balancer.md` has the method and the figures.
+//! `docs/results.md` has the method and the figures.
 
 mod cores;
 mod fed;
