@@ -14,9 +14,6 @@ use crate::{
     TransportError,
 };
 
-/// A session is quiet after this many microseconds without a packet.
-const QUIET: u64 = 600_000;
-
 /// RFC 9000 §10.3.
 const MIN_RESET: usize = 21;
 
@@ -203,9 +200,6 @@ impl Connection {
     pub(super) fn log_fresh(&mut self, envelope: Envelope, numbers: Range<u64>, eliciting: bool) {
         let (now, received) = (envelope.now, &mut self.data.received);
         let (silence, rtt) = (received.silence(now), Some(self.recovery.rtt()));
-        // A server's handlers reply before it sends, if they do at once. Waiting any longer for a
-        // quiet session's reply would mostly load the session a second time, for a bare ACK.
-        let rtt = rtt.filter(|_| !(self.paths.is_server() && silence > QUIET));
         received.insert(now, numbers, envelope.ecn, eliciting, rtt);
         let active = self.paths.active();
         if active.is_some_and(|active| active.route.remote == envelope.route.remote) {
