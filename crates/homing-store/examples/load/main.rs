@@ -2,6 +2,7 @@
 //! The fault test in `e2e/` and the benchmark in `bench/store` run it.
 
 mod bare;
+mod greedy;
 mod phones;
 
 use std::sync::LazyLock;
@@ -13,6 +14,8 @@ use clap::Parser;
 enum Command {
     /// Upload through a fleet, and print DRIVER DELIVERY VARIANT OUTCOME for each photo
     Phones(phones::Args),
+    /// Time one driver's photos while another floods the fleet with tiny ones
+    Greedy(greedy::Args),
     /// Write with object_store alone, and print a line for each photo
     Write(bare::WriteArgs),
     /// Read each photo named on standard input with object_store alone, and print which variant it is
@@ -23,6 +26,7 @@ enum Command {
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Phones(args) => phones::run(args).await,
+        Command::Greedy(args) => greedy::run(args).await,
         Command::Write(args) => bare::write(args).await,
         Command::Read(store) => bare::read(store).await,
     }

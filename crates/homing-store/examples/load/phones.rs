@@ -1,7 +1,7 @@
 //! Phones that upload one photo after another.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -38,12 +38,16 @@ pub async fn run(args: Args) -> Result<()> {
         .collect()
 }
 
+pub fn connect(public: SocketAddr, ca: &Path) -> Result<homing::Client> {
+    let root = CertificateDer::from_pem_file(ca)?;
+    let config = homing::tls::client_config(public, "localhost", [root], ALPN)?;
+    Ok(homing::Client::new(config)?)
+}
+
 async fn drive(args: Args, driver: String, token: String) -> Result<()> {
     let (mut clients, mut phones) = (Vec::new(), Vec::new());
     for _ in 0..=args.race_every.iter().len() {
-        let root = CertificateDer::from_pem_file(&args.ca)?;
-        let config = homing::tls::client_config(args.public, "localhost", [root], ALPN)?;
-        let client = homing::Client::new(config)?;
+        let client = connect(args.public, &args.ca)?;
         phones.push(CourierClient::new(client.clone(), &token).0);
         clients.push(client);
     }
