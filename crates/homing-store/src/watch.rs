@@ -164,6 +164,10 @@ impl Checker {
                 "the store does not give back what was just written",
             ));
         }
+        if self.is_suspect {
+            // The room that the trial has found must be there for photos.
+            shelf.write(&mark, Bytes::new()).await?;
+        }
         // Every backend does this, so each does it seldom.
         if fastrand::u16(..300) == 0 && self.identity.is_some() && !self.is_suspect {
             RUNTIME.spawn(forget_the_dead(shelf.objects.clone()));

@@ -168,6 +168,11 @@ async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     fs::remove_file(&incoming).unwrap();
     fs::create_dir(&incoming).unwrap();
     backend.becomes(None).await;
+    // The trial write leaves its room to photos.
+    for checks in fs::read_dir(root.path().join("v1/checks")).unwrap() {
+        let mark = fs::metadata(checks.unwrap().path().join("mark"));
+        assert!(mark.map_or(0, |mark| mark.len()) <= 16);
+    }
 }
 
 #[tokio::test]
