@@ -18,7 +18,14 @@ pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String
         Some(values.first()?.as_str())
     };
     let sequence = header("Homing-Sequence").map_or(Ok(now_us), |text| {
-        let error = |_| format!("Homing-Sequence must be a whole number, but is {text:?}");
+        // The whole of a long header would make the answer too large for NATS.
+        let shown = || text.chars().take(40).collect::<String>();
+        let error = |_| {
+            format!(
+                "Homing-Sequence must be a whole number, but is {:?}",
+                shown()
+            )
+        };
         text.trim().parse().map_err(error)
     })?;
     if message.payload.len() > MAX_UPDATE_BYTES {
