@@ -1,7 +1,6 @@
 """Key rotation, the replacement of the secret, and what nodes remember of them."""
 
 import json
-from itertools import pairwise
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
@@ -20,12 +19,13 @@ def replies_held(record: Record, session: Session) -> list[tuple[float, float]]:
     """From the failure of a quiet session's balancer to its next packet. No other balancer of the
     audit has that public address, so an ID that is minted meanwhile is not seen until later."""
     arrived = [packet.event for packet in session.up if packet.event.kind == "up"]
+    nexts = [event.t for event in arrived[1:]] + [NEVER]
     return [
-        (fault.since, min(after.t, fault.t) + 1)
-        for before, after in pairwise(arrived)
+        (fault.since, min(after, fault.t) + 1)
+        for before, after in zip(arrived, nexts, strict=False)
         for fault in record["fault"]
         if record.public.get(fault.node) == before.balancer
-        and before.t < fault.since < after.t
+        and before.t < fault.since < after
     ]
 
 
