@@ -184,3 +184,49 @@ the raced copy, or the finish. Each then fails. Judged again, the failed record 
 
 A second reader confirmed the change (c3480d8), and also a2b6fc0 and 674d0d4, by reading them. One full run and one short one of 157798c followed. Both passed, and
 neither set a move aside. They were the first runs of `races` on that code: 74 and 28 moves met the race, and all had 194 ms or more to spare.
+
+## The runs of release 0.1
+
+On 157798c, a full run passed 443 of 443 checks and caught 187 of 187 plants, over 6.5 million datagrams and 602 node faults. A short
+one passed 366 of 366. With 1% loss, 1 of 22,599 moves was late on the uplink, and none on the downlink.
+
+## The store, dispatch, detours and overload
+
+The manual gained P10, P11, dispatch, tokens that lapse and the phone libraries. Four stories follow it: `stores`, `depot`, `detours`
+and `overload`. The upgrade now starts from release 0.1, so the three allowances for its predecessor are gone.
+
+Overload needs a bottleneck that the audit's Python router cannot be. Burning processors would have made every other story late. So
+`tc` gives the backend a link of 16 Mbit/s with a queue of a second, and 500 clients dial a balancer directly.
+
+| Found | Evidence | Outcome |
+|---|---|---|
+| A backend whose folder was swapped in mid-run refused a photo for good, as a conflict with one that only the wrong folder held | 7 of 680 conflicts | Fixed |
+| A backend that sent but did not hear kept its sessions past P2's 15 s | 9 of 62 sessions, at 15.7 to 16.7 s | Fixed |
+| A balancer that was muted for 10 s held up the seventh rotation | 197 s, against 30 s | Fixed |
+| When 500 uploaders arrive at once, receipts almost stop for 6 to 12 s, and pings wait for the whole queue | Work at 68 to 101% of its peak in four runs; the longest ping 1.1 to 3.6 s | Open |
+| After stalls of the machine, phones waited 500 ms, not 150 ms, to try another port | 8 of 1,024 pings over 500 ms, the longest 1.1 s, in one run of four | Open |
+| A worker dropped a new packet 87 ms after it woke | 1 of 205, in one run of six | Open |
+| A photo was refused as `full` after space had been freed | One run of four | Open |
+| Without NATS, a starting backend waited for its next poll though its store was ready | Ready after 5 s | Within the manual |
+| The manual says that only a lone backend can mistake a new store for the fleet's. By its own rule, so can any that find no proven one | By reading | Reported |
+
+### Where the checks were wrong
+
+Most came from one change: our client now opens ports and second sessions by itself, and the checks took a phone for one socket.
+
+| The check took | For | Now |
+|---|---|---|
+| The rebinding of a spare port | A move | Only the socket that last carried the session's data counts. A first mend looked at later packets, so a session that never recovered would have excused itself; a second reader saw that, and it has a plant |
+| Data to a second port of the new network | No data | Any port of that network counts, and the clock starts at the first heard |
+| An ID that waited in a paused balancer | One minted late | That wait is an outage |
+| A stream begun after a drain, on an idle second session | A loss in the drain | Only its typed end is judged |
+| The store's witnesses and empty folders | Replaced photos and left-over uploads | It looks at photos and files |
+
+One bound was widened. The audit gives a node 3 s to be ready. A backend now gets them from the end of its store's outage, and gets
+the manual's 5 s poll on top while NATS is away.
+
+### A busy machine
+
+With all stories at once beside other work, at a load of 35 to 50 on 32 cores, up to 18 checks of P7 and P8 were `VOID` in a run. The same
+binaries, on seven repeats of such stories, three or four at a time and at a higher priority, left none `VOID`. So the machine explains those late answers. It does not
+explain the late detours, since it ran only 12 ms late then.
