@@ -24,7 +24,8 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// When, since it was settled, it last heard another balancer and no worker that could take a session.
+    /// When it last heard no worker that could take a session, if it has heard another balancer
+    /// and kept its footing ever since.
     pub last_without_workers: Time,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
@@ -46,8 +47,9 @@ impl Footing {
 impl Balancer {
     pub(super) fn find_footing(&mut self, now: Time) {
         let (heard, all) = self.votes(now);
-        let informed = self.state() != State::Starting && !self.peers.any_out_of_earshot(now);
-        let whole = informed && heard > VOTE && self.peers.are_all_accounted_for(now);
+        let informed =
+            self.state() != State::Starting && heard > VOTE && !self.peers.any_out_of_earshot(now);
+        let whole = informed && self.peers.are_all_accounted_for(now);
         let most = informed && 2 * heard > all;
         let footing = &mut self.footing;
         if now - self.last_tick > PAUSE {
@@ -59,9 +61,9 @@ impl Balancer {
         let members = self.members.by_address.values();
         let seconded = self.peers.iter().any(|(_, peer)| peer.is_heard(now));
         let mut reports = members.filter_map(|it| it.fresh_report(now));
-        if !footing.is_settled(now) {
+        if !(footing.is_settled(now) && seconded) {
             footing.last_without_workers = Time::ZERO;
-        } else if seconded && !reports.any(|it| it.state.is_serving()) {
+        } else if !reports.any(|it| it.state.is_serving()) {
             footing.last_without_workers = now;
         }
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);

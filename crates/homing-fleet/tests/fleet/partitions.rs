@@ -249,3 +249,21 @@ fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
         rig.deaths().contains(&worker(1))
     });
 }
+
+#[test]
+fn a_moment_without_workers_hurries_no_verdict_once_the_other_balancers_are_mute() {
+    let mut rig = Rig::busy(3, 2, 12);
+    rig.run(secs(2));
+    rig.workers.iter_mut().for_each(|it| it.life = Life::Paused);
+    rig.run(secs(2));
+    rig.workers
+        .iter_mut()
+        .for_each(|it| it.life = Life::Running);
+    (2..6).for_each(|index| rig.start_worker(index, Disk::Empty));
+    let is_mute = |sent: &Datagram| (1..3).any(|it| touches(sent, balancer(it)));
+    rig.lose = Box::new(is_blind_spot);
+    rig.run(ms(500));
+    rig.lose = Box::new(move |sent| is_blind_spot(sent) || sent.is_control() && is_mute(sent));
+    rig.run(secs(18));
+    assert!(rig.deaths().is_empty());
+}
