@@ -102,3 +102,29 @@ fn a_goodbye_that_is_read_after_the_report_is_still_a_goodbye() {
         }
     )));
 }
+
+#[test]
+fn replayed_probes_put_off_no_verdict() {
+    let mut rig = Rig::busy(2, 4, 12);
+    rig.lose = Box::new(|sent| {
+        let is_mute = sent.is_control() && [sent.from, sent.to].contains(&balancer(1));
+        is_mute || (sent.from, sent.to) == (worker(0), balancer(0))
+    });
+    rig.refuse = Box::new(|sent| (sent.from, sent.to) == (balancer(0), worker(0)));
+    rig.tape = Some(Vec::new());
+    rig.run(secs(5));
+    let mut probes = rig.tape.take().unwrap();
+    probes.retain(|sent| sent.bytes[1] >> 2 == homing_route::tunnel::Kind::Probe as u8);
+    assert!(!probes.is_empty() && rig.deaths().is_empty());
+    rig.workers[0].life = Life::Vanished;
+    for _ in 0..20 {
+        // Every probe goes again to every node, the unanswered ones included.
+        for sent in &probes {
+            for to in [balancer(0), balancer(1), worker(1)] {
+                rig.send(balancer(1), to, sent.bytes.clone());
+            }
+        }
+        rig.run(ms(100));
+    }
+    assert!(rig.deaths().contains(&worker(0)));
+}
