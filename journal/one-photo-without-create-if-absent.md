@@ -15,8 +15,10 @@ Rates are from `bench/store/run.py` on three Garage nodes, as a share of one bar
 | Rounds, as in Paxos | Not built | Never stuck | A paused writer could still fill the photo's key, so readers could not trust one key |
 | Claims that expire | Not built | Never stuck | A pause longer than the lease would give two photos |
 
-The empty claim is about half as fast again, and is the way to nine tenths of the bare rate. We did not take it, because a phone sends
-its photos oldest first: one delivery that can never be answered holds up all that follow. The whole backend reaches 0.55 to 0.60, so
+The empty claim is about half as fast again, and is the way to nine tenths of the bare rate. We did not take it. Nobody can tell a dead
+writer of an empty claim from one that is about to put its photo, so after one death a photo that is taken again could never be stored
+without an operator. To finish a dead writer's work, the claim must hold the photo, so 0.65 is the floor while one death may block nothing.
+The whole backend reaches 0.55 to 0.60, so
 the two lists and the read cost about a tenth.
 
 **What is left.** Two dead writers with different photos hold a delivery up, since either may have seen itself alone. One process makes
