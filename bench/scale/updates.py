@@ -40,10 +40,14 @@ async def push(
     return waits
 
 
+def token(args: argparse.Namespace, driver: str) -> str:
+    sign = [args.homing, "token", "--config", f"{args.fleet}/homing.toml", driver]
+    return subprocess.check_output(sign, text=True).strip()
+
+
 async def main(args: argparse.Namespace) -> bool:
     drivers = [f"listener-{number}" for number in range(args.drivers)]
-    sign = [args.homing, "token", "--config", f"{args.fleet}/homing.toml"]
-    tokens = [subprocess.check_output([*sign, it], text=True).strip() for it in drivers]
+    tokens = [token(args, driver) for driver in drivers]
     argv = [args.listen, args.public, "localhost", f"{args.fleet}/ca.pem", *tokens]
     phones = await asyncio.create_subprocess_exec(*argv, stdout=subprocess.PIPE)
     output = asyncio.create_task(phones.communicate())

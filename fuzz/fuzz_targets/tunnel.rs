@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey, TunnelKeys};
-use homing_route::{BackendRange, KeyTable, Decision, route};
+use homing_route::{BackendRange, Decision, KeyTable, route};
 
 static ID_KEYS: LazyLock<KeyTable> =
     LazyLock::new(|| KeyTable::new(9, |_, epoch| Some([epoch as u8; 16])));
