@@ -19,6 +19,8 @@ use crate::{
 const MAX_REPLIES: usize = 1024;
 /// The packets that a handshake and its greeting are taken to cost.
 const HANDSHAKE_PACKETS: u32 = 14;
+/// This many handshakes from unproven addresses at once are taken for a flood.
+const FLOOD: usize = 128;
 /// RFC 9000 §7.2.
 const MIN_FIRST_ID: usize = 8;
 
@@ -66,6 +68,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Token::Absent
                 if unproven >= self.config.retry_above.min(self.config.max_handshakes) =>
             {
+                let is_flooded = self.unproven >= FLOOD;
+                if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
+                    return Err(DropReason::Overloaded);
+                }
                 return self.send_retry(now, route, header).map(|()| None);
             }
             _ if is_spent(

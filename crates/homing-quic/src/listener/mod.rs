@@ -5,6 +5,7 @@ mod allowance;
 mod deferral;
 mod directory;
 mod governor;
+mod knocks;
 mod lobby;
 mod local_issuer;
 mod memory;
@@ -26,6 +27,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
 use self::governor::Governor;
+use self::knocks::Knocks;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
 use self::memory::{Charge, Ledger};
@@ -150,6 +152,7 @@ pub struct Listener<I: ?Sized> {
     proven_handshakes: Shares,
     sessions: Shares,
     lobby: Option<Lobby>,
+    knocks: Knocks,
     ledger: Ledger,
     turns: Turns,
     deferred: Deferred,
@@ -185,6 +188,7 @@ impl<I: IdIssuer> Listener<I> {
             proven_handshakes: Shares::default(),
             sessions: Shares::default(),
             lobby: None,
+            knocks: Knocks::new(rng.next_u64()),
             ledger: Ledger::default(),
             turns: Turns::default(),
             governor: Governor::new(),
