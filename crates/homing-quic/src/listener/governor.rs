@@ -33,7 +33,7 @@ const MOST_TOLERANCE: f64 = 2.2;
 const LARGE: usize = 1100;
 /// With this share of large datagrams a delay counts half against `REST`, and with more, less.
 const LARGE_SHARE_THAT_HALVES: f64 = 0.1;
-const MOST_DISCOUNT: f64 = 5.0;
+const MOST_DISCOUNT: f64 = 16.0;
 /// A lane's delay counts for this long.
 const FRESH: Duration = Duration::from_secs(1);
 /// A lane with more delay than this, and than the mean, is jammed.

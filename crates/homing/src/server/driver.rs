@@ -179,6 +179,7 @@ impl Driver {
         );
         let next = engine.next_timeout().min(self.shedder.deadline());
         self.deadline = if more { now } else { next };
+        self.intake.is_sieved = self.shedder.is_sieving();
         state.core.least_share = self.shedder.least_share();
         #[cfg(test)]
         if state.core.is_timer_stuck {

@@ -29,6 +29,8 @@ pub(super) struct Intake {
     /// Indexed by `long_runs`.
     batches: [RecvBatch; 2],
     long_runs: bool,
+    /// The socket has a sieve, and so takes no joined datagrams.
+    pub is_sieved: bool,
     last_read: Instant,
     /// The time between the last two reads.
     read_gap: Duration,
@@ -46,6 +48,7 @@ impl Intake {
             readable: true,
             batches: SLOTS.map(RecvBatch::new),
             long_runs: false,
+            is_sieved: false,
             last_read: Instant::now(),
             read_gap: Duration::ZERO,
             backlog: Duration::ZERO,
@@ -97,7 +100,10 @@ impl Intake {
         let batch = &mut self.batches[usize::from(self.long_runs)];
         let woke = self.headroom.awake_for().is_some();
         let mut read = |socket: &Arc<Socket>| {
+            // Datagrams that were joined earlier can be told apart only while joining is on.
+            _ = self.is_sieved.then(|| socket.set_joining(true));
             let read = socket.recv(batch);
+            _ = self.is_sieved.then(|| socket.set_joining(false));
             if read.is_ok() && batch.is_full() {
                 return Ok(());
             }

@@ -10,7 +10,7 @@ use homing_quic::Time;
 use homing_udp::{Class, Framing, Shedding, Sieve, Socket};
 
 /// The wait in the socket that it aims at. The governor has stopped uploads by then.
-const TARGET: Duration = Duration::from_millis(50);
+const TARGET: Duration = Duration::from_millis(40);
 const PERIOD: Duration = Duration::from_millis(50);
 /// What the share of newcomers is multiplied by in each period: while the lobby is backed up, and
 /// while it is not.
@@ -46,6 +46,10 @@ impl Shedder {
     /// The least share of senders that the socket takes, of any class.
     pub fn least_share(&self) -> f32 {
         self.shedding.sieve().map_or(1.0, |it| it.least_share())
+    }
+
+    pub fn is_sieving(&self) -> bool {
+        self.shedding.sieve().is_some()
     }
 
     /// When to call `review` if no datagram comes.
