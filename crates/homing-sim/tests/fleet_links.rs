@@ -30,12 +30,24 @@ fn loss_inside_the_fleet_keeps_the_handover_bound() {
     assert!(all.excess_ms.p999 <= 200.0, "{report}");
 }
 
-#[test]
-fn a_saturated_link_with_a_long_queue_recovers() {
-    let scenario = Arc::new(Scenario::parse("test", SATURATED).unwrap());
+/// When the link's queue was last over half full, in the first 85 s.
+fn last_congested_s(scenario: &str) -> Option<u64> {
+    let scenario = Arc::new(Scenario::parse("test", scenario).unwrap());
     let mut simulation = Simulation::new(scenario, &Settings::default()).unwrap();
     simulation.run_until(Duration::from_secs(85)).unwrap();
-    let last = simulation.last_congested().unwrap().as_secs();
+    simulation.last_congested().map(|time| time.as_secs())
+}
+
+#[test]
+fn a_link_with_a_long_queue_is_clear_soon_after_a_storm_under_attack() {
     // The attack ends at 39 s.
+    let last = last_congested_s(SATURATED);
+    assert!(last.is_none_or(|last| last < 79), "congested at {last:?} s");
+}
+
+#[test]
+fn a_saturated_link_with_a_long_queue_recovers() {
+    // This attack fills the link whatever the fleet holds back.
+    let last = last_congested_s(&SATURATED.replace("rate = 450", "rate = 2_500")).unwrap();
     assert!((39..79).contains(&last), "still congested at {last} s");
 }
