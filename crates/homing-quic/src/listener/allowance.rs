@@ -12,7 +12,8 @@ use crate::Time;
 const LINGER: Duration = Duration::from_secs(2);
 /// The part of itself by which the limit drifts in a second, at the largest error.
 const DRIFT: f64 = 0.5;
-/// The same once there has been no queue for a while, which means that there is much more room.
+/// The same when there may be much more room: there has been no queue for a while, or the limit has
+/// not yet been too high.
 const FAR_OFF: (f64, Duration) = (2.0, Duration::from_millis(500));
 /// The least that the limit drifts to, in packets a second.
 const LEAST: f64 = 400.0;
@@ -41,6 +42,8 @@ pub(super) struct Allowance {
     last_queued: Time,
     /// When work last waited, or the delay was over the target.
     last_needed: Time,
+    /// Under this limit the delay has passed the target while work waited.
+    has_overshot: bool,
     /// In packets a second.
     limit: Option<f64>,
     /// The packets that may be spent now. The last piece of work may run it into debt.
@@ -57,6 +60,7 @@ impl Allowance {
             row: (Time::ZERO, 0),
             last_queued: Time::ZERO,
             last_needed: Time::ZERO,
+            has_overshot: false,
             limit: None,
             balance: 0.0,
             spent: 0.0,
@@ -98,7 +102,7 @@ impl Allowance {
         if self.limit.is_none() {
             self.age(now);
             (self.limit, self.balance) = (Some(self.spent * self.policy.start), 0.0);
-            (self.last_queued, self.last_needed) = (now, now);
+            (self.last_queued, self.last_needed, self.has_overshot) = (now, now, false);
         }
     }
 
@@ -111,7 +115,9 @@ impl Allowance {
             self.last_queued = now;
         }
         if is_work_waiting || error < 0.0 {
-            let is_far_off = now - self.last_queued > FAR_OFF.1;
+            self.has_overshot |= is_work_waiting && error < -0.5;
+            let is_far_off =
+                now - self.last_queued > FAR_OFF.1 || (!self.has_overshot && error > 0.0);
             let drift = if is_far_off { FAR_OFF.0 } else { DRIFT };
             *limit *= 1.0 + drift * error * seconds;
             self.last_needed = now;
