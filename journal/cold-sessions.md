@@ -66,3 +66,16 @@ Of an echo: the session's 2 kB take 3%, the directory's hash table 2.5%, the hub
 about 4%, and storing them expanded would more than double the lines to load. The kernel has 54%.
 
 Of a move on a 60 ms path, the kernel has 58%, the allocator 5% and cold path state 7%. The number of datagrams decides that row.
+
+## Taken out again
+
+Prefetching, the huge pages and the inline keys showed in 18 files, and were taken out for clarity. These are from `bench/backend` with 5,000 sessions: three builds side by
+side on a machine whose caches many other programs shared, with the median and range of five rounds. A quiet machine was not measured.
+
+| Build | Echo at 10,000 a second, µs | Saturated echo, µs | Upload, µs for each MB |
+|---|---|---|---|
+| Before | 19.2 (17.8-20.2) | 11.9 (10.7-12.6) | 1,939 |
+| Keys left in their boxes | 21.3 (20.5-21.7) | 13.5 (13.1-14.5) | 1,974 |
+| And no prefetching, huge pages or cache of IDs | 24.8 (21.9-25.5) | 16.3 (12.8-17.7) | 1,985 |
+
+That is far more than the 6% that we expected. At Pelican's 2,500 messages a second it is about 1.4% of a core for each backend.
