@@ -56,7 +56,10 @@ def bereaved(
 
 def answerable(record: Record, session: Session, after: float) -> Iterator[Event]:
     """A phone's packets that ask for an answer and reached a running balancer, from an address that it then kept."""
-    paths = record.paths(session.phone)
+    # A further port is the client's own answer to silence, and excuses nothing.
+    paths = [
+        p for p in record.paths(session.phone) if p.rebound or p.inner == p.network
+    ]
     moves = [e.t for e in [*paths, *record["moved"]] if e.phone == session.phone]
     ended = end_of(record, session)
     asking = (p.event for p in session.up if p.asks_for_an_answer())
