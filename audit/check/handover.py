@@ -229,6 +229,7 @@ def resumes_after_darkness(record: Record, verdict: Verdict) -> None:
             owed = next((event.t for event in served if event.t > dark.t), None)
             if session.up[0].event.t < dark.since and heard and owed:
                 data = (p.event for p in session.down if p.has("STREAM"))
-                there = (e.t for e in data if e.t > heard.t and e.outer == heard.outer)
+                outers = {p.event.outer for p in session.up if p.event.sent > dark.t}
+                there = (e.t for e in data if e.t > heard.t and e.outer in outers)
                 bound = record.round_trip(heard.outer) + SLACK
                 verdict.in_time(owed, next(there, NEVER), bound, f"data to {session}")
