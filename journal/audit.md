@@ -203,12 +203,12 @@ Overload needs a bottleneck that the audit's Python router cannot be. Burning pr
 | A backend whose folder was swapped in mid-run refused a photo for good, as a conflict with one that only the wrong folder held | 7 of 680 conflicts | Fixed |
 | A backend that sent but did not hear kept its sessions past P2's 15 s | 9 of 62 sessions, at 15.7 to 16.7 s | Fixed |
 | A balancer that was muted for 10 s held up the seventh rotation | 197 s, against 30 s | Fixed |
-| When 500 uploaders arrive at once, receipts almost stop for 6 to 12 s, and pings wait for the whole queue | Work at 68 to 101% of its peak in four runs; the longest ping 1.1 to 3.6 s | Open |
-| After stalls of the machine, phones waited 500 ms, not 150 ms, to try another port | 8 of 1,024 pings over 500 ms, the longest 1.1 s, in one run of four | Open |
-| A worker dropped a new packet 87 ms after it woke | 1 of 205, in one run of six | Open |
-| A photo was refused as `full` after space had been freed | One run of four | Open |
+| When 500 uploaders arrive at once, receipts almost stop for 6 to 12 s, and pings wait for the whole queue | Work at 68 to 101% of its peak in four runs; the longest ping 1.1 to 3.6 s | Improved: one later run had 93%, and 0.51 s |
+| After stalls of the machine, phones waited 500 ms, not 150 ms, to try another port | 8 of 1,024 pings over 500 ms, the longest 1.1 s, in one run of six | Open |
+| A worker dropped a new packet 87 ms after it woke | 1 of 205, in one run of eight | Not seen again. The manual now says that the kernel drops packets while a queue grows |
+| A photo was refused as `full` after space had been freed | One run of four | Fixed |
 | Without NATS, a starting backend waited for its next poll though its store was ready | Ready after 5 s | Within the manual |
-| The manual says that only a lone backend can mistake a new store for the fleet's. By its own rule, so can any that find no proven one | By reading | Reported |
+| The manual says that only a lone backend can mistake a new store for the fleet's. By its own rule, so can any that find no proven one | By reading | The manual now states the limit |
 
 ### Where the checks were wrong
 
@@ -221,12 +221,15 @@ Most came from one change: our client now opens ports and second sessions by its
 | An ID that waited in a paused balancer | One minted late | That wait is an outage |
 | A stream begun after a drain, on an idle second session | A loss in the drain | Only its typed end is judged |
 | The store's witnesses and empty folders | Replaced photos and left-over uploads | It looks at photos and files |
+| The ports that a client tries in a silence | Moves, which set P2's packet aside | They excuse nothing. A missed plant showed this |
+| Data to a NAT's next address, as coverage returned | No data | It counts |
 
 One bound was widened. The audit gives a node 3 s to be ready. A backend now gets them from the end of its store's outage, and gets
 the manual's 5 s poll on top while NATS is away.
 
 ### A busy machine
 
-With all stories at once beside other work, at a load of 35 to 50 on 32 cores, up to 18 checks of P7 and P8 were `VOID` in a run. The same
-binaries, on seven repeats of such stories, three or four at a time and at a higher priority, left none `VOID`. So the machine explains those late answers. It does not
-explain the late detours, since it ran only 12 ms late then.
+Beside other work, at a load of 35 to 50 on 32 cores, the router fell as much as 7 s behind, and up to 18 checks of P7 and P8 were `VOID`
+in a run. Some also failed, as moves were overtaken by the next. Twelve stories were repeated on the same binaries, a few at a time and at a
+higher priority, and every timed check then passed but one rotation, where the check was wrong. So the machine explains those late answers.
+It does not explain the late detours, since it ran only 12 ms late then.
