@@ -57,7 +57,14 @@ With neither, a starting backend stays unready. Without both it could deliver no
   went to the phone again. A retry now waits for the answer to the copy that is on its way. The benchmark's dispatcher
   began to back off in the same change, so the gain of each is not known apart.
 
-## Left open
+## A backend that alone loses NATS
 
-A backend that loses NATS while others keep it should send its phones elsewhere. It cannot yet tell that from a general
-outage, in which declaring itself impaired would leave a backend with a failed store nowhere to send its own.
+At first it kept its phones, whose updates got `unknown` until an operator acted. Declaring itself impaired whenever it is
+cut off would be simplest, but in a general outage every backend would do so. One whose store failed would then have
+nowhere to send its phones, and no backend would be ready.
+
+So each backend's note in the heartbeats has a byte that says whether it has NATS. One that is cut off is impaired once most
+of the notes that it samples have said so for 5 s. "Most" and not "any", because the last backend with NATS must not be sent
+the whole fleet's phones, and because a dead backend's note lingers until the verdict.
+
+Offline drivers still get `unknown` meanwhile, since a backend that cannot answer a roll call may hold a phone that would not move.

@@ -10,6 +10,8 @@ pub mod protocol;
 #[cfg(feature = "server")]
 mod server;
 #[cfg(feature = "server")]
+mod standing;
+#[cfg(feature = "server")]
 mod store;
 mod token;
 
@@ -21,6 +23,8 @@ pub use protocol::{
 };
 #[cfg(feature = "server")]
 pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Visit};
+#[cfg(feature = "server")]
+pub use standing::Standing;
 #[cfg(feature = "server")]
 pub use store::{PhotoStore, StoreError};
 pub use token::{TokenError, TokenKey};

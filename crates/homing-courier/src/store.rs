@@ -3,14 +3,13 @@
 use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use homing::Server;
-use homing::fleet::Note;
+use homing_store::Location;
 pub use homing_store::StoreError;
-use homing_store::{Fleet, Location, Peers};
 
-use crate::Name;
+use crate::{Name, Standing};
 
 /// It dereferences to [`homing_store::PhotoStore`], which reads and lists photos.
 #[derive(Clone, Debug)]
@@ -30,8 +29,10 @@ impl PhotoStore {
     /// Proves that this is the store of `server`'s fleet, and impairs `server` whenever the store
     /// cannot be used. Call it once. It takes the server's note, and ends with the server.
     /// With a `state_dir`, the backend remembers its store across restarts.
-    pub fn watch(&self, server: &Arc<Server>, state_dir: Option<PathBuf>) {
-        self.0.watch(Backend(Arc::downgrade(server)), state_dir);
+    pub fn watch(&self, server: &Arc<Server>, state_dir: Option<PathBuf>) -> Standing {
+        let standing = Standing::new(server);
+        self.0.watch(standing.clone(), state_dir);
+        standing
     }
 
     /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
@@ -45,33 +46,5 @@ impl Deref for PhotoStore {
 
     fn deref(&self) -> &Self::Target {
         &self.0
-    }
-}
-
-struct Backend(Weak<Server>);
-
-impl Fleet for Backend {
-    fn set_note(&self, note: Option<&[u8]>) {
-        if let Some(server) = self.0.upgrade() {
-            server.set_note(note.and_then(Note::new));
-        }
-    }
-
-    fn peers(&self) -> Option<Peers> {
-        let neighbours = self.0.upgrade()?.neighbours()?;
-        Some(Peers {
-            noted: neighbours.noted as usize,
-            notes: neighbours.notes.iter().map(|note| note.to_vec()).collect(),
-        })
-    }
-
-    fn set_impaired(&self, impaired: bool) {
-        if let Some(server) = self.0.upgrade() {
-            server.set_impaired(impaired);
-        }
-    }
-
-    fn is_gone(&self) -> bool {
-        self.0.strong_count() == 0
     }
 }

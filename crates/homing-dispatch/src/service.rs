@@ -123,6 +123,10 @@ impl Dispatch {
         Ok(dispatch)
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.0.is_connected()
+    }
+
     /// Whether the revocations are known, from the ledger or from another backend.
     pub fn is_caught_up(&self) -> bool {
         *self.0.caught_up.borrow()

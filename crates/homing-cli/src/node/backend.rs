@@ -134,8 +134,7 @@ impl Service for Backend {
             .gather(config.backend.gather)
             .join(fleet)?;
         let server = Arc::new(server);
-        courier.attach(&server);
-        courier.photos.watch(config, &server);
+        courier.attach(config, &server);
         Ok(Self {
             server,
             courier,
@@ -178,7 +177,7 @@ impl Service for Backend {
             Some(&self.offer.load()),
         )?);
         self.offer.store(Arc::clone(&offer));
-        self.courier.photos.watch(config, &self.server);
+        self.courier.attach(config, &self.server);
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
         self.server.set_drain_grace(config.backend.drain);

@@ -54,9 +54,14 @@ impl CourierSlot {
         Ok(Arc::clone(self.service.get_or_init(|| service)))
     }
 
-    /// The server starts after the courier, since it needs a handler.
-    pub fn attach(&self, server: &Arc<Server>) {
+    /// The server starts after the courier, since it needs a handler. A reload may add a courier,
+    /// so each one calls this again.
+    pub fn attach(&self, config: &Config, server: &Arc<Server>) {
         let _ = self.server.set(Arc::downgrade(server));
+        let standing = self.photos.watch(config, server);
+        if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
+            tokio::spawn(standing.follow_dispatch(move || dispatch.is_connected()));
+        }
     }
 
     pub fn dispatch(&self) -> Option<&Dispatch> {

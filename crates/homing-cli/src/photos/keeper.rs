@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use homing::Server;
-use homing_courier::PhotoStore;
+use homing_courier::{PhotoStore, Standing};
 
 use super::settings;
 use crate::config::Config;
@@ -30,19 +30,19 @@ impl Keeper {
         Ok(store.clone())
     }
 
+    /// Starts to watch the store, unless it is watched already.
     /// A load test that discards its photos needs no store, so it is not impaired for lack of one.
-    pub fn watch(&self, config: &Config, server: &Arc<Server>) {
+    pub fn watch(&self, config: &Config, server: &Arc<Server>) -> Option<Standing> {
         let is_needed = |store: &&PhotoStore| match (&config.courier, store.location()) {
             (Some(courier), homing_store::Location::Folder(root)) if courier.discard => {
                 root.exists()
             }
             _ => true,
         };
-        if let Some(store) = self.store.get().filter(is_needed) {
-            // The backend has made this directory already.
-            let state_dir = config.state_dir(Role::Backend).ok();
-            self.watched.get_or_init(|| store.watch(server, state_dir));
-        }
+        let store = self.store.get().filter(is_needed)?;
+        self.watched.set(()).ok()?;
+        // The backend has made this directory already.
+        Some(store.watch(server, config.state_dir(Role::Backend).ok()))
     }
 
     pub fn metrics(&self, metrics: &mut Metrics) {

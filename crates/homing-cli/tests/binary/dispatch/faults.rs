@@ -8,7 +8,7 @@ use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
 use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token, update};
-use crate::support::{Fleet, Role, until};
+use crate::support::{Fleet, Role, any_port, until};
 
 /// A stream of updates to each of many phones, every one pushed until it is read.
 struct Traffic {
@@ -151,6 +151,38 @@ async fn phones_move_and_get_receipts_while_nats_hangs_and_memory_stays_bounded(
 
     nats.signal(0, Signal::SIGCONT);
     assert_eq!(json(&next(&mut photos).await)["delivery"], "meanwhile");
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_without_nats_sends_its_phones_away_only_while_others_have_it() {
+    let mut nats = Nats::start(1, &[]).await;
+    let mut fleet = fleet(&nats, 2).await;
+    let [mut cut_off, other] = <[_; 2]>::try_from(fleet.nodes(Role::Backend)).ok().unwrap();
+    fleet.kill(&cut_off).await;
+    fleet.kill(&other).await;
+    // This server takes connections and never answers.
+    let mute = std::net::TcpListener::bind(any_port()).unwrap();
+    let setting = format!("--set=dispatch.nats=nats://{}", mute.local_addr().unwrap());
+    cut_off.argv.push(setting);
+    fleet.start_again(&cut_off).await;
+    let phones = phones(&fleet, 4).await;
+    for phone in &phones {
+        phone.upload("before").await.unwrap();
+    }
+
+    fleet.start_again(&other).await;
+    let (dispatcher, traffic) = (Dispatcher::connect(&nats).await, Traffic::new(4));
+    traffic.during(phones, &dispatcher, traffic.flows()).await;
+    assert!(!traffic.has_had("offline"));
+    assert!(cut_off.get("/ready").await.unwrap().1.contains("impaired"));
+
+    nats.kill(0).await;
+    until("both to be ready", async || {
+        cut_off.is_ready().await && other.is_ready().await
+    })
+    .await;
+    assert_eq!(fleet.log().matches("sending phones to them").count(), 1);
 }
 
 #[tokio::test]
