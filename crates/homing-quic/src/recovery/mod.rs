@@ -349,7 +349,7 @@ impl Recovery {
         log: &mut SentLog,
         settled: &mut Settled,
     ) {
-        let mut suspect = false;
+        let (mut suspect, mut next) = (false, None);
         log.detect_losses(now, self.rtt.loss_thresholds(), |packet| {
             let mut cut = false;
             self.packets_lost += 1;
@@ -359,7 +359,8 @@ impl Recovery {
                     bulk.spares.on_lost(&packet);
                 }
                 if !self.mtu.on_lost(packet.size) {
-                    cut = self.congestion.on_lost(now, packet.time);
+                    let follows_loss = next.replace(packet.number + 1) == Some(packet.number);
+                    cut = self.congestion.on_lost(now, packet.time, follows_loss);
                     suspect |= self.mtu.is_suspect(packet.time, packet.size);
                 }
             }

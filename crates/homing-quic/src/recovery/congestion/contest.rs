@@ -12,6 +12,12 @@ const LASTS: u64 = 20 * SECOND;
 /// A delay up to this may be that of our own session's other direction.
 const MARGIN: u64 = 40_000;
 
+/// A small window may triple in a round, by up to this much. A deep queue makes rounds long.
+const CATCH_UP: u64 = 48 * PACKET;
+
+/// A longer wait does not speed the growth further.
+const MAX_WAIT: u64 = 4 * SECOND;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Contest {
     began: Time,
@@ -45,7 +51,10 @@ impl Contest {
     /// The bytes to add in one round trip, `since_cut` after the last cut.
     pub fn growth(&self, window: u64, queue: Queue, since_cut: u64) -> u64 {
         let per_second = PACKET * (12 * SECOND + 4 * since_cut.min(10 * SECOND)) / SECOND;
-        let like_cubic = (per_second * queue.rtt / SECOND).min(window / 2);
+        // Cubic wins a cut back in a few seconds, however much the queue holds.
+        let per_second = per_second + 2 * per_second * queue.wait().min(MAX_WAIT) / SECOND;
+        let most = (window / 2).max((2 * window).min(CATCH_UP));
+        let like_cubic = (per_second * queue.rtt / SECOND).min(most);
         let room = self.ceiling(queue).saturating_sub(queue.rtt);
         let to_ceiling = (window * room / queue.rtt).min(window);
         match self.has_lost {

@@ -10,7 +10,9 @@ use crate::Time;
 const EPOCH: u64 = 10_000_000;
 const EPOCH_SAMPLES: u8 = 8;
 /// The zigzag is a mean over about this many samples.
-const ZIGZAG_SAMPLES: u8 = 32;
+const ZIGZAG_SAMPLES: u8 = 128;
+/// With fewer samples than this, the mean may be far out.
+const YOUNG_SAMPLES: u8 = 32;
 const MAX_JITTER: u64 = 150_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +109,7 @@ impl Delay {
 
     /// Too few samples have come for the jitter to be known.
     pub fn is_young(&self) -> bool {
-        self.samples < ZIGZAG_SAMPLES
+        self.samples < YOUNG_SAMPLES
     }
 
     pub fn base(&self) -> u64 {
@@ -122,10 +124,10 @@ impl Delay {
     ///
     /// Packets that are delayed independently lie five zigzags over the base. On a link that keeps
     /// their order, each also waits for the unluckiest one before it. That adds delay and hides
-    /// zigzags, so the factor grows with a zigzag of over 4.5 ms.
+    /// zigzags, so the factor grows with a zigzag of over 3.5 ms, up to 14.
     pub fn jitter(&self) -> u64 {
         let zigzag = u64::from(self.zigzag).min(MAX_JITTER);
-        let thousandths = 5000 + 3 * zigzag.saturating_sub(4500);
+        let thousandths = (5000 + zigzag.saturating_sub(3500) * 5 / 2).min(14_000);
         (zigzag * thousandths / 1000).min(MAX_JITTER)
     }
 

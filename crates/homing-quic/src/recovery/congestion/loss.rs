@@ -3,11 +3,14 @@
 const ALL: u32 = u16::MAX as u32;
 const PERCENT: u32 = ALL / 100;
 
-/// The share lost of about the last 64 packets, and of the last 256, in parts of `ALL`.
+/// The share lost of about the last 64 packets, and of the last 256, in parts of `ALL`. Packets that
+/// are lost in a row count as one, since a radio's dark spell says nothing of the sender's rate.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Loss {
     recent: u16,
     usual: u16,
+    /// The link last showed its limit by loss alone, so its queue is too short to give warning.
+    pub is_shallow: bool,
 }
 
 impl Loss {
@@ -39,7 +42,7 @@ impl Loss {
     /// queue too short to be seen in the round trip.
     pub fn is_heavy(self) -> bool {
         let usual = u32::from(self.usual);
-        u32::from(self.recent) >= (2 * usual + 8 * PERCENT).min(20 * PERCENT)
+        u32::from(self.recent) >= (2 * usual + 8 * PERCENT).min(13 * PERCENT)
     }
 
     /// The bytes that the link carried if this many arrived. A packet that a radio loses has used

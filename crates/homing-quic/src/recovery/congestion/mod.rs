@@ -20,6 +20,7 @@ use self::loss::Loss;
 use self::queue::Queue;
 use super::pacer::Rate;
 use crate::Time;
+use crate::wire::header::MIN_DATAGRAM;
 
 const PACKET: u64 = 1400;
 pub(super) const INITIAL_WINDOW: u64 = 12_000;
@@ -39,6 +40,8 @@ const OVERSHOOT: u64 = 100_000;
 const CONTESTED: u8 = 3;
 /// Rounds with no queue after which the window grows faster, or a contest is over.
 const CLEAR_ROUNDS: u8 = 3;
+/// One acknowledgement of this many full packets shows a link that is fast, or that bunches them.
+const BUNCH: u8 = 4;
 /// A rate that has not been used for this long is forgotten.
 const MEMORY: u64 = 1800 * SECOND;
 
@@ -108,8 +111,9 @@ pub(super) struct Congestion {
     /// When the newest acknowledged burst was sent, and how much of it has arrived.
     train_sent: Time,
     train_bytes: u32,
-    /// Packets acknowledged since the last sample.
+    /// Full packets acknowledged since the last sample.
     newly_acked: u8,
+    has_bunched: bool,
     stretch: Option<Stretch>,
     contest: Option<Contest>,
 }
@@ -134,6 +138,7 @@ impl Congestion {
             train_sent: Time::ZERO,
             train_bytes: 0,
             newly_acked: 0,
+            has_bunched: false,
             stretch: None,
             contest: None,
         }
@@ -150,8 +155,8 @@ impl Congestion {
 
     /// The path loses packets though it has room for more.
     pub fn is_lossy(&self) -> bool {
-        self.loss.is_common()
-            && !(self.is_pressed || self.loss.is_heavy() || self.queue().is_crowded())
+        let is_full = self.loss.is_shallow || self.loss.is_heavy() || self.queue().is_crowded();
+        self.loss.is_common() && !(self.is_pressed || is_full)
     }
 
     /// The pace is a little ahead of the window, so that the window can fill.
@@ -159,6 +164,9 @@ impl Congestion {
         match (self.is_cold(), self.slow_start) {
             (true, _) => Rate::new(2 * self.window, rtt, INITIAL_WINDOW),
             (_, true) => Rate::new(self.window * 5 / 4, rtt, PACKET),
+            _ if self.loss.is_shallow => {
+                Rate::new(self.window * 17 / 16, rtt + ack_wait(rtt), PACKET)
+            }
             _ => Rate::new(self.window * 5 / 4, rtt + ack_wait(rtt), PACKET),
         }
     }
@@ -180,7 +188,8 @@ impl Congestion {
         if sent.micros_since(self.train_sent) > 1000 {
             (self.train_sent, self.train_bytes) = (sent, 0);
         }
-        self.newly_acked = self.newly_acked.saturating_add(1);
+        let is_full = usize::from(size) >= MIN_DATAGRAM;
+        self.newly_acked = self.newly_acked.saturating_add(is_full.into());
         self.train_bytes = self.train_bytes.saturating_add(size.into());
         if sent < self.cut_at {
             return;
@@ -229,12 +238,14 @@ impl Congestion {
     }
 
     /// Returns whether the window was cut. It is if the loss came with a queue that is long, or
-    /// that one cut has not drained.
-    pub fn on_lost(&mut self, now: Time, sent: Time) -> bool {
+    /// that one cut has not drained. `follows_loss` says that the packet before it was lost too.
+    pub fn on_lost(&mut self, now: Time, sent: Time, follows_loss: bool) -> bool {
         if sent < self.cut_at {
             return false;
         }
-        self.loss.count(true);
+        if !follows_loss {
+            self.loss.count(true);
+        }
         let queue = self.queue();
         let is_overflow = queue.is_crowded() || (self.cuts > 0 && queue.stands());
         if is_overflow {
@@ -322,12 +333,11 @@ impl Congestion {
             true => sample.rtt.max(self.delay.base()),
             false => sample.rtt,
         };
-        // A slow link delivers packets one by one, and a first burst moves its queue in such steps.
-        let is_stepping = std::mem::take(&mut self.newly_acked) == 1 && self.delay.is_young();
-        let step = if is_stepping {
-            self.queue().packet_time * 3 / 2
-        } else {
-            0
+        // A slow link delivers packets one by one, and our own sending moves its queue in such steps.
+        self.has_bunched |= std::mem::take(&mut self.newly_acked) >= BUNCH;
+        let step = match self.has_bunched {
+            true => 0,
+            false => self.queue().packet_time,
         };
         self.delay.on_sample(rtt, sample.is_full.then_some(step));
     }
@@ -348,7 +358,11 @@ impl Congestion {
                 contest.growth(window, self.queue(), since_cut)
             }
             // The longer a path stays clear, the faster the search for its limit: a sixteenth in
-            // the first such round, then an eighth, and so on.
+            // the first such round, then an eighth, and so on. Where only loss shows the limit, all
+            // that overshoots it is wasted.
+            None if self.clear_rounds >= CLEAR_ROUNDS && self.loss.is_shallow => {
+                step.max(window / 16)
+            }
             None if self.clear_rounds >= CLEAR_ROUNDS => {
                 step.max(window >> (CLEAR_ROUNDS + 4).saturating_sub(self.clear_rounds))
             }
@@ -387,16 +401,17 @@ impl Congestion {
         });
         stretch.least_rtt = stretch.least_rtt.min(rtt);
         let (stretch, span) = (*stretch, sample_came.micros_since(stretch.began));
-        if span <= (self.delay.base() / 4).max(2 * self.delay.jitter()) {
-            return;
-        }
-        let is_spent = self.window < INITIAL_WINDOW / 2 && queue.wait() > 3 * queue.crowded();
-        if self.cuts >= if is_spent { 1 } else { CONTESTED } && !self.is_pressed {
+        let is_measured = span > (self.delay.base() / 4).max(2 * self.delay.jitter());
+        // What a cut has left is too little to explain the wait.
+        let is_spent =
+            self.cuts > 0 && self.window < INITIAL_WINDOW / 2 && queue.wait() > 3 * queue.crowded();
+        if (is_spent || (is_measured && self.cuts >= CONTESTED)) && !self.is_pressed {
             self.undo_if(|rtt| rtt.is_some() && queue.is_crowded());
             self.contest = Some(Contest::new(now, stretch.least_rtt.get()));
             (self.stretch, self.slow_start) = (None, false);
-        } else {
+        } else if is_measured {
             let cause = queue.stands().then_some(stretch.least_rtt);
+            self.loss.is_shallow = cause.is_none();
             self.cut(now, self.fitting(stretch, span, queue), cause);
         }
     }
@@ -405,6 +420,11 @@ impl Congestion {
     fn fitting(&self, stretch: Stretch, span: u64, queue: Queue) -> u64 {
         let wait = ack_wait(queue.unqueued);
         let (cycle, rtt) = (queue.unqueued + wait, u64::from(stretch.least_rtt.get()));
+        if !queue.stands() {
+            // What was lost never reached the link, and each loss is acknowledged without a wait.
+            let held = u64::from(stretch.bytes) * rtt / span;
+            return held.clamp(self.window / 4, self.window);
+        }
         let carried = self.loss.carried(stretch.bytes.into());
         let held = carried.saturating_mul(cycle) / span + PACKET / 2;
         // The window itself gives a second estimate, unless slow start has outrun the samples.

@@ -31,14 +31,15 @@ impl Sender {
 
     /// Settles one window of packets, each with the round trip that `draw` gives.
     fn round(&mut self, loss: f64, mut draw: impl FnMut(&mut StdRng) -> u64) {
-        let packets = self.congestion.window.div_ceil(PACKET);
+        let (packets, mut was_lost) = (self.congestion.window.div_ceil(PACKET), false);
         for _ in 0..packets {
             let rtt = draw(&mut self.rng);
             self.now = self.now.after(rtt / packets);
             let sent = Time::from_micros(self.now.as_micros().saturating_sub(rtt));
             self.congestion.on_limited(self.now, self.congestion.window);
-            if self.rng.random_bool(loss) {
-                self.congestion.on_lost(self.now, sent);
+            let follows_loss = std::mem::replace(&mut was_lost, self.rng.random_bool(loss));
+            if was_lost {
+                self.congestion.on_lost(self.now, sent, follows_loss);
                 continue;
             }
             self.congestion.on_acked(sent, PACKET as u16);
