@@ -10,6 +10,7 @@ use homing_quic::{Connection, ConnectionId, Direction};
 use super::ids::is_long_header;
 use super::session::Asks;
 use super::{Judge, Loss, Node, Note, Origin, Promise, SessionId};
+use crate::scenario::MoveKind;
 
 /// A datagram at least this long holds more than acknowledgements, so it need not be decrypted to
 /// know that it asks for one.
@@ -311,13 +312,15 @@ impl Judge {
                 }
             }
         }
+        let is_in_gap = phone.moving == Some(MoveKind::Hard);
         let Some((session, handover)) = phone.watch(id.serial) else {
             return;
         };
         session.transit.1 = at.saturating_sub(note.sent);
         session.heard(at, note.sent);
-        // A standby path that answers does not make the paths that the phone moves to less silent.
-        if handover.is_none_or(|handover| handover.reached_phone(at, &note)) {
+        // An older or a standby path that answers does not make the paths that the phone moves to
+        // less silent. In the gap of a hard move the latest path is gone, so a packet came by another.
+        if handover.map_or(!is_in_gap, |handover| handover.reached_phone(at, &note)) {
             session.silent_moves = 0;
         }
         let Some(keys) = keys.connection(id).filter(|_| note.read_on_arrival) else {

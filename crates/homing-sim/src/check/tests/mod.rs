@@ -534,6 +534,24 @@ fn p8_excuses_a_wait_for_an_id_only_after_17_silent_paths() {
 }
 
 #[test]
+fn a_packet_by_an_old_path_in_a_gap_does_not_restart_the_count_of_silent_paths() {
+    let broken = |silent_paths, in_gap| {
+        let mut run = Run::new();
+        (1..silent_paths).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        if in_gap {
+            run.reply(HOME, PING);
+        } else {
+            run.move_away().hand_over(0, 0);
+        }
+        run.judge.moved(run.now, 0, MoveKind::Hard);
+        run.move_away().hand_over(500, 0).broken()
+    };
+    assert_eq!(broken(17, true), []);
+    assert_eq!(broken(16, true), [Promise::P8]);
+    assert_eq!(broken(17, false), [Promise::P8]);
+}
+
+#[test]
 fn handovers_are_timed_and_classed_as_the_scenario_format_says() {
     let class = |run: &mut Run| run.results().handovers.into_values().next().unwrap();
     let timed = class(Run::new().move_away().hand_over(0, 10));
