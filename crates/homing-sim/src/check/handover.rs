@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::faults::FaultLog;
 use super::holes::Holes;
 use super::results::{Class, Late, SLOW_HANDOVER};
-use super::session::Session;
+use super::session::{Session, failed};
 use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
 use crate::scenario::{GroupId, MoveKind};
 
@@ -314,6 +314,7 @@ impl Handover {
         self.blackout
             || session.owner.is_some_and(owner_failed)
             || session.met_failed_balancer(faults, self.began, at)
+            || (self.balancers.iter()).any(|&it| failed(it, faults, self.began, at))
     }
 
     /// Which half of P8 was broken by the time `at`, when the clock stopped.

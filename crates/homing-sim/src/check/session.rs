@@ -91,7 +91,7 @@ impl Orphaned {
 }
 
 /// Whether a fault kept packets through this balancer, or their replies, from passing.
-fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
+pub(super) fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
     // Replies avoid a balancer that has only just come back, and may go through any other.
     let lately = from.saturating_sub(REPLIES_RETURN);
     faults.hit(Node::Balancer(balancer), lately, until) && faults.hit_a_balancer(from, until)

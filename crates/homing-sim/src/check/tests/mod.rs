@@ -524,6 +524,26 @@ fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
 }
 
 #[test]
+fn p8_judges_every_balancer_that_a_handover_went_through_alike() {
+    // Balancer 0 has only just come back, so replies may avoid it for balancer 2.
+    let broken = |first, other_dies| {
+        let mut run = Run::new();
+        run.begin(Node::Balancer(0), Fault::CutFromConfig).wait(100);
+        (run.judge).fault_ended(run.now, Node::Balancer(0), Fault::CutFromConfig);
+        run.wait(100).move_away();
+        if other_dies {
+            run.begin(Node::Balancer(2), Fault::Dead);
+        }
+        run.balancer = first;
+        run.send(PROBE).balancer = 1;
+        run.hand_over(0, 500).broken()
+    };
+    assert_eq!(broken(0, true), []);
+    assert_eq!(broken(0, false), [Promise::P8]);
+    assert_eq!(broken(1, true), [Promise::P8]);
+}
+
+#[test]
 fn p8_excuses_a_wait_for_an_id_only_after_17_silent_paths() {
     let broken = |silent_paths| {
         let mut run = Run::new();
