@@ -82,7 +82,12 @@ impl Balancer {
                 incarnation: suspect.incarnation,
             });
         }
-        let member = self.members.by_address.get(&owner.worker)?;
+        let Some(member) = self.members.by_address.get(&owner.worker) else {
+            // A worker that fell silent before this balancer started may not know of it, and will
+            // need it if the others are gone when it returns.
+            self.members.note_stranger(now, owner);
+            return None;
+        };
         let heard = member.heard.filter(|_| member.port_closed().is_none())?;
         if suspect.urgent && member.is_heard() && now - heard.max(member.prodded) >= TICK / 2 {
             self.prod(now, owner.worker);
