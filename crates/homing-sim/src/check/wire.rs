@@ -10,7 +10,6 @@ use homing_quic::{Connection, ConnectionId, Direction};
 use super::ids::is_long_header;
 use super::session::Asks;
 use super::{Judge, Loss, Node, Note, Origin, Promise, SessionId};
-use crate::scenario::MoveKind;
 
 /// A datagram at least this long holds more than acknowledgements, so it need not be decrypted to
 /// know that it asks for one.
@@ -312,14 +311,14 @@ impl Judge {
                 }
             }
         }
-        let is_in_gap = phone.moving == Some(MoveKind::Hard);
+        let is_in_gap = phone.moving.is_some();
         let Some((session, handover)) = phone.watch(id.serial) else {
             return;
         };
         session.transit.1 = at.saturating_sub(note.sent);
         session.heard(at, note.sent);
         // An older or a standby path that answers does not make the paths that the phone moves to
-        // less silent. In the gap of a hard move the latest path is gone, so a packet came by another.
+        // less silent. Until a move's probe its address is not in use, so a packet came by another.
         if handover.map_or(!is_in_gap, |handover| handover.reached_phone(at, &note)) {
             session.silent_moves = 0;
         }
