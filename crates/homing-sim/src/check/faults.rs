@@ -175,6 +175,12 @@ impl FaultLog {
         (0..self.balancers.len() as u32).any(|number| self.hit(Node::Balancer(number), from, until))
     }
 
+    pub fn degraded_a_balancer(&self, from: Duration, until: Duration) -> bool {
+        let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
+        let mut spans = balancers.flat_map(|node| self.during(node, from, until));
+        spans.any(|span| span.fault == Fault::Degraded)
+    }
+
     /// Whether, from some time in a partial cut, the backend's traffic or just its `heartbeats`
     /// reached no balancer for longer than P3 covers. Its own silence may make up part of that time.
     fn out_of_reach(&self, backend: u32, cut: &Span, until: Duration, heartbeats: bool) -> bool {

@@ -97,6 +97,12 @@ pub(super) fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Du
     faults.hit(Node::Balancer(balancer), lately, until) && faults.hit_a_balancer(from, until)
 }
 
+/// Whether this balancer forwarded without answering heartbeats, so that replies went through the
+/// others, and one of those was losing or delaying them.
+fn replies_met_degraded(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
+    faults.hit(Node::Balancer(balancer), from, until) && faults.degraded_a_balancer(from, until)
+}
+
 impl Session {
     pub fn new(at: Duration, phone: u32, serial: u32, shallow_pool: bool) -> Self {
         Self {
@@ -190,7 +196,8 @@ impl Session {
         }
         let excused = faults.out_of_action(Node::Balancer(balancer), since, at)
             || faults.out_of_action(Node::Backend(owner), since, at)
-            || faults.lost(owner, self.opened, at);
+            || faults.lost(owner, self.opened, at)
+            || replies_met_degraded(balancer, faults, since, at);
         let black_hole = count >= IGNORED.0;
         self.ignored = (!excused && !black_hole).then_some((count + 1, at));
         if !excused {

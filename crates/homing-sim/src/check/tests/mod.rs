@@ -346,6 +346,11 @@ fn p4_catches_a_balancer_that_swallows_a_live_session() {
         [Promise::P4]
     );
     assert_eq!(ask(Run::new().begin(OWNER, Fault::Paused), false), []);
+    // Replies meet another balancer's losses only if this one answers no heartbeats.
+    let mut runs = [Run::new(), Run::new()];
+    runs[1].begin(Node::Balancer(0), Fault::CutFromConfig);
+    let broken = runs.map(|mut run| ask(run.begin(Node::Balancer(1), Fault::Degraded), false));
+    assert_eq!(broken, [vec![Promise::P4], vec![]]);
 }
 
 #[test]
