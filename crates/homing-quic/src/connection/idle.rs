@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use crate::paths::Questions;
 use crate::recovery::SentLog;
 use crate::{Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
 /// If a client has sent none between these two times after an unacknowledged one, it sends one.
 const RESET_WINDOW: (Duration, Duration) = (Duration::from_millis(650), Duration::from_millis(900));
+/// The verdict on a silent backend takes 12 s, and its reset is due within 15 s. So from this long
+/// after an unacknowledged packet, a client is never quiet for longer than an outage.
+const SILENT_VERDICT: Duration = Duration::from_secs(13);
 /// A silence longer than this is an outage, and is left to the probe timeouts.
 pub(super) const OUTAGE: Duration = Duration::from_secs(2);
 
@@ -17,7 +21,6 @@ pub(super) struct Idle {
     keep_alive: Duration,
     since: Time,
     sent_since_receive: bool,
-    is_client: bool,
     last_sent: Time,
     /// When it last sent from any other port than the active one.
     pub last_probe: Time,
@@ -39,7 +42,6 @@ impl Idle {
                 .unwrap_or(Duration::MAX),
             since: now,
             sent_since_receive: false,
-            is_client,
             last_sent: now,
             last_probe: now,
             stall_check: Time::NEVER,
@@ -96,18 +98,33 @@ impl Idle {
     /// one that asked for an answer would need following up in its turn, and on a path that has
     /// grown slow those would breed until they kept it so.
     ///
-    /// Any unacknowledged packet may be the first that a dead backend missed: what was heard since
-    /// may have left the backend before it died.
-    pub fn follow_up_at(&self, log: &SentLog) -> Time {
-        if !self.is_client {
-            return Time::NEVER;
-        }
+    /// Any unanswered packet or challenge, on any path, may be the first that a dead backend missed:
+    /// what was heard since may have left the backend before it died.
+    pub fn follow_up_at(&self, log: &SentLog, challenges: &Questions) -> Time {
         let packets = &log.packets;
         let first = packets.partition_point(|packet| self.is_followed_up(packet.time));
-        (packets.get(first)).map_or(Time::NEVER, |packet| packet.time + RESET_WINDOW.1)
+        let challenge =
+            (challenges.unacknowledged(log.largest_acked)).find(|&sent| !self.is_followed_up(sent));
+        let questions = packets
+            .get(first)
+            .map(|it| it.time)
+            .into_iter()
+            .chain(challenge);
+        questions
+            .min()
+            .map_or(Time::NEVER, |sent| sent + RESET_WINDOW.1)
     }
 
-    /// The same for an unanswered challenge. No timeout watches that, so a ping follows it.
+    /// The same for a backend that has vanished. Probe timeouts send that often by themselves,
+    /// unless the fleet is full.
+    pub fn late_follow_up_at(&self, log: &SentLog) -> Time {
+        let quiet_until = self.last_sent.max(self.last_probe) + OUTAGE;
+        (log.packets.get(0)).map_or(Time::NEVER, |oldest| {
+            quiet_until.max(oldest.time + SILENT_VERDICT)
+        })
+    }
+
+    /// No timeout watches a challenge that no leg will repeat, so a ping follows it.
     pub fn ping_after_challenge(&self, sent: Option<Time>) -> Time {
         let waiting = sent.filter(|&sent| !self.is_followed_up(sent));
         waiting.map_or(Time::NEVER, |sent| sent + RESET_WINDOW.1)

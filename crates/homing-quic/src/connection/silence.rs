@@ -1,7 +1,7 @@
 //! What a client's session tells its dialer about silence, and what the dialer may ask of it.
 
 use super::Connection;
-use crate::paths::{ClientPaths, FLEET_IS_FULL};
+use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Fate, SentFrame, Settled};
 use crate::{Load, Path, Time};
 
@@ -52,6 +52,16 @@ impl Connection {
     /// The fleet is full, so this end sends less: a late answer probably waits in a queue.
     pub(crate) fn is_crowded(&self, now: Time) -> bool {
         self.fleet_load(now) == Load::Full
+    }
+
+    /// Client: remembers the challenge, if any, in the packet that was just sealed.
+    pub(super) fn note_challenge(&mut self, now: Time, probe: &PathFrames) {
+        if probe.challenge.is_some() && !self.is_crowded(now) {
+            let number = self.data.sent.next_number - 1;
+            if let Some(paths) = self.paths.client() {
+                paths.on_challenge_sent(now, number);
+            }
+        }
     }
 
     /// Homing's server pings only when its packets go unacknowledged, which a client that has

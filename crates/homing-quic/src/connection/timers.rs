@@ -158,15 +158,18 @@ impl Connection {
     }
 
     pub(super) fn follow_up_at(&self) -> Time {
+        let Some(paths) = self.paths.as_client().filter(|_| self.confirmed) else {
+            return Time::NEVER;
+        };
         let log = &self.data.sent;
         // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
-        let is_late = self.recovery.is_backing_off()
-            || Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
+        let is_late = Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
         let is_queued = is_late && self.is_crowded(log.last_eliciting);
-        if self.confirmed && !is_queued {
-            self.idle.follow_up_at(log)
+        let late = self.idle.late_follow_up_at(log);
+        if is_queued {
+            late
         } else {
-            Time::NEVER
+            late.min(self.idle.follow_up_at(log, &paths.challenges))
         }
     }
 

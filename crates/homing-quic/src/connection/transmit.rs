@@ -152,6 +152,7 @@ impl Connection {
             datagram.pad_to = MIN_DATAGRAM;
         }
         let len = self.seal(now, active.route, true, datagram)?;
+        self.note_challenge(now, &probe);
         if !self.confirmed {
             self.drop_initial_keys_if_done();
         }
@@ -331,6 +332,7 @@ impl Connection {
             Contents::default()
         });
         let len = self.seal(now, to.route, false, datagram)?;
+        self.note_challenge(now, probe);
         let cargo = if probe.with_copies {
             Cargo::Data
         } else {

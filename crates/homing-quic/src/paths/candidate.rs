@@ -154,7 +154,9 @@ impl Candidate {
         if crowded && self.mere_replay {
             return false;
         }
-        let interval = if crowded {
+        // A move cannot wait on a challenge that was sent to a standby path, or timed for one.
+        let begins_move = self.original && self.claim.is_some() && !self.hurried;
+        let interval = if crowded && !begins_move {
             CROWDED_INTERVAL
         } else {
             CHALLENGE_INTERVAL
@@ -165,8 +167,6 @@ impl Candidate {
             .last_challenge
             .map_or(now, |last| (last + interval).max(now));
         // What comes too soon waits its turn, unless a proof or a coming challenge will serve it.
-        // A move cannot wait for one that was timed for a standby path, by another's round trip.
-        let begins_move = self.original && self.claim.is_some() && !self.hurried;
         let served = proof.is_some() || (self.challenge_at != Time::NEVER && !begins_move);
         if (earliest > now && served)
             || (proven && !arrival.non_probing && arrival.challenges.is_empty())

@@ -1,5 +1,7 @@
 //! How a phone gets round a failed balancer, network or backend, on a path of 40 ms.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use super::world::fleet::{CELL, Fleet, WIFI, path};
@@ -187,6 +189,44 @@ fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
     };
     assert_eq!(sent_in_three_seconds(Load::Full), (2, 1));
     assert!(sent_in_three_seconds(Load::Busy).0 > 10);
+}
+
+#[test]
+fn a_phone_that_knows_the_fleet_is_full_still_asks_in_time_for_a_vanished_backends_reset() {
+    let mut fleet = Fleet::connect();
+    let now = fleet.now;
+    fleet.first().set_fleet_load(now, Load::Full);
+    fleet.loses = Box::new(|_, _| true);
+    fleet.write(200);
+    fleet.run(12_000);
+    for _ in 0..5 {
+        let before = fleet.first().stats().packets_sent;
+        fleet.run(2010);
+        assert!(fleet.first().stats().packets_sent > before);
+    }
+}
+
+#[test]
+fn every_unanswered_challenge_is_followed_by_a_packet_that_a_reset_can_answer() {
+    for dies_after_ms in (0..9000).step_by(130) {
+        // The standby path has taken over, and only challenges go by the chosen one.
+        let mut fleet = with_standby();
+        let challenged = Rc::new(Cell::new(false));
+        let seen = challenged.clone();
+        fleet.loses = Box::new(move |port, _| {
+            seen.set(seen.get() || path_of(port) == WIFI);
+            path_of(port) == WIFI
+        });
+        fleet.write(200);
+        fleet.run(1000 + dies_after_ms);
+        fleet.cut_off[0] = true;
+        challenged.set(false);
+        assert!(fleet.run_until(9000, |_| challenged.get()).is_some());
+        fleet.run(640);
+        let before = fleet.sent;
+        fleet.run(265);
+        assert!(fleet.sent > before, "{dies_after_ms} ms");
+    }
 }
 
 #[test]

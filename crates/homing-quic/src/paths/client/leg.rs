@@ -132,10 +132,11 @@ impl Leg {
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
         let asked = asked.max();
         (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
-        let asked = asked.filter(|_| !self.is_called_off);
-        let rtt = asked.map(|asked| now - asked);
+        self.answered_for = asked.unwrap_or(self.answered_for);
+        let rtt = asked
+            .filter(|_| !self.is_called_off)
+            .map(|asked| now - asked);
         if let Some(rtt) = rtt {
-            self.answered_for = asked.unwrap_or(self.answered_for);
             self.on_response(rtt);
         }
         let mut challenged = false;

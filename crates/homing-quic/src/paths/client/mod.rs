@@ -3,6 +3,7 @@
 
 mod choice;
 mod leg;
+mod questions;
 mod search;
 
 use std::net::SocketAddr;
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub(crate) use self::choice::Choice;
 pub use self::choice::{Path, path_of};
 use self::leg::Leg;
+pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use super::{Arrival, Cargo, Change, Context, Destination, PathFrames};
 use crate::recovery::SentFrames;
@@ -64,6 +66,7 @@ pub(crate) struct ClientPaths {
     first_port: u32,
     /// The numbers and frames of the latest packets that took copies of small messages by other legs.
     pub copies: Vec<(u64, SentFrames)>,
+    pub challenges: Questions,
     pub id_waits: u32,
     pub ports_tried: u32,
 }
@@ -104,6 +107,7 @@ impl ClientPaths {
             last_answer: now,
             first_port: first_port.into(),
             copies: Vec::new(),
+            challenges: Questions::default(),
             id_waits: 0,
             ports_tried: 0,
         }
@@ -190,6 +194,13 @@ impl ClientPaths {
         }
     }
 
+    /// A superseded session's dialer sends often enough by itself.
+    pub fn on_challenge_sent(&mut self, now: Time, number: u64) {
+        if !self.superseded {
+            self.challenges.push(now, number);
+        }
+    }
+
     /// Whether new small messages would be copied to the next path.
     pub fn is_copying(&self) -> bool {
         self.next.is_some() && self.copies_left > 0
@@ -267,6 +278,8 @@ impl ClientPaths {
                 }
             }
         }
+        let asked = self.legs().map(|leg| leg.answered_for).max();
+        self.challenges.on_response(asked.unwrap_or(Time::ZERO));
         let moved = self.review(context);
         if moved.switched { moved } else { change }
     }
