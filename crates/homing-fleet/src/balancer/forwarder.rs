@@ -15,6 +15,7 @@ use super::View;
 use super::guard::Guard;
 use super::retired;
 use super::view::Reach;
+use crate::epoch::oldest_routable;
 use crate::keys::Keys;
 use crate::probe::{Hop, Probe};
 use crate::secret::Retired;
@@ -203,7 +204,9 @@ impl Forwarder {
                 )
             }
             Kind::ToPhone => {
-                if self.sightings.heard.len() < MAX_SIGHTINGS {
+                // A worker whose IDs no longer route here must not keep this balancer in service.
+                let routes = header.epoch >= oldest_routable(self.view.epoch());
+                if routes && self.sightings.heard.len() < MAX_SIGHTINGS {
                     self.sightings.heard.insert(from);
                 }
                 if len == 0 {
