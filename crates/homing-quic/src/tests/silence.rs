@@ -187,7 +187,8 @@ fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
         fleet.run(3000);
         (fleet.sent - before, fleet.dialer.connections().count())
     };
-    assert_eq!(sent_in_three_seconds(Load::Full), (2, 1));
+    // The message, one probe, and the padding that follows the probe up (P2).
+    assert_eq!(sent_in_three_seconds(Load::Full), (3, 1));
     assert!(sent_in_three_seconds(Load::Busy).0 > 10);
 }
 
