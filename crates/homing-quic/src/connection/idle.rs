@@ -119,7 +119,7 @@ impl Idle {
     /// unless the fleet is full.
     pub fn late_follow_up_at(&self, log: &SentLog) -> Time {
         let quiet_until = self.last_sent.max(self.last_probe) + OUTAGE;
-        (log.packets.get(0)).map_or(Time::NEVER, |oldest| {
+        (log.packets.first()).map_or(Time::NEVER, |oldest| {
             quiet_until.max(oldest.time + SILENT_VERDICT)
         })
     }
