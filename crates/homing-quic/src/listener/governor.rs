@@ -31,8 +31,9 @@ const TOLERANCE_GROWS: Duration = Duration::from_secs(10);
 const MOST_TOLERANCE: f64 = 2.2;
 /// A datagram this long belongs to an upload or a handshake.
 const LARGE: usize = 1100;
-/// With this share of large datagrams a delay counts half against `REST`, and with more, less.
-const LARGE_SHARE_THAT_HALVES: f64 = 0.1;
+/// With this share of large datagrams a delay counts half against `REST`. With a little less it
+/// counts whole, and with a little more hardly at all.
+const LARGE_SHARE_THAT_HALVES: f64 = 0.35;
 const MOST_DISCOUNT: f64 = 16.0;
 /// A lane's delay counts for this long.
 const FRESH: Duration = Duration::from_secs(1);
@@ -174,7 +175,7 @@ impl Governor {
     /// will take their queue with them.
     fn beyond_bulk(&self, delay: f64) -> f64 {
         let share = f64::from(self.large_share) / LARGE_SHARE_THAT_HALVES;
-        delay / (1.0 + share * share).min(MOST_DISCOUNT)
+        delay / (1.0 + share.powi(8)).min(MOST_DISCOUNT)
     }
 }
 
