@@ -101,7 +101,7 @@ session would have to forget the prediction. A run is one call, so nothing can c
 and in runs, among losses, copies, key updates and breaches, and demands the same result.
 
 Over quiche, an upload went from 0.80 to 0.67, and with GSO from 0.84 to 0.72; in a fleet from 0.70 to 0.52, and from 0.95 to 0.75. The ranges are wide:
-see [the results](../docs/performance.md). On a 60 ms path nothing changed beyond them, probably because paced packets make short runs. With 256 sessions,
+see [the results](figures-of-0.1/performance.md). On a 60 ms path nothing changed beyond them, probably because paced packets make short runs. With 256 sessions,
 whose windows are already wide, the ratios are 0.66 (0.62-0.77) and 0.73 (0.63-0.75).
 
 The floor had been timed with aws-lc, which is slow on Zen 3. With `ring` it is 0.41 ms with GSO, not 0.55, and so no longer explains the miss.

@@ -1,6 +1,6 @@
 # The fleet's fault scenarios: earlier runs
 
-`docs/fleet.md` has the current run of each. These came before it, on the same machine while it was busier, or (marked *) three times on an idle one.
+[Release 0.1's figures](figures-of-0.1/fleet-faults.md) have a later run of each. These came before it, on the same machine while it was busier, or (marked *) three times on an idle one.
 
 | Scenario | Fault | Sessions broken | Handover excess, p99.9 | Also |
 |---|---|---|---|---|

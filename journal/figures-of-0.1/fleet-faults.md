@@ -14,7 +14,7 @@ Handover excess at p99.9 was 141 to 145 ms, and 162 in `few-sessions`, leaving o
 | `mute-witness` | One balancer cannot reach a backend, and the other exchanges no heartbeats | No session ended |
 | `backend-killed` | Killed during a replay attack; one returns, one never | Close: p99 329 ms, and 9.0 s for a phone that lost a packet or its path. New session: p99 835 ms more, max 1,190 ms |
 | `most-killed` | One of two balancers frozen, and three of four backends killed | Close: p99 331 ms, and 7.0 s for such a phone. New session: p99 891 ms more |
-| `third-vanishes` | A balancer and two of six backends vanish | Close: max 10.5 s. New session: max 5.1 s more, since [they spread out](library.md#from-one-session-to-the-next) |
+| `third-vanishes` | A balancer and two of six backends vanish | Close: max 10.5 s. New session: max 5.1 s more, since [they spread out](../../docs/library.md#what-it-does-by-itself) |
 | `backend-silence` | Paused 8 s; cut off 8 s | No session ended |
 | `rolling-restart` | Every node stopped in turn, and killed after 5 s. `backend.drain` is 4.9 s. | 228 of 30,308 sessions left a gap, and 1 of 4,124 photos restarted: see below |
 | `rolling-restart-long-grace` | The same with 28 s | No gap in 28,995 sessions, and none of 10,960 photos restarted |

@@ -14,7 +14,7 @@ bench/handover/run.py target/release/homing handover/outage    # one
 
 Every node is a process, and phones run the real client over loopback UDP, behind simulated networks. Unless a row says
 otherwise, these are Wi-Fi (15 to 35 ms, 0.2% loss) and cellular (40 to 90 ms, up to 15 ms of jitter each way, 0.5% loss).
-The files are in `scenarios/handover/`, and [the simulator](simulator.md) defines each figure.
+The files are in `scenarios/handover/`, and [the simulator](../../docs/simulator.md) defines each figure.
 
 Unless it says otherwise, each row is one run, at commit 157798c, on a 32-vCPU AMD EPYC virtual machine on a shared host, so the tails include some of its noise. In every run
 the simulator offered all of its load, and ran at most 8 ms late at p99, or 22 in `one-session-replay.toml`. No run broke a promise or a session. That run and `race-control.toml`
@@ -34,7 +34,7 @@ were over 20 ms late at p99.9, so they do not prove P2 or P8.
 | No loss | `race-control.toml` | 13,280 | 47 / 139 / 156 / 189 | p99.9 within 10 of what the network forces, which is 147 |
 
 No photo restarted in `mid-upload.toml`. Its uploads keep the cellular links busy, and 80 of 8,731 were still under way when the run ended.
-A standby path slower than 200 ms gets no [last chance](transport.md#a-move), so the rare move that loses a packet and its copy there waits for a timeout.
+A standby path slower than 200 ms gets no [last chance](../../docs/transport.md#a-move), so the rare move that loses a packet and its copy there waits for a timeout.
 
 ## A quarter of a million phones
 

@@ -4,7 +4,7 @@ One 32-core machine runs 2,000,000 phones, 400 backends and 16 balancers with th
 Both keep every promise and the 200 ms handover bound. [Scale](scale.md) has the runs on many machines.
 
 The machines are AMD EPYC guests with 32 vCPUs and 125 GB. Figures are from commit 23d3220 unless a row names another, and times are in ms.
-Cores are CPU seconds a second after the ramp, kernel included. [The journal](../journal/one-machine.md) has every run, the failed ones too.
+Cores are CPU seconds a second after the ramp, kernel included. [The journal](../one-machine.md) has every run, the failed ones too.
 
 ## An eighth of Pelican
 
@@ -23,7 +23,7 @@ with default thread counts. No run broke a promise or a session, and each offere
 | 0d3846c, idle | 134 / 144 / 317 | 5.83 | 3.79 | 5.6 | 4,618 | 3, 6 |
 | | 134 / 144 / 347 | 5.92 | 3.83 | 5.6 | 4,624 | 2, 5 |
 | | 134 / 143 / 389 | 5.75 | 3.73 | 5.5 | 4,629 | 2, 5 |
-| 20a9088, [the baseline](../journal/baseline.md), idle | 452 / **895** / 1,095 | 7.31 | 4.43 | 9.0 | 3,810 | 224 for both |
+| 20a9088, [the baseline](../baseline.md), idle | 452 / **895** / 1,095 | 7.31 | 4.43 | 9.0 | 3,810 | 224 for both |
 | | 290 / **925** / 1,094 | 7.40 | 4.37 | 8.9 | 3,825 | 207 |
 | | 134 / 144 / 283 | 7.22 | 4.49 | 8.9 | 3,752 | 11 |
 
@@ -55,7 +55,7 @@ Each column is one run, on a guest that other work shared at a lower priority.
 | Load offered; lateness p99.9 for sessions, handshakes | 100%; 2, 3 | 100%; 5 for both |
 
 Each of the 400 workers gets only a few hundred packets a second, so waking is most of its cost, and a longer
-[`backend.gather`](configuration.md) halves it. An idle fleet of this size takes 1.3 cores, for its heartbeats.
+[`backend.gather`](../../docs/configuration.md) halves it. An idle fleet of this size takes 1.3 cores, for its heartbeats.
 
 The limit is the ramp. Connecting in 140 s, at 14,000 handshakes a second, takes 24 cores by its end, and both such runs broke P8 on the shared guest.
 More than 2,000,000 sessions have not been tried.

@@ -1,7 +1,7 @@
 # Balancer performance
 
 On one core the socket balancer forwards two to three times as many packets as nginx's UDP proxy, and the
-[XDP balancer](xdp.md) about four times as many as nftables.
+[XDP balancer](../../docs/xdp.md) about four times as many as nftables.
 
 The figures come from a 32-vCPU KVM guest (AMD EPYC, Zen 3, Linux 6.18) that ran nothing else, on a shared host, with no real
 network card. Each is a median and range. Unless it says otherwise, it is of four runs of commit 43edb00, whose kernel program and
@@ -56,7 +56,7 @@ What one core delivers, in percent of its own peak, while two or three times tha
 
 - **The socket path falls to a third of its peak** under small packets, which is still a little more than nginx delivers. The likely cause is that the kernel
   receives every packet on the same core before it drops any.
-- **XDP** [limits what it passes to the sockets](xdp.md#overload). The rig has one balancer, so nothing is relayed, and its workers send no replies.
+- **XDP** [limits what it passes to the sockets](../../docs/xdp.md#which-packets-take-which-path). The rig has one balancer, so nothing is relayed, and its workers send no replies.
 
 ## More cores
 
@@ -111,7 +111,7 @@ For each echo, with 500 real sessions on loopback: CPU time and the median round
 | Echo | Way back | Balancer | Backend | Round trip |
 |---|---|---|---|---|
 | 200 bytes, 10,000 a second | Relay | 19 (17-20) | 15 (12-17) | 1,263 (1,210-1,296) |
-| | [Direct](deployment.md#direct-return) | 13 (12-14) | 21 (17-23) | 1,122 (1,070-1,139) |
+| | [Direct](../../docs/deployment.md#direct-return) | 13 (12-14) | 21 (17-23) | 1,122 (1,070-1,139) |
 | 50 kB, 500 a second | Relay | 319 (263-347) | 357 (271-380) | 1,459 (1,234-1,560) |
 | | Direct | 196 (185-212) | 347 (313-378) | 1,103 (983-1,212) |
 

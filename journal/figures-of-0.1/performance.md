@@ -1,7 +1,7 @@
 # Performance
 
 This page has the backend's figures. The balancer's are in [performance-balancer.md](performance-balancer.md), the gateways' in
-[gateways.md](gateways.md), and a whole fleet's in [scale.md](scale.md) and, against the baseline, [one-machine.md](one-machine.md).
+[gateways.md](../../docs/gateways.md), and a whole fleet's in [scale.md](scale.md) and, against the baseline, [one-machine.md](one-machine.md).
 
 ```sh
 bench/run                          # backend, gateways and, as root, balancer
@@ -49,7 +49,7 @@ steadier than timing one after the other. The 60 ms column is from `--round-trip
 | Full handshake | 1 | 0.83 (0.71-0.85) | | 0.80 (0.77-0.86) | 0.81 (0.68-0.83) |
 | Resumed handshake | 1 | 0.83 (0.74-0.89) | | 0.83 (0.73-0.94) | |
 
-The ratios move with the host: quiche's saturated echo has cost from 20 to 31 µs on guests of one kind, and Homing's from 10.1 to 12.3 ([every series](../journal/backend-cost.md#the-ratios-at-four-commits)). Two more things narrow the gaps.
+The ratios move with the host: quiche's saturated echo has cost from 20 to 31 µs on guests of one kind, and Homing's from 10.1 to 12.3 ([every series](../backend-cost.md#the-ratios-at-four-commits)). Two more things narrow the gaps.
 With mimalloc for every server, quiche's saturated echo costs a fifth less, and Homing's about the same. And with AVX-512, quiche has a faster cipher than Homing.
 
 ## Where the time goes
@@ -108,5 +108,5 @@ The 20,000 sessions are divided among the workers. Their clients are Homing's, o
   open stream and both tasks for each session.
 - One session's upload uses each stack's own client, on one thread. s2n-quic resumed no session in this setup, so that cell is empty.
 - Speed drifts by a quarter within seconds, so `--only growth` and `--only turns` keep two servers up and time them in eight turns each.
-- `--profile PREFIX` runs `perf record` on the server in each phase. The journal has every attempt, on [packets](../journal/backend-cost.md) and on
-  [cold sessions](../journal/cold-sessions.md).
+- `--profile PREFIX` runs `perf record` on the server in each phase. The journal has every attempt, on [packets](../backend-cost.md) and on
+  [cold sessions](../cold-sessions.md).

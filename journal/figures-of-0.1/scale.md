@@ -1,7 +1,7 @@
 # Scale
 
 Homing holds 2,000,000 live sessions on 400 backends and 16 balancers through Pelican's moves, storm, attack, rotation and restarts, and breaks none.
-The runs use [direct return](deployment.md#direct-return) and **photos every 30 minutes, not every 4**, because the test machines' links carry no more.
+The runs use [direct return](../../docs/deployment.md#direct-return) and **photos every 30 minutes, not every 4**, because the test machines' links carry no more.
 
 **No full-size run of this release kept the handover promise, P8, for every handover.** The best two had 46 and 58 late handovers in 4 million, each
 as a link between test machines stalled or dropped packets. Their excess at p99.9 was 169 and 166 ms, against a bound of 200.
@@ -10,7 +10,7 @@ The last full-size run with no violation was at the earlier commit 8faddc1, with
 Figures are from commit 157798c unless another is named, each is from one run, and times are in ms. The machines are AMD EPYC guests on shared hosts,
 whose speed varies by a factor of 2. Each one's traffic passes through a user-space tunnel with an MTU of 60,000, though only the simulator's own bundles
 exceed 1,500 bytes. The quietest and fastest machines were given the balancers. A separate program sounded the links during each run.
-[Runs with real processes](real-runs.md) explains the commands, [one machine](one-machine.md) has its own page, and [the journal](../journal/scale-runs.md) has every run.
+[Runs with real processes](../../docs/simulator.md#real-processes) explains the commands, [one machine](one-machine.md) has its own page, and [the journal](../scale-runs.md) has every run.
 
 ## Two million phones
 
@@ -68,7 +68,7 @@ A power loss is held to P2's bound for a dead process, one round trip + 1 s. A d
   While a balancer is down the others' links carry about 170,000 packets a second, which is all that they can. The late handovers came as those links queued or dropped packets,
   most of all where a host withheld a balancer's cores. `peak-faults.toml` has passed once, at a6408c1, and `peak-lost-machines.toml` never.
 - **A backend needs spare CPU to recover from a silence.** Those that fall silent in `peak-faults.toml` have 1.5 cores or more each.
-  Ten that shared one core, half of which they normally use, still had late handovers 2 to 3 s after a pause of 6 s ([the journal](../journal/overload.md#the-third-round-a-crowded-machine-wakes), just before 94899ae).
+  Ten that shared one core, half of which they normally use, still had late handovers 2 to 3 s after a pause of 6 s ([the journal](../overload.md#the-third-round-a-crowded-machine-wakes), just before 94899ae).
 
 ### Loss inside the fleet
 
@@ -90,11 +90,11 @@ e9b7f47 on one 32-core AMD EPYC guest that had other work, as `homing sim FILE -
 | `moves-5x.toml` | 125,000 | 0 | 134 / 143 / 428 | 2.8, 1.7 | 4,478 |
 | `attack-5x.toml` | 125,000 | 0 | 133 / 142 / 242 | 3.0, 2.0 | 4,651 |
 
-Nothing gives way at that load. 2,000 backends and 64 balancers keep every promise on the [virtual clock](simulator.md#results-on-the-virtual-clock).
+Nothing gives way at that load. 2,000 backends and 64 balancers keep every promise on the [virtual clock](../../docs/simulator.md).
 
 **What gives way first is a link's packet rate,** in a storm under attack. Sessions survive it, but phones repeat what is not answered, and
 the traffic about triples. How soon it falls again depends on the link's queue. These are three seeds each of `scenarios/deterministic/saturated-link.toml`
-on the virtual clock, at f38b5b5. The links are 60% full in normal times and 120% in the storm; [the journal](../journal/overload.md) has the method.
+on the virtual clock, at f38b5b5. The links are 60% full in normal times and 120% in the storm; [the journal](../overload.md) has the method.
 
 | The link's queue | Back to normal after the attack ends | Slowest handover |
 |---|---|---|

@@ -1,0 +1,92 @@
+# The design journal
+
+Each entry records a decision: the problem, the options with their numbers, and what failed. Entries describe the code of their day.
+[The manual](../README.md#manual) describes the present.
+
+## The transport
+
+| Entry | Subject |
+|---|---|
+| [own-transport](own-transport.md) | Why Homing has its own QUIC, on rustls |
+| [validate-then-switch](validate-then-switch.md) | When a backend switches paths |
+| [repeat-policy](repeat-policy.md) | How many times to send a move's packets |
+| [another-port](another-port.md) | How a phone gets round a failed node |
+| [congestion-control](congestion-control.md) | Sending photos at the link's rate without delaying pings |
+
+## The fleet
+
+| Entry | Subject |
+|---|---|
+| [no-control-plane](no-control-plane.md) | Keys and routing from one secret |
+| [connection-ids](connection-ids.md) | What an ID holds, and how it is encrypted |
+| [membership](membership.md) | Our own heartbeats, and not a gossip library |
+| [placement](placement.md) | Where new sessions go |
+| [verdict-of-death](verdict-of-death.md) | How release 0.1 found a dead backend |
+| [a-slow-plain-verdict](a-slow-plain-verdict.md) | The simpler verdict that replaced it |
+| [second-fleets](second-fleets.md) | Nodes with a retired secret, or on the small side of a partition |
+| [waking-from-a-pause](waking-from-a-pause.md) | What a paused worker does with its backlog |
+| [planned-stops](planned-stops.md) | Drains, and rotations in a hurry |
+| [flood-at-one-id](flood-at-one-id.md) | The guard against replays of one session |
+| [direct-return](direct-return.md) | What it is worth to reply straight to the phone |
+| [routers](routers.md) | A router that drops a failed balancer |
+| [operating](operating.md) | The settings, commands and signals |
+
+## Overload
+
+| Entry | Subject |
+|---|---|
+| [overload](overload.md) | What keeps a saturated link saturated |
+| [governor](governor.md) | Making photos wait, so that nobody else does |
+| [memory-budget](memory-budget.md) | A budget for what sessions hold |
+| [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |
+
+## Libraries and applications
+
+| Entry | Subject |
+|---|---|
+| [library](library.md) | The shape of the Rust library |
+| [way-to-the-fleet](way-to-the-fleet.md) | A client that resolves names and makes its own sockets |
+| [phone-bindings](phone-bindings.md) | The library for Kotlin and Swift |
+| [gateways](gateways.md) | HTTP/3 and TCP forwarding |
+| [courier-state-machines](courier-state-machines.md) | The courier without I/O |
+| [work-across-sessions](work-across-sessions.md) | Carrying pings, updates and photos from one session to the next |
+| [a-photo-that-is-never-stored](a-photo-that-is-never-stored.md) | Refused photos, and updates that could be read twice |
+| [dispatch](dispatch.md) | Finding a driver over NATS |
+
+## The photo store
+
+| Entry | Subject |
+|---|---|
+| [proving-a-shared-store](proving-a-shared-store.md) | How a backend knows that its store is the fleet's |
+| [one-photo-without-create-if-absent](one-photo-without-create-if-absent.md) | One photo for each delivery, on Garage |
+| [writing-to-a-folder](writing-to-a-folder.md) | Why our own code writes to folders |
+
+## Speed
+
+| Entry | Subject |
+|---|---|
+| [backend-cost](backend-cost.md) | What a backend's packets cost |
+| [cold-sessions](cold-sessions.md) | Loading a session that is not in the cache |
+| [balancer-packet-path](balancer-packet-path.md) | How packets get in and out of a balancer |
+| [balancer-rig](balancer-rig.md) | Measuring balancers without a network card |
+| [one-machine](one-machine.md) | Two million phones on one machine |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [simulated-world](simulated-world.md) | Phones, NATs and attackers for both engines |
+| [real-engine](real-engine.md) | Millions of addresses, and many machines |
+| [judging-from-outside](judging-from-outside.md) | Checkers that see only the wire |
+| [waits-under-failure](waits-under-failure.md) | Timing what a driver feels when a node fails |
+| [faults-that-seeds-found](faults-that-seeds-found.md) | What random scenarios found |
+| [audit](audit.md) | The audit that was written from the manual, and its findings |
+
+## Past runs
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first commit that did the whole job |
+| [fault-runs](fault-runs.md) | Earlier runs of the fleet's fault scenarios |
+| [scale-runs](scale-runs.md) | Every run at scale |
+| [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
