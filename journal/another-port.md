@@ -89,3 +89,9 @@ One overtaken move is now seen through, if the active path has been used for two
 
 On `handover/slow-uplink.toml` a new path often takes over 130 ms, and needless challenges then queue ahead of the response. On a shortened run, hard moves' p99.9 was
 186 ms without ports and 206 with them. A new path's wait is now at least 1.25 of the old path's round trips, which gives 176. Soft moves still lose 20 ms there: 173 against 152.
+
+## Caution that outlived its cause
+
+The audit saw pings behind a killed balancer take up to 1.1 s, on phones that had met a stall 10 to 17 s before. A needless search
+lengthened the wait for a fixed 20 s, whatever came meanwhile. Each prompt answer now halves it. A cap of 300 ms was the other
+option, and was not built, since a queue of a second would then draw new ports for as long as it stood.

@@ -37,6 +37,24 @@ fn a_dead_balancer_costs_one_wait_and_one_round_trip() {
 }
 
 #[test]
+fn a_stall_that_has_passed_does_not_slow_the_next_search() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, _| true);
+    let stalled = fleet.write(200);
+    fleet.run(400);
+    fleet.loses = Box::new(|port, _| port != WIFI);
+    assert!(fleet.await_event(2000, stalled).is_some());
+    fleet.loses = Box::new(|_, _| false);
+    for _ in 0..3 {
+        fleet.write(200);
+        fleet.run(500);
+    }
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(250, finished).is_some());
+}
+
+#[test]
 fn a_move_onto_a_dead_balancer_finishes_by_another_port() {
     for is_hard in [false, true] {
         let mut fleet = Fleet::connect();

@@ -196,12 +196,18 @@ impl ClientPaths {
             return;
         };
         let (path, ended) = (active.path, active.end_search());
-        if let Some(search) = ended.filter(|search| search.rounds > 0) {
-            self.caution = Caution {
-                wait: ((context.now - search.since) * 5 / 4).min(LONGEST_CAUTION),
-                until: context.now + CAUTION_LASTS,
-            };
-            call_off(&mut self.trials, path);
+        if let Some(search) = ended {
+            let enough = (context.now - search.since) * 5 / 4;
+            if search.rounds > 0 {
+                self.caution = Caution {
+                    wait: enough.min(LONGEST_CAUTION),
+                    until: context.now + CAUTION_LASTS,
+                };
+                call_off(&mut self.trials, path);
+            } else if enough < self.caution.wait / 2 {
+                // Prompt answers show that the slowness has passed.
+                self.caution.wait /= 2;
+            }
         }
         self.await_acknowledgement(context);
     }
