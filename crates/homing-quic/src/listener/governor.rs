@@ -237,7 +237,7 @@ mod tests {
                 queue += arriving[ms] - sent;
                 governor.on_arrival(&[0; LARGE]);
                 if ms % 25 == 0 {
-                    governor.on_delay(now, 0, Duration::from_secs_f64(queue / capacity));
+                    governor.on_delay(now, 0, Duration::from_secs_f64(queue.max(0.0) / capacity));
                 }
                 governor.step(now, Some(TOLERANCE_GROWS), false);
                 while governor.bulk.has_room() {

@@ -313,13 +313,13 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
     let mut crowd = Crowd::new();
     let phones: Vec<_> = (0..40).map(|_| crowd.join(Account::Own)).collect();
     queue_for(&mut crowd, 0, 1000);
-    queue_for(&mut crowd, 120, 200);
+    queue_for(&mut crowd, 400, 200);
     for &phone in &phones {
         let id = crowd.served(phone).open(Dir::Uni).unwrap();
         crowd.served(phone).write(id, b"update").unwrap();
     }
     crowd.ping(39);
-    queue_for(&mut crowd, 120, 200);
+    queue_for(&mut crowd, 400, 200);
     let has_update = |crowd: &Crowd, phone: usize| crowd.phones[phone].0.open_streams() > 0;
     let updated = |crowd: &Crowd| (0..39).filter(|&it| has_update(crowd, it)).count();
     assert!((1..10).contains(&updated(&crowd)), "{}", updated(&crowd));
@@ -328,4 +328,67 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
 
     queue_for(&mut crowd, 0, 3000);
     assert_eq!((updated(&crowd), crowd.stats().load), (39, Load::Normal));
+}
+
+#[test]
+fn phones_that_return_together_are_answered_at_once_unless_there_is_a_queue() {
+    for (delay_ms, answered_at_once) in [(0, 60..=60), (12, 0..=20)] {
+        let mut crowd = Crowd::new();
+        for _ in 0..60 {
+            crowd.join(Account::Own);
+        }
+        queue_for(&mut crowd, 0, 100);
+        // An update for each phone is lost, and nothing comes from them for 25 s.
+        for phone in 0..60 {
+            let id = crowd.served(phone).open(Dir::Uni).unwrap();
+            crowd.served(phone).write(id, b"update").unwrap();
+        }
+        let buffer = &mut [0; MAX_DATAGRAM];
+        while crowd.listener.poll_transmit(crowd.now, buffer).is_some() {}
+        crowd.now += Duration::from_secs(25);
+        let delay = Duration::from_millis(delay_ms);
+        crowd.listener.on_queue_delay(crowd.now, 0, delay);
+
+        let updated = |crowd: &Crowd| {
+            crowd
+                .phones
+                .iter()
+                .filter(|it| it.0.open_streams() > 0)
+                .count()
+        };
+        queue_for(&mut crowd, delay_ms, 50);
+        assert!(
+            answered_at_once.contains(&updated(&crowd)),
+            "{}",
+            updated(&crowd)
+        );
+        queue_for(&mut crowd, 0, 2000);
+        assert_eq!(updated(&crowd), 60);
+    }
+}
+
+#[test]
+fn a_busy_worker_under_a_flood_answers_only_a_repeated_first_packet() {
+    let mut crowd = Crowd::new();
+    let config = Setup::new(0).client_config();
+    let mut forger = Connection::connect(crowd.now, &config, 0, [9; 32]).unwrap();
+    let mut first = [0; MAX_DATAGRAM];
+    let len = forger.poll_transmit(crowd.now, &mut first).unwrap().len;
+    let retries_for = |crowd: &mut Crowd, ports: std::ops::Range<u16>| {
+        let before = crowd.listener.stats().retries_sent;
+        for port in ports {
+            let remote = SocketAddr::from(([10, 0, 0, 2], port));
+            let route = Route { remote, local: 0 };
+            (crowd.listener).receive(crowd.now, route, Ecn::NotEct, &mut first.clone()[..len]);
+        }
+        crowd.listener.stats().retries_sent - before
+    };
+    assert_eq!(retries_for(&mut crowd, 0..266), 10);
+    for _ in 0..20 {
+        crowd.now += Duration::from_millis(10);
+        let delay = Duration::from_millis(20);
+        crowd.listener.on_queue_delay(crowd.now, 0, delay);
+    }
+    assert_eq!(retries_for(&mut crowd, 300..310), 0);
+    assert_eq!(retries_for(&mut crowd, 300..310), 10);
 }

@@ -98,3 +98,49 @@ fn let_backlogs_in(mut sieve: Sieve) -> Sieve {
     *bulk = bulk.max(small / 2.0);
     sieve
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use homing_quic::SERVER_ID_LEN;
+    use homing_route::tunnel::{Header, Kind, TunnelKey};
+    use homing_udp::Options;
+
+    use super::*;
+
+    /// How many of 200 phones get this packet through a sieve, all by way of one balancer.
+    fn let_in(shares: [f32; 3], newcomers: f32, kind: Kind, packet: &[u8]) -> u32 {
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default()).unwrap();
+        let sieve = Sieve {
+            shares,
+            start: 0.0,
+            newcomers,
+        };
+        socket.set_sieve(&sieve, Framing::Tunnel).unwrap();
+        let balancer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for phone in 0..200 {
+            let client = ([198, 51, 100, phone % 20], 5000 + u16::from(phone / 20)).into();
+            let header = Header {
+                kind,
+                client,
+                ..Header::control(0)
+            };
+            let header = header.seal(&TunnelKey::new([1; 16]), packet);
+            let datagram = [&header, packet].concat();
+            balancer.send_to(&datagram, socket.local_addr()).unwrap();
+        }
+        200 - socket.kernel_drops().unwrap()
+    }
+
+    #[test]
+    fn the_sieve_reads_the_tunnels_header() {
+        let first = |id_len: usize| [&[0xc0, 0, 0, 0, 1, id_len as u8][..], &[0; 1194]].concat();
+        let (small, phone) = ([0x40; 999], Kind::ToBackend);
+        assert!((60..140).contains(&let_in([0.5, 0.0, 0.0], 1.0, phone, &small)));
+        assert_eq!(let_in([0.0; 3], 0.0, Kind::Control, &small), 200);
+        assert_eq!(let_in([1.0, 1.0, 0.0], 1.0, phone, &[0x40; 1000]), 0);
+        assert_eq!(let_in([1.0; 3], 0.0, phone, &first(16)), 0);
+        assert_eq!(let_in([1.0; 3], 0.0, phone, &first(SERVER_ID_LEN)), 200);
+    }
+}
