@@ -37,6 +37,7 @@ Neither mended the p99.9, `carrier-returns.toml` or `saturated-link.toml`. A cou
 
 The saturated link has two stable states. Once its queue passes about 60 ms, each phone that has not heard of the load sends nine packets for a ping, and a
 move costs 18. No rule that we tried then cleared a 1 s queue in under 11 s. So the thresholds are low, and the link is kept out of that state.
+That fails in 2 of 20 seeds that were not used in tuning, which take 12 to 13 s. It had been 9 of 20 while one upload's share of the packets was enough to discount the queue.
 
 ## What failed
 
@@ -60,6 +61,7 @@ These are real processes, with the worker held to a tenth of a core on a busy ma
 | The same | Phones repeat less when the fleet is full | 289 | 747 |
 | 16,000 pings | The sieve | 590 | 1,095 |
 | The same | Full packets keep half of the small ones' share, since piled-up pings fill packets | 1,095 | 5,918 |
+| 2,000 and 3,000 moves, later | While the sieve is on, what has waited 150 ms is dropped unread | 230 and 88 | 722 and 346 |
 
 A 150 kB socket in place of the sieve gave 4,873 pings and 152 moves. Discounting 25 ms of the worker's own queue in place of 10 did no more photos, and took
 bystanders' p99 from 233 ms to 1.2 s.

@@ -73,6 +73,12 @@ pub enum Framing {
 }
 
 impl Framing {
+    /// Whether the datagram claims to be a message between nodes, and no phone's.
+    pub fn is_between_nodes(self, datagram: &[u8]) -> bool {
+        let kind = datagram.get(TUNNEL_KIND.0 as usize);
+        self == Self::Tunnel && kind.is_some_and(|&it| u32::from(it) & TUNNEL_KIND.1 != 0)
+    }
+
     pub const fn packet_at(self) -> usize {
         match self {
             Self::Bare => 0,

@@ -379,7 +379,7 @@ fn a_busy_worker_under_a_flood_answers_only_a_repeated_first_packet() {
         for port in ports {
             let remote = SocketAddr::from(([10, 0, 0, 2], port));
             let route = Route { remote, local: 0 };
-            (crowd.listener).receive(crowd.now, route, Ecn::NotEct, &mut first.clone()[..len]);
+            (crowd.listener).receive(crowd.now, route, Ecn::NotEct, &mut first[..len].to_vec());
         }
         crowd.listener.stats().retries_sent - before
     };

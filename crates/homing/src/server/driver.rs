@@ -143,13 +143,13 @@ impl Driver {
 
     /// Serves one turn's datagrams, and the timers that are due. Returns how many runs they made.
     fn receive(&mut self) -> usize {
-        let (hub, (turn, wait)) = (self.hub.clone(), self.intake.turn());
+        let (hub, (turn, wait, backlog)) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
         let mut datagrams = 0;
-        let batch = turn.into_iter_mut().inspect(|(_, bytes)| {
+        let batch = turn.into_iter_mut().filter(|(_, bytes)| {
             datagrams += 1;
-            self.shedder.took(bytes);
+            self.shedder.takes(bytes, backlog)
         });
         let served = state.core.engine.receive_batch(now, batch, wait);
         let sessions = state.core.engine.listener().touched().take(served);

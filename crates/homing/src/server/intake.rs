@@ -55,8 +55,9 @@ impl Intake {
         })
     }
 
-    /// The next few datagrams, if any have come, and the longest that they may have waited.
-    pub fn turn(&mut self) -> (Datagrams<'_>, Duration) {
+    /// The next few datagrams, if any have come, the longest that they may have waited, and the
+    /// [`backlog`](Self::backlog).
+    pub fn turn(&mut self) -> (Datagrams<'_>, Duration, Duration) {
         self.headroom.on_turn(self.socket.get_ref());
         if !self.is_mid_batch() {
             if let run_len @ 1.. = self.batches[usize::from(self.long_runs)].mean_run_len() {
@@ -65,9 +66,11 @@ impl Intake {
             self.read();
         }
         let wait = self.backlog + self.read_gap + self.last_read.elapsed();
+        let backlog = self.backlog();
         (
             self.batches[usize::from(self.long_runs)].take(TURN, TURN_BYTES),
             wait,
+            backlog,
         )
     }
 

@@ -11,6 +11,8 @@ use homing_udp::{Class, Framing, Shedding, Sieve, Socket};
 
 /// The wait in the socket that it aims at. The governor has stopped uploads by then.
 const TARGET: Duration = Duration::from_millis(40);
+/// Past its capacity, a worker drops what has waited this long. Its sender has repeated it already.
+const STALE: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(50);
 /// What the share of newcomers is multiplied by in each period: while the lobby is backed up, and
 /// while it is not.
@@ -37,10 +39,20 @@ impl Shedder {
         }
     }
 
+    /// Whether to serve a datagram that has waited as long as `backlog`.
     #[inline]
-    pub fn took(&mut self, datagram: &[u8]) {
+    pub fn takes(&mut self, datagram: &[u8], backlog: Duration) -> bool {
+        if self.is_stale(backlog) {
+            return self.framing.is_between_nodes(datagram);
+        }
         let packet = datagram.get(self.framing.packet_at()..);
         self.shedding.took(packet.unwrap_or_default());
+        true
+    }
+
+    #[inline]
+    fn is_stale(&self, backlog: Duration) -> bool {
+        backlog > STALE && self.is_sieving()
     }
 
     /// The least share of senders that the socket takes, of any class.
@@ -77,7 +89,7 @@ impl Shedder {
             self.shedding
                 .limit_newcomers((self.newcomers * SLACK).min(1.0));
         }
-        if self.shedding.review(now - Time::ZERO, || backlog) {
+        if !self.is_stale(backlog) && self.shedding.review(now - Time::ZERO, || backlog) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
             let sieve = self.shedding.sieve().map(let_backlogs_in);
             // Without its sieve the worker still serves, from a longer queue.
