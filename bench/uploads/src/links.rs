@@ -32,6 +32,7 @@ pub fn rough() -> Vec<Link> {
         Link::new(200, 3000).loss(3.0).jitter(50),
         Link::new(600, 300).queue(3000),
         Link::new(150, 50_000),
+        Link::new(300, 100).queue(5000),
     ]
 }
 

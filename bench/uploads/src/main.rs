@@ -75,12 +75,13 @@ fn main() {
 fn photos(cli: &Cli, links: &[Link], bytes: usize) {
     println!(
         "| Link | Floor p50/p99, s | Sender | Cold | Used before | p50 over floor: cold, used \
-         | Bytes over photo | Datagrams there, back | Echo p50/p99, ms |\n{}|",
-        "|---".repeat(9)
+         | Bytes over photo | Datagrams there, back | Echo p50/p99, ms | Echo's floor |\n{}|",
+        "|---".repeat(10)
     );
     let seeds = (cli.seeds / if bytes > 1_000_000 { 4 } else { 1 }).max(1);
     for &link in links {
         let floor = Spread::of((0..seeds).map(|seed| floor::time(link, bytes, seed)));
+        let echo_floor = Spread::of((0..seeds).flat_map(|seed| floor::echoes(link, seed)));
         for &stack in &cli.stacks {
             let run = |warm, echoes, seeds| -> Vec<_> {
                 let down = cli.down;
@@ -108,7 +109,7 @@ fn photos(cli: &Cli, links: &[Link], bytes: usize) {
             let echoes = [false, true].map(|warm| run(warm, true, seeds.div_ceil(4)));
             let echoes = Spread::of(echoes.into_iter().flatten().flat_map(|it| it.echo_times));
             println!(
-                "| {} | {} | {stack:?} | {} | {} | {:.2}, {:.2} | {:.2} | {:.0}, {:.0} | {:.0}/{:.0} |",
+                "| {} | {} | {stack:?} | {} | {} | {:.2}, {:.2} | {:.2} | {:.0}, {:.0} | {} | {} |",
                 link.name(),
                 floor.seconds(),
                 cold.seconds(),
@@ -118,8 +119,8 @@ fn photos(cli: &Cli, links: &[Link], bytes: usize) {
                 cold_bytes.max(warm_bytes) / bytes as f64,
                 mean(&runs[1], |it| it.sent[0].0),
                 mean(&runs[1], |it| it.sent[1].0),
-                echoes.p50 / 1e3,
-                echoes.p99 / 1e3,
+                echoes.millis(),
+                echo_floor.millis(),
             );
         }
     }
@@ -177,6 +178,10 @@ impl Spread {
             p50: at(50),
             p99: at(99),
         }
+    }
+
+    fn millis(&self) -> String {
+        format!("{:.0}/{:.0}", self.p50 / 1e3, self.p99 / 1e3)
     }
 
     fn seconds(&self) -> String {

@@ -6,7 +6,7 @@ use crate::stacks::Stack;
 use crate::world::World;
 
 const SECOND: u64 = 1_000_000;
-const ECHO_EVERY: u64 = 100_000;
+pub const ECHO_EVERY: u64 = 100_000;
 /// A photo that takes longer counts as taking for ever.
 const PATIENCE: u64 = 600 * SECOND;
 const EARLIER_PHOTO: usize = 250_000;

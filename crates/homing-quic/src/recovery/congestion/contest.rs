@@ -9,7 +9,7 @@ use crate::Time;
 /// After this long a drain shows whether the others are still there.
 const LASTS: u64 = 20 * SECOND;
 
-/// A delay up to this may be that of our own session's other direction.
+/// A delay up to this may be that of our own packet, or of our session's other direction.
 const MARGIN: u64 = 40_000;
 
 /// A small window may triple in a round, by up to this much. A deep queue makes rounds long.
@@ -68,7 +68,8 @@ impl Contest {
     /// The round trip at which our part of the queue is large enough.
     fn ceiling(&self, queue: Queue) -> u64 {
         let floor = u64::from(self.floor);
-        let theirs = floor.saturating_sub(queue.unqueued + MARGIN);
+        let ours = MARGIN.saturating_sub(queue.packet_time);
+        let theirs = floor.saturating_sub(queue.unqueued + ours);
         floor + theirs * 3 / 4 + queue.target
     }
 }

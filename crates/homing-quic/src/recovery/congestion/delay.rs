@@ -58,7 +58,9 @@ impl Delay {
         let is_full = own_step.is_some();
         let rtt = rtt.clamp(1, u32::MAX.into()) as u32;
         self.epoch_samples = self.epoch_samples.saturating_add(1);
-        (self.least[1], self.latest) = (self.least[1].min(rtt), rtt);
+        // A racer's copy is faster than the path, so one sample alone lowers the base only a little.
+        let credible = self.latest.min(self.base() as u32 / 8 * 7);
+        (self.least[1], self.latest) = (self.least[1].min(rtt.max(credible)), rtt);
         if is_full && !std::mem::replace(&mut self.in_bulk, true) {
             self.forget_trend();
         }

@@ -38,6 +38,8 @@ const MAX_JUMP: u64 = 500_000;
 const OVERSHOOT: u64 = 100_000;
 /// Cuts in a row that leave the queue standing, after which it is taken to be others'.
 const CONTESTED: u8 = 3;
+/// A wait that our window would cause only on a link slower than this, 80 kbit/s, is others' too.
+const SLOW_LINK: u64 = 10_000;
 /// Rounds with no queue after which the window grows faster, or a contest is over.
 const CLEAR_ROUNDS: u8 = 3;
 /// One acknowledgement of this many full packets shows a link that is fast, or that bunches them.
@@ -97,7 +99,8 @@ pub(super) struct Congestion {
     loss: Loss,
     /// Packets sent before this belong to a window that has been cut already.
     cut_at: Time,
-    /// No packet sent since then has been timed.
+    /// No full packet sent since then has arrived. A small one passes the window, and so waits
+    /// behind what the cut is draining.
     is_draining: bool,
     /// Cuts since the queue was last short.
     cuts: u8,
@@ -194,6 +197,9 @@ impl Congestion {
         if sent < self.cut_at {
             return;
         }
+        if is_full && std::mem::take(&mut self.is_draining) {
+            self.delay.forget_trend();
+        }
         self.loss.count(false);
         if let Some(stretch) = &mut self.stretch {
             stretch.bytes = stretch.bytes.saturating_add(size.into());
@@ -207,7 +213,10 @@ impl Congestion {
     /// Comes after `on_acked`.
     pub fn on_rtt(&mut self, now: Time, sample: Sample) {
         self.time(now, &sample);
-        if sample.sent < self.cut_at || sample.sent > self.busy_at.after(sample.rtt / 4) {
+        if self.is_draining
+            || sample.sent < self.cut_at
+            || sample.sent > self.busy_at.after(sample.rtt / 4)
+        {
             self.stretch = None;
             return;
         }
@@ -273,7 +282,7 @@ impl Congestion {
             self.window = self.window.clamp(INITIAL_WINDOW / 2, INITIAL_WINDOW);
         }
         (self.stretch, self.contest, self.before_cut) = (None, None, None);
-        self.cuts = 0;
+        (self.cuts, self.is_draining) = (0, false);
         self.delay.on_idle();
     }
 
@@ -322,9 +331,6 @@ impl Congestion {
     }
 
     fn time(&mut self, now: Time, sample: &Sample) {
-        if sample.sent >= self.cut_at && std::mem::take(&mut self.is_draining) {
-            self.delay.forget_trend();
-        }
         // The others' queue would soon pass for the base.
         if self.contest.is_none() {
             self.delay.age(now);
@@ -403,8 +409,8 @@ impl Congestion {
         let (stretch, span) = (*stretch, sample_came.micros_since(stretch.began));
         let is_measured = span > (self.delay.base() / 4).max(2 * self.delay.jitter());
         // What a cut has left is too little to explain the wait.
-        let is_spent =
-            self.cuts > 0 && self.window < INITIAL_WINDOW / 2 && queue.wait() > 3 * queue.crowded();
+        let own_wait = (self.window * SECOND / SLOW_LINK).max(3 * queue.crowded());
+        let is_spent = self.cuts > 0 && queue.wait() > own_wait;
         if (is_spent || (is_measured && self.cuts >= CONTESTED)) && !self.is_pressed {
             self.undo_if(|rtt| rtt.is_some() && queue.is_crowded());
             self.contest = Some(Contest::new(now, stretch.least_rtt.get()));
@@ -430,10 +436,11 @@ impl Congestion {
         // The window itself gives a second estimate, unless slow start has outrun the samples.
         let drained = self.window * cycle / (rtt + wait).max(cycle);
         let is_outrun = self.slow_start && !self.loss.is_heavy();
-        held.clamp(
-            drained / 2,
-            if is_outrun { 2 * self.window } else { drained },
-        )
+        let most = if is_outrun { 2 * self.window } else { drained };
+        // A cut of less than a packet changes nothing, and a queue that outlasts it is still ours.
+        let bite = if self.cuts > 1 { PACKET } else { 0 };
+        held.clamp(drained / 2, most)
+            .min(self.window.saturating_sub(bite))
     }
 
     fn cut(&mut self, now: Time, window: u64, rtt: Option<NonZeroU32>) {

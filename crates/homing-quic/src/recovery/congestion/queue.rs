@@ -5,7 +5,7 @@ use super::delay::Delay;
 
 /// The queue that may stand. A long path or a slow link gets a little more.
 const TARGET: u64 = 12_000;
-const MAX_PACKET_TIME: u64 = 40_000;
+const MAX_PACKET_TIME: u64 = 120_000;
 const MAX_SLOW_TARGET: u64 = 30_000;
 
 #[derive(Clone, Copy)]

@@ -98,6 +98,45 @@ fn the_queue_of_others_is_competed_for_unless_the_fleet_is_pressed() {
 }
 
 #[test]
+fn one_raced_packet_does_not_make_the_path_look_queued() {
+    let mut sender = Sender::new(1);
+    sender.congestion.on_timed(BASE);
+    sender.congestion.on_timed(BASE / 4);
+    (0..20).for_each(|_| sender.round(0.0, |_| BASE));
+    assert!(sender.congestion.window > 50_000 && sender.congestion.contest.is_none());
+}
+
+#[test]
+fn a_dark_spell_costs_no_window() {
+    let mut sender = Sender::new(1);
+    sender.round(0.0, |_| BASE);
+    let before = sender.congestion.window;
+    sender.round(1.0, |_| BASE);
+    sender.round(0.0, |_| BASE);
+    assert!(sender.congestion.window >= before);
+}
+
+#[test]
+fn a_ping_behind_our_own_flight_is_no_sign_of_others() {
+    let (mut sender, rtt) = (Sender::new(1), 5 * SECOND);
+    sender.congestion.cut(sender.now, MIN_WINDOW, None);
+    for ping in 1..10 {
+        let sent = sender.now.after(ping * 100_000);
+        sender.congestion.on_limited(sent, 50_000);
+        sender.congestion.on_acked(sent, 60);
+        let (is_full, overtook) = (false, false);
+        let sample = Sample {
+            sent,
+            rtt,
+            is_full,
+            overtook,
+        };
+        sender.congestion.on_rtt(sent.after(rtt), sample);
+    }
+    assert!(sender.congestion.contest.is_none());
+}
+
+#[test]
 fn no_round_trip_or_loss_takes_the_window_out_of_its_bounds() {
     for seed in 0..200 {
         let mut sender = Sender::new(seed);
