@@ -126,10 +126,10 @@ impl Delay {
     ///
     /// Packets that are delayed independently lie five zigzags over the base. On a link that keeps
     /// their order, each also waits for the unluckiest one before it. That adds delay and hides
-    /// zigzags, so the factor grows with a zigzag of over 3.5 ms, up to 14.
+    /// zigzags, so the factor grows with a zigzag of over 3.5 ms, up to 12.
     pub fn jitter(&self) -> u64 {
         let zigzag = u64::from(self.zigzag).min(MAX_JITTER);
-        let thousandths = (5000 + zigzag.saturating_sub(3500) * 5 / 2).min(14_000);
+        let thousandths = (5000 + zigzag.saturating_sub(3500) * 5 / 2).min(12_000);
         (zigzag * thousandths / 1000).min(MAX_JITTER)
     }
 

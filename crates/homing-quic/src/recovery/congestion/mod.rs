@@ -353,7 +353,7 @@ impl Congestion {
         if self.slow_start {
             return match window * SECOND / self.delay.unqueued() < MAX_JUMP * 3 / 4 {
                 true => window,
-                false => (window * OVERSHOOT / self.delay.base()).clamp(window / 3, window),
+                false => (window * OVERSHOOT / self.delay.unqueued()).clamp(window / 3, window),
             };
         }
         let step = PACKET.min(window / 4);
@@ -379,7 +379,7 @@ impl Congestion {
     /// The link has spread the first burst out. Its last packet was late by at least that spread.
     fn jump(&mut self) {
         let (base, timer_step) = (self.delay.base(), 2000);
-        let spread = self.delay.latest() - base + self.delay.jitter() + timer_step;
+        let spread = self.delay.latest().saturating_sub(base) + self.delay.jitter() + timer_step;
         let rate = (u64::from(self.train_bytes) * SECOND / spread).min(MAX_JUMP);
         self.window = (rate * base / SECOND).clamp(self.window, MAX_WINDOW);
     }
