@@ -116,7 +116,8 @@ pub(super) struct Congestion {
     train_bytes: u32,
     /// Full packets acknowledged since the last sample.
     newly_acked: u8,
-    has_bunched: bool,
+    /// Packets have come in bunches, or bulk data both ways, so a step in the round trip is not ours.
+    is_uneven: bool,
     stretch: Option<Stretch>,
     contest: Option<Contest>,
 }
@@ -141,7 +142,7 @@ impl Congestion {
             train_sent: Time::ZERO,
             train_bytes: 0,
             newly_acked: 0,
-            has_bunched: false,
+            is_uneven: false,
             stretch: None,
             contest: None,
         }
@@ -340,8 +341,9 @@ impl Congestion {
             false => sample.rtt,
         };
         // A slow link delivers packets one by one, and our own sending moves its queue in such steps.
-        self.has_bunched |= std::mem::take(&mut self.newly_acked) >= BUNCH;
-        let step = match self.has_bunched {
+        self.is_uneven |= std::mem::take(&mut self.newly_acked) >= BUNCH;
+        self.is_uneven |= sample.is_full && self.is_answered_in_full;
+        let step = match self.is_uneven {
             true => 0,
             false => self.queue().packet_time,
         };
