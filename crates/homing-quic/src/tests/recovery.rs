@@ -68,7 +68,7 @@ fn both_directions_resume_after_twenty_dark_seconds() {
 
 #[test]
 fn small_messages_pass_a_photo_on_a_slow_uplink_with_a_deep_queue() {
-    for kbit in [500, 2000, 10_000] {
+    for kbit in [500, 800, 1200, 1600, 2000, 2400, 3000, 5000, 10_000] {
         let mut world = Setup::new(60).connect();
         world.link().kbit = Some(kbit);
         let photo = world.phone.open();
