@@ -151,6 +151,19 @@ impl FaultLog {
             })
     }
 
+    /// Whether a backend may have taken a session at `opened` without knowing that it had been
+    /// declared dead: it was silent for longer than P3 covers, and no balancer has been well since.
+    pub fn may_be_condemned(&self, backend: u32, opened: Duration) -> bool {
+        let unwell_since = |number| {
+            let spans = self.during(Node::Balancer(number), opened, opened);
+            spans.map(|span| span.from).min().unwrap_or(opened)
+        };
+        let balancers = 0..self.size.map_or(0, |size| size.0);
+        let since = balancers.map(unwell_since).max().unwrap_or(opened);
+        let mut spans = self.during(Node::Backend(backend), since, opened);
+        !spans.any(|span| span.fault == Fault::Dead) && self.lost(backend, since, opened)
+    }
+
     /// Whether no fault hit most of the fleet in this time.
     pub fn most_ran(&self, from: Duration, until: Duration) -> bool {
         self.census(from, until)

@@ -326,6 +326,29 @@ fn p3_counts_an_owner_as_cut_off_once_its_heartbeats_reach_no_balancer_for_20_s(
 }
 
 #[test]
+fn p3_excuses_a_session_begun_after_a_long_cut_only_while_no_balancer_has_been_well() {
+    let broken = |cut_millis, is_degraded| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        let cut = Fault::CutFromBalancer(0);
+        run.begin(Node::Balancer(1), Fault::CutFromConfig);
+        if is_degraded {
+            run.begin(Node::Balancer(0), Fault::Degraded);
+        }
+        run.begin(OWNER, cut).wait(cut_millis);
+        run.judge.fault_ended(run.now, OWNER, cut);
+        let second = SessionId { serial: 1, ..PHONE };
+        run.wait(2000);
+        run.judge.session_started(run.now, second, 3);
+        (run.judge).session_ended(run.now, second, Ending::Reset);
+        run.broken()
+    };
+    assert_eq!(broken(20_001, true), []);
+    assert_eq!(broken(20_000, true), [Promise::P3]);
+    assert_eq!(broken(20_001, false), [Promise::P3]);
+}
+
+#[test]
 fn p4_catches_a_balancer_that_swallows_a_live_session() {
     let ask = |run: &mut Run, answered: bool| {
         for _ in 0..5 {
