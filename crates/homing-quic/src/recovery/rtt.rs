@@ -5,6 +5,9 @@ use crate::Time;
 /// RFC 9002 suggests 333 ms, which makes one lost handshake packet cost a second.
 const INITIAL: u64 = 125_000;
 const GRANULARITY: u64 = 1_000;
+/// A sample counts as this long at most, or as two probe timeouts if that is more. A packet whose
+/// acknowledgement waited out a loss of coverage would otherwise stall the session for minutes.
+const LONGEST_SURPRISE: u64 = 3_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
@@ -58,6 +61,7 @@ impl Rtt {
             };
             return;
         }
+        let sample = sample.min(LONGEST_SURPRISE.max(2 * self.probe_timeout()));
         if sent >= self.round_began {
             (self.recent, self.round_began) = ([self.recent[1], sample], now);
         }
@@ -90,5 +94,30 @@ impl Rtt {
 
     pub fn on_reordering(&mut self) {
         self.reorderings = (self.reorderings + 1).min(3);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(samples: &[u64]) -> Rtt {
+        let mut rtt = Rtt::new(None);
+        for &sample in samples {
+            rtt.update(Time::from_micros(sample), Time::ZERO, 0);
+        }
+        rtt
+    }
+
+    #[test]
+    fn an_acknowledgement_that_waited_out_an_outage_leaves_the_estimate_usable() {
+        let rtt = after(&[100_000, 120_000_000, 100_000]);
+        assert!(rtt.smoothed < 500_000 && rtt.loss_thresholds().1 < 600_000);
+    }
+
+    #[test]
+    fn a_path_that_stays_very_slow_is_believed() {
+        let samples = [&[100_000][..], &[10_000_000; 30]].concat();
+        assert!(after(&samples).smoothed > 9_500_000);
     }
 }
