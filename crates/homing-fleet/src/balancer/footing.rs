@@ -27,6 +27,8 @@ pub(super) struct Footing {
     /// When it last heard no worker that could take a session, if it has heard another balancer
     /// and kept its footing ever since.
     pub last_without_workers: Time,
+    /// Since when it has heard another balancer.
+    seconded_since: Option<Time>,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
     /// The latest time at which something that it sent is known to have reached another node.
@@ -60,6 +62,9 @@ impl Balancer {
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         let members = self.members.by_address.values();
         let seconded = self.peers.iter().any(|(_, peer)| peer.is_heard(now));
+        footing.seconded_since = seconded.then(|| footing.seconded_since.unwrap_or(now));
+        // A balancer that has only just come back has not yet said whom it hears.
+        let seconded = (footing.seconded_since).is_some_and(|since| now - since >= UNHEARD);
         let mut reports = members.filter_map(|it| it.fresh_report(now));
         if !(footing.is_settled(now) && seconded) {
             footing.last_without_workers = Time::ZERO;

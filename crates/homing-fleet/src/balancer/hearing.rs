@@ -63,8 +63,9 @@ impl Balancer {
         for (owner, epoch) in sightings.strangers {
             self.note_id_epoch(now, owner, epoch);
             if self.members.note_stranger(now, owner) {
-                self.fleet_ran = true;
-                self.next_tick = now;
+                (self.fleet_ran, self.changed, self.next_tick) = (true, true, now);
+                // A report of its closed port counts only from now on, so it is drawn again.
+                self.prod(now, owner.worker);
             }
         }
     }

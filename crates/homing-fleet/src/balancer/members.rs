@@ -1,6 +1,6 @@
 //! What a balancer knows of the workers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_quic::Time;
@@ -33,6 +33,8 @@ pub(super) struct Member {
     /// The incarnations that its process has reported, the present one last. A process may keep
     /// sessions from one to the next, so they all end with it.
     pub incarnations: VecDeque<u32>,
+    /// The incarnations that phones' IDs have named, while it is heard only through the tunnel.
+    pub named: BTreeSet<u32>,
     /// Its last sign of life here, by heartbeat or tunnel.
     pub heard: Option<Time>,
     /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then do
@@ -80,6 +82,7 @@ impl Member {
     /// Gives the report that this one replaces.
     pub fn take_report(&mut self, report: Report) -> Option<Report> {
         let before = self.report.replace(report);
+        self.named.clear();
         if self.incarnations.back().copied() != self.incarnation() {
             self.incarnations.extend(self.incarnation());
             if self.incarnations.len() > MAX_INCARNATIONS {
@@ -114,7 +117,12 @@ impl Member {
 
     /// It has reported and is not known dead, or phones hold IDs that name it.
     pub fn may_be_alive(&self) -> bool {
-        self.report.is_some() || self.doubt.is_some()
+        self.is_identified() || self.doubt.is_some()
+    }
+
+    /// There is an incarnation for a verdict to name.
+    pub fn is_identified(&self) -> bool {
+        self.report.is_some() || !self.named.is_empty()
     }
 
     /// Whether that settles a doubt, or is its first sign of life.
@@ -127,8 +135,9 @@ impl Member {
     /// Its doubt, opened if there was none.
     pub fn doubt(&mut self, now: Time) -> &mut Doubt {
         let since = self.heard.unwrap_or(now);
+        let known = self.incarnations.iter().chain(&self.named);
         self.doubt.get_or_insert_with(|| Doubt {
-            silent_since: self.incarnations.iter().map(|it| (*it, since)).collect(),
+            silent_since: known.map(|it| (*it, since)).collect(),
             asking_since: now,
             port_closed: None,
             relay: None,
@@ -138,7 +147,7 @@ impl Member {
 }
 
 impl Members {
-    /// A phone used an ID whose owner is neither heard nor known dead. True if that is news.
+    /// A phone used an ID whose owner is neither heard by name nor known dead. True if that is news.
     pub fn note_stranger(&mut self, now: Time, owner: Owner) -> bool {
         if self.deaths.contains_key(&owner)
             || self.by_address.len() >= MAX_MEMBERS && !self.by_address.contains_key(&owner.worker)
@@ -147,7 +156,9 @@ impl Members {
         }
         let member = self.by_address.entry(owner.worker).or_default();
         if member.is_heard() {
-            return false;
+            return member.report.is_none()
+                && member.named.len() < MAX_INCARNATIONS
+                && member.named.insert(owner.incarnation);
         }
         let doubt = member.doubt(now);
         let news = doubt.silent_since.len() < 2 * MAX_INCARNATIONS

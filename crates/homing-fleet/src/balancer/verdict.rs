@@ -126,6 +126,7 @@ impl Balancer {
         if let Some(doubt) = &mut member.doubt {
             doubt.silent_since.remove(&owner.incarnation);
         }
+        member.named.remove(&owner.incarnation);
         member.incarnations.retain(|it| *it != owner.incarnation);
         let present = member.incarnation() == Some(owner.incarnation);
         let report = member.report.take_if(|_| present);

@@ -54,6 +54,8 @@ impl View {
             let only_late = |heard| member.is_only_silent() && now - heard < UNHEARD;
             let reach = match member.doubt.as_ref().and_then(|doubt| doubt.relay) {
                 Some((relay, _)) => Reach::Relay(relay),
+                // Only phones' IDs can say which incarnation this is.
+                None if !member.is_identified() => return None,
                 None if member.is_heard() || member.heard.is_some_and(only_late) => Reach::Direct,
                 None => return None,
             };
