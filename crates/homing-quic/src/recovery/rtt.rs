@@ -5,9 +5,9 @@ use crate::Time;
 /// RFC 9002 suggests 333 ms, which makes one lost handshake packet cost a second.
 const INITIAL: u64 = 125_000;
 const GRANULARITY: u64 = 1_000;
-/// A sample counts as this long at most, or as two probe timeouts if that is more. A packet whose
+/// A sample counts as this long at most, or as twice the estimate if that is more. A packet whose
 /// acknowledgement waited out a loss of coverage would otherwise stall the session for minutes.
-const LONGEST_SURPRISE: u64 = 3_000_000;
+const LONGEST_SURPRISE: u64 = 8_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
@@ -61,7 +61,7 @@ impl Rtt {
             };
             return;
         }
-        let sample = sample.min(LONGEST_SURPRISE.max(2 * self.probe_timeout()));
+        let sample = sample.min(LONGEST_SURPRISE.max(2 * self.smoothed));
         if sent >= self.round_began {
             (self.recent, self.round_began) = ([self.recent[1], sample], now);
         }
@@ -111,13 +111,13 @@ mod tests {
 
     #[test]
     fn an_acknowledgement_that_waited_out_an_outage_leaves_the_estimate_usable() {
-        let rtt = after(&[100_000, 120_000_000, 100_000]);
-        assert!(rtt.smoothed < 500_000 && rtt.loss_thresholds().1 < 600_000);
+        let rtt = after(&[100_000, 120_000_000, 120_000_000, 100_000]);
+        assert!(rtt.loss_thresholds().1 < 2_000_000);
     }
 
     #[test]
     fn a_path_that_stays_very_slow_is_believed() {
-        let samples = [&[100_000][..], &[10_000_000; 30]].concat();
-        assert!(after(&samples).smoothed > 9_500_000);
+        let samples = [&[100_000][..], &[20_000_000; 60]].concat();
+        assert!(after(&samples).smoothed > 19_000_000);
     }
 }
