@@ -56,11 +56,12 @@ impl Contest {
         let most = (window / 2).max((2 * window).min(CATCH_UP));
         let like_cubic = (per_second * queue.rtt / SECOND).min(most);
         let room = self.ceiling(queue).saturating_sub(queue.rtt);
-        let to_ceiling = (window * room / queue.rtt).min(window);
+        // The round trip lags the window, so a whole step would overshoot and pass for the others'.
+        let to_ceiling = (window * room / queue.rtt / 2).min(window);
         match self.has_lost {
             true => like_cubic,
             // A window that the cuts have left small doubles again.
-            false if room > queue.target => like_cubic.max(to_ceiling).max(window.min(12 * PACKET)),
+            false if room > queue.target => to_ceiling.max(window.min(12 * PACKET)),
             false => to_ceiling,
         }
     }
