@@ -100,7 +100,7 @@ The mending of the checker for seed 1087405 had also been too wide: it excused a
 At 157798c, 4 of 400,000 more dense seeds failed, and none of 300,000 plain ones. All four also fail at fb536b9. 5144213 and 5229690 look like the second kind below, with no balancer
 serving; we read their traces only briefly. 5212927 is a close 41 ms late, while three of four balancers had just failed, and was not traced. 4094228 is the fourth kind.
 
-Four kinds are left, and the checkers still report them.
+Release 0.1 left four kinds.
 
 - **Two silences under 5 ms apart** (606649, with 2 ms). Nobody is told when a cut heals, so any finite rate of signs leaves some gap unseen. To the fleet that run is one
   silence of 16 s, for which P2 demands a reset.
@@ -111,3 +111,41 @@ Four kinds are left, and the checkers still report them.
 - **Every node loses its disk, and the key is then rotated eight times in a second** (4094228). No node knows of the old session, so nothing holds its key, and its phone waits for the idle timeout.
 
 Seed 199292 is in [the verdict of death](verdict-of-death.md#a-witness-that-cannot-speak). So is [seed 1139783](verdict-of-death.md#two-silences-close-together).
+
+## After paths, liveness and overload were rebuilt
+
+About one dense seed in 50,000 failed, and fewer plain ones. Seeds are dense unless marked. Most fail only on the code that they were found with, since any change
+moves every later packet, so each fix follows from a trace and not from the seed's passing.
+
+| Seeds | Promise | Fault | Fix |
+|---|---|---|---|
+| 50017713 | P2 | The first packet after a death was a challenge on a path that the session was not on, and nothing followed it in time for the reset. | Every unanswered challenge is followed up, whatever its leg. |
+| 1028011 | P2 | A phone that had been told that the fleet was full, and had lost one packet, followed nothing up. | Only a round trip over 1 s stops follow-ups. |
+| 828407 | P2 | Such a phone was quiet for 5 s, across the verdict on a vanished backend. | After 13 s of silence it sends every 2 s. |
+| Plain 714002 | P8 | A move onto a standby path waited out a full backend's 400 ms between challenges. | A move's first challenge never does. |
+| Plain 56024433 | Photos unfinished | An acknowledgement waited out 120 s without coverage and was taken as a round trip. Each loss then took 25 s to find. | A sample counts as 8 s at most, or twice the estimate. |
+| 919043 | P2 | Two backends were cut off before a balancer joined, and returned when all the older balancers were paused. No node could answer the new one, so it did not trust a closed port. | It learns of silent workers from the others' inquiries. |
+| 52255810 | P2 | A restarted balancer had heard a worker only through the tunnel, and had no incarnation to declare dead. The rebuild had lost the fix for 2218586. | It takes one from phones' IDs. Until then that worker's packets stay out of the kernel. |
+| 924267 | P3 | A balancer that heard nobody hurried a verdict, because another had agreed for a moment 12 s before. | The other must still be heard. |
+| 52031827 | P3 | The hurried verdict came in the tick in which the other balancer returned, before it could say that it heard the worker. | It must have been heard for 1.5 s. |
+| 50045073 | P4 | The fleet lost its disks while one balancer, eight epochs on, got no heartbeats. A new worker's packets put that one back in service, though it could not open the worker's IDs. | Packets from so old an epoch are no sign of life. The kernel program does not make this test. |
+
+Following up while the fleet is full costs a third packet in a phone's first 3 s of silence. On one seed, `zone-loss` did not change, and in `carrier-returns` the
+bystanders' p99.9 went from 295 to 267 ms and the returning phones' p99 from 2,437 to 2,224 ms, with 2 violations of P4 where there had been none. Neither saturated link
+stayed congested after its attack, with or without the change.
+
+Four checks demanded more than the promises' words.
+
+| Seeds | Promise | The check |
+|---|---|---|
+| 908211, 920361, 643595 | P8, P9 | It began its count of silent paths again at a packet that came by an old path, if that was between a move and its probe. Those phones had met 19 or more in a row. |
+| 911321 | P8 | It asked only of a handover's last balancer whether replies might have gone round by a failed one. |
+| 651707 | P4 | It blamed a balancer that got no heartbeats for replies that were lost in another, degraded one. |
+| Plain 56009227 | P3 | It did not excuse a session that began just after a cut of 25 s, when the backend had not yet heard that it was declared dead. |
+
+The last could also be cured in the product. A worker would start a new incarnation every 11 s that it goes unanswered, report the first, and end only the older sessions
+when condemned. But a long loss of heartbeats would then renew every ID five times a minute, to save sessions that are a few seconds old. We did not build it.
+
+One kind is left, and the checkers still report it: every node loses its disk, and the key is rotated seven times while an old session's phone is quiet (3044359).
+Holding every new fleet's keys for 200 s would cure it, but then no seed would drop a key under traffic. A balancer could also reset IDs under keys that have been dropped, but
+sessions that began while the epoch was lost hold such IDs and are alive.
