@@ -19,6 +19,7 @@ mod key_cache;
 #[cfg(feature = "server")]
 mod listener;
 mod paths;
+pub mod prefetch;
 mod protection;
 mod range_set;
 mod recovery;

@@ -134,6 +134,14 @@ struct Previous {
 }
 
 impl DataKeys {
+    #[cfg(feature = "server")]
+    pub fn prefetch(&self) {
+        for keys in [&self.remote, &self.local] {
+            crate::prefetch::prefetch(&*keys.header);
+            crate::prefetch::prefetch(&*keys.packet);
+        }
+    }
+
     pub fn new(current: Keys, secrets: Secrets) -> Self {
         Self {
             update_at: current.local.packet.confidentiality_limit() / 2,

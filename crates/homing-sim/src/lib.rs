@@ -4,7 +4,6 @@
 #[macro_use(eprintln)]
 extern crate anstream;
 
-mod cache;
 pub mod check;
 pub mod command;
 pub mod deterministic;

@@ -163,6 +163,14 @@ pub struct Datagrams<'a> {
 }
 
 impl<'a> Datagrams<'a> {
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut skip = self.skip;
+        self.runs.iter().flat_map(move |run| {
+            let start = run.start + std::mem::take(&mut skip);
+            self.bytes[start..self.end.min(run.start + run.len)].chunks(run.segment_len)
+        })
+    }
+
     pub fn into_iter_mut(self) -> impl Iterator<Item = (&'a Passage, &'a mut [u8])> {
         let (mut rest, mut rest_start, mut skip) = (self.bytes, 0, self.skip);
         self.runs.iter().flat_map(move |run| {

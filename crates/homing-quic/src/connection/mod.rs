@@ -120,6 +120,12 @@ impl Connection {
         self.confirmed
     }
 
+    /// Starts loading the keys, which every packet needs and which lie outside the session.
+    #[cfg(feature = "server")]
+    pub(crate) fn prefetch_keys(&self) {
+        self.keys.iter().for_each(DataKeys::prefetch);
+    }
+
     /// Changes the packet keys as soon as RFC 9001 §6.1 allows.
     pub fn update_keys(&mut self) {
         if let Some(keys) = &mut self.keys {

@@ -29,11 +29,15 @@ impl<I: IdIssuer + ?Sized> Directory<I> {
     /// The key of the session that holds the ID's block, and the ID's serial.
     pub fn find(&self, id: &[u8]) -> Option<(u32, Serial)> {
         let serial = self.issuer.recognise(id.try_into().ok()?)?;
+        Some((self.owner(serial)?, serial))
+    }
+
+    pub fn owner(&self, serial: Serial) -> Option<u32> {
         let block = Serial {
             counter: serial.counter - serial.counter % ID_BLOCK,
             ..serial
         };
-        Some((*self.blocks.get(&block)?, serial))
+        self.blocks.get(&block).copied()
     }
 
     pub fn oldest_generation(&self) -> Option<u32> {

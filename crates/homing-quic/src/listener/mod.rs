@@ -8,6 +8,7 @@ mod governor;
 mod knocks;
 mod lobby;
 mod local_issuer;
+mod lookahead;
 mod memory;
 mod renewal;
 mod runs;
@@ -36,6 +37,7 @@ pub use self::runs::{for_each_run, short_id};
 use self::shares::{Origin, Shares};
 pub use self::stateless::stateless_reset;
 use self::stateless::{RetryKey, version_negotiation};
+pub use self::table::PrepareMemory;
 use self::table::Table;
 use self::timer_wheel::TimerWheel;
 use self::turns::Turns;
@@ -249,9 +251,13 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        while let Some(key) = self.timers.pop_due(now) {
-            self.slots[key as usize].session.handle_timeout(now);
-            self.touch(key);
+        while let due = self.next_due(now)
+            && !due.is_empty()
+        {
+            for key in due {
+                self.slots[key as usize].session.handle_timeout(now);
+                self.touch(key);
+            }
         }
         self.grant_turns(now);
         let generation = self.directory.issuer.generation();
@@ -280,6 +286,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// The session, which will be polled for datagrams and events afterwards.
     pub fn session_mut(&mut self, id: SessionId) -> Option<&mut Connection> {
         self.session(id)?;
+        if !self.slots[id.0 as usize].awaits_send {
+            // The application acts unprompted, so nothing has loaded the session.
+            self.load_sessions(&[id.0]);
+        }
         self.touch(id.0);
         Some(&mut self.slots[id.0 as usize].session)
     }
@@ -325,6 +335,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// elsewhere. A client that has had a Retry from here can go nowhere else, and is exempt.
     pub fn ignore_newcomers(&mut self) {
         self.ignores_newcomers = true;
+    }
+
+    /// Lets a driver ask the system for huge pages.
+    pub fn set_prepare_memory(&mut self, prepare: PrepareMemory) {
+        self.slots.prepare = prepare;
     }
 
     /// Gives each new session an observer, from its first packet.

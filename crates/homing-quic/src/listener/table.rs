@@ -2,15 +2,22 @@
 //!
 //! It grows by chunks, each twice the last, so that growing never copies a session.
 
+use std::mem::MaybeUninit;
 use std::ops::{Index, IndexMut};
 
+use crate::prefetch::prefetch;
+
 const FIRST_CHUNK: usize = 4;
+
+/// Is shown memory that sessions will fill, before it is first touched.
+pub type PrepareMemory = fn(*const [MaybeUninit<u8>]);
 
 pub(super) struct Table<T> {
     chunks: Vec<Vec<Option<T>>>,
     /// No key has been this high.
     end: usize,
     vacant: Vec<u32>,
+    pub prepare: PrepareMemory,
 }
 
 impl<T> Table<T> {
@@ -19,6 +26,7 @@ impl<T> Table<T> {
             chunks: Vec::new(),
             end: 0,
             vacant: Vec::new(),
+            prepare: |_| {},
         }
     }
 
@@ -42,7 +50,11 @@ impl<T> Table<T> {
             return self.chunks[chunk][offset] = Some(value);
         }
         if chunk == self.chunks.len() {
-            self.chunks.push(Vec::with_capacity(FIRST_CHUNK << chunk));
+            let mut places = Vec::with_capacity(FIRST_CHUNK << chunk);
+            let memory = places.spare_capacity_mut();
+            let (start, len) = (memory.as_ptr().cast(), size_of_val(memory));
+            (self.prepare)(std::ptr::slice_from_raw_parts(start, len));
+            self.chunks.push(places);
         }
         self.chunks[chunk].push(Some(value));
         self.end += 1;
@@ -62,6 +74,10 @@ impl<T> Table<T> {
 
     pub fn get_mut(&mut self, key: usize) -> Option<&mut T> {
         self.place_mut(key)?.as_mut()
+    }
+
+    pub fn prefetch(&self, key: usize) {
+        self.place(key).inspect(|&place| prefetch(place));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &T)> {

@@ -4,6 +4,7 @@
 //! move to the fine slots as their time nears.
 
 use crate::Time;
+use crate::prefetch::prefetch;
 
 const TICK: u64 = 1_000;
 const SLOTS: usize = 1024;
@@ -56,6 +57,20 @@ impl TimerWheel {
         if entry.slot != slot {
             self.unlink(key);
             self.link(key, slot);
+        }
+    }
+
+    pub fn prefetch(&self, key: u32) {
+        self.entries
+            .get(key as usize)
+            .inspect(|&entry| prefetch(entry));
+    }
+
+    /// The entries that moving this one's deadline would write to.
+    pub fn prefetch_neighbours(&self, key: u32) {
+        if let Some(entry) = self.entries.get(key as usize) {
+            self.prefetch(entry.previous);
+            self.prefetch(entry.next);
         }
     }
 

@@ -153,7 +153,7 @@ impl Judge {
 
     /// Starts loading what is known of a phone into the cache.
     pub fn prefetch_phone(&self, phone: u32) {
-        crate::cache::prefetch(&self.phones[phone as usize]);
+        homing_quic::prefetch::prefetch(&self.phones[phone as usize]);
     }
 
     /// The same for an address. In a short loop, the waits for memory overlap.

@@ -5,8 +5,8 @@
 
 use std::net::SocketAddrV4;
 
-use crate::cache::{prefetch, prefetch_bytes};
 use homing_quic::Time;
+use homing_quic::prefetch::{prefetch, prefetch_bytes};
 use smallvec::SmallVec;
 
 use super::phone::Phone;

@@ -26,7 +26,8 @@ pub(super) struct Backend {
 }
 
 impl Backend {
-    pub fn new(engine: Engine, socket: Arc<Socket>) -> Self {
+    pub fn new(mut engine: Engine, socket: Arc<Socket>) -> Self {
+        (engine.listener_mut()).set_prepare_memory(homing_host::advise_huge_pages);
         Self {
             engine,
             moves: MoveTimes::default(),

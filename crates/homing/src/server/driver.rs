@@ -146,6 +146,7 @@ impl Driver {
         let (hub, (turn, wait, backlog)) = (self.hub.clone(), self.intake.turn());
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
+        state.core.engine.look_ahead(&turn);
         let mut datagrams = 0;
         let batch = turn.into_iter_mut().filter(|(_, bytes)| {
             datagrams += 1;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use homing_fleet::{State, Worker};
 use homing_quic::{IdIssuer, Listener, ServerConfig, Time};
-use homing_udp::{Envelope, Framing, Passage};
+use homing_udp::{Datagrams, Envelope, Framing, Passage};
 
 use super::alone::Alone;
 use super::sockets::Sockets;
@@ -34,6 +34,12 @@ impl Engine {
             Self::Alone(_) => Framing::Bare,
             Self::Member(_) => Framing::Tunnel,
         }
+    }
+
+    pub fn look_ahead(&self, turn: &Datagrams<'_>) {
+        let packet_at = self.framing().packet_at();
+        let packets = turn.iter().filter_map(|bytes| bytes.get(packet_at..));
+        self.listener().look_ahead(packets);
     }
 
     /// Returns how many runs the datagrams made.

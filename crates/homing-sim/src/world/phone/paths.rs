@@ -6,8 +6,8 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use crate::cache::prefetch;
 use homing_quic::dialer::SessionNumber;
+use homing_quic::prefetch::prefetch;
 use homing_quic::{Direction, Time, path_of};
 use smallvec::{SmallVec, smallvec};
 

@@ -1,11 +1,11 @@
 //! Asking the CPU for memory ahead of its use.
 //!
-//! Most simulated phones are quiet for seconds, so a packet finds nothing of its session in any cache, and
+//! Most sessions are quiet for seconds, so a packet finds nothing of its session in any cache, and
 //! waiting for memory, one pointer after another, costs more than the work itself.
 
 const CACHE_LINE: usize = 64;
 /// A longer value is one that is in heavy use, and so in the cache already.
-const MOST_BYTES: usize = 2560;
+const MOST_BYTES: usize = 3072;
 
 /// Starts loading `value`, and does not wait for it.
 #[inline]
