@@ -15,8 +15,8 @@ const CROWD: u32 = 16;
 
 /// A thread waits for about this many runs of datagrams, which share the cost of waking it, but no
 /// longer than this.
-const GATHER_RUNS: u32 = 32;
-const LONGEST_GATHER: Duration = Duration::from_micros(1500);
+const GATHER_RUNS: u32 = 28;
+const LONGEST_GATHER: Duration = Duration::from_micros(1200);
 
 #[derive(Default)]
 pub(crate) struct Crowd {
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn the_busier_the_crowd_the_shorter_the_wait() {
         assert_eq!(gather_after(100, |packet| packet, PERIOD), LONGEST_GATHER);
-        assert_eq!(gather_after(2000, |packet| packet, PERIOD).as_micros(), 256);
+        assert_eq!(gather_after(2000, |packet| packet, PERIOD).as_micros(), 224);
         let uploads = gather_after(2000, |packet| packet / 20, PERIOD);
         assert_eq!(uploads, LONGEST_GATHER);
     }
