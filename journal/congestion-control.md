@@ -60,6 +60,8 @@ Photos are slower in the first, and the cause was not found.
 
 ## What it costs
 
+These are the first version's figures. [Politeness](congestion-politeness.md) has what was mended since.
+
 | Scenario | Short queue | Queue-led |
 |---|---|---|
 | `handover/mid-upload.toml`: excess p99 / p99.9, ms; photo p99, s | 129 / 151; 7.6 | 133 / 151; 4.7 |
