@@ -12,6 +12,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [repeat-policy](repeat-policy.md) | How many times to send a move's packets |
 | [another-port](another-port.md) | How a phone gets round a failed node |
 | [congestion-control](congestion-control.md) | Sending photos at the link's rate without delaying pings |
+| [congestion-politeness](congestion-politeness.md) | Telling our own queue from jitter and from others' |
 
 ## The fleet
 
