@@ -321,7 +321,7 @@ impl Connection {
             }
             match source.filter(|_| probe.with_ids) {
                 Some(source) => session.issued_ids.write_copies(out, source),
-                // A retirement is no probing frame, so it stays off a standby path.
+                // A retirement is no probing frame, so it goes only where data may.
                 None if probe.with_ids && probe.with_copies => session.peer_ids.write_copies(out),
                 None => {}
             }

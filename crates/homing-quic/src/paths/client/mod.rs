@@ -30,6 +30,8 @@ const SAME_MOVE: Duration = Duration::from_millis(200);
 const ID_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the chosen path is left alone after the standby path has taken over from it.
 const RETURN_AFTER: Duration = Duration::from_secs(1);
+/// After this long with no answer by any path, new IDs matter more than which path brings them.
+const ANY_PATH_AFTER: Duration = Duration::from_secs(2);
 /// The most ports that are tried at once, however many IDs there are.
 const MAX_TRIALS: usize = 12;
 
@@ -343,6 +345,8 @@ impl ClientPaths {
         self.await_acknowledgement(context);
         // The old path may be slow or dying. Another server would take data as a move.
         let with_copies = context.homing;
+        let is_cut_off =
+            (self.silent || !self.is_answered()) && now >= self.last_answer + ANY_PATH_AFTER;
         let mut trials = self.trials.iter_mut();
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
             let probe = leg.take_probe(false, context);
@@ -364,7 +368,9 @@ impl ClientPaths {
             if let Some(active) = self.active.as_mut().filter(|_| leg.is_third_try()) {
                 active.challenge_by(now);
             }
-            (leg.local, leg.id, probe.with_copies(false))
+            // The retirements that make room for IDs may draw the server onto the standby path.
+            let is_worth_it = with_copies && is_cut_off && probe.with_ids;
+            (leg.local, leg.id, probe.with_copies(is_worth_it))
         };
         Some((self.destination_of(local, id?), probe))
     }
