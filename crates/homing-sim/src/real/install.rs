@@ -112,8 +112,11 @@ pub fn copy_dir(from: &Path, to: &Path) -> anyhow::Result<()> {
         let copy = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
             fs::create_dir_all(copy)?;
-        } else {
-            fs::copy(entry.path(), copy)?;
+        } else if let Err(error) = fs::copy(entry.path(), copy)
+            // A running node's temporary files come and go.
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(error.into());
         }
     }
     Ok(())

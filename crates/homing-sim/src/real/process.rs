@@ -106,7 +106,9 @@ impl Process {
     pub fn swap_disk(&self, disk: Disk) -> anyhow::Result<()> {
         let (present, old) = (self.dir.join("disk"), self.dir.join("old"));
         if disk != Disk::Kept && present.exists() {
-            fs::remove_dir_all(&present)?;
+            // Other nodes may be writing to a store on this disk, and a removal would race them.
+            let lost = tempfile::tempdir_in(&self.dir)?;
+            fs::rename(&present, &lost)?;
         }
         if disk == Disk::Old && old.exists() {
             copy_dir(&old, &present)?;
