@@ -79,3 +79,5 @@ side on a machine whose caches many other programs shared, with the median and r
 | And no prefetching, huge pages or cache of IDs | 24.8 (21.9-25.5) | 16.3 (12.8-17.7) | 1,985 |
 
 That is far more than the 6% that we expected. At Pelican's 2,500 messages a second it is about 1.4% of a core for each backend.
+
+Since then the keys have gone back into their boxes, and a turn's sessions are loaded all at once. [Fewer cores](fewer-cores.md#what-was-tried) has the figures.

@@ -1,0 +1,121 @@
+# Fewer cores for a whole fleet
+
+## The problem
+
+The goal was that `pelican-slice.toml` should take a quarter fewer cores than at 393e0ae, with the same handovers and photos. When this work began it
+took 10 to 20% more.
+
+Unless it says otherwise, a figure here is from *the tenth*: the slice's steady load on 25,000 phones, 5 backends and 2 balancer threads, for 14 s, built
+without LTO. The runs were made in turn on one 8-core guest. Two runs of one binary differ by 5 to 10%, and by a factor of two when the host is busy.
+
+## The packets
+
+These are thousands a second for the slice, scaled from a trace of 216 phones over 295 s (`homing sim seeds FILE --trace 0-215`).
+
+| Kind | To the fleet | From it | The fewest, both ways |
+|---|---|---|---|
+| Photos | 191 | | 186 |
+| Their acknowledgements and receipts | 1 | 20 | 7, with one for each flight |
+| Pings and updates | 25 | 41 | 66 |
+| Their acknowledgements | 44 | 26 | 66 |
+| Moves | 16 | 17 | 15, with nothing sent twice |
+| All | 277 | 104 | 340 |
+
+So the job needs nine tenths of what it sends. The rest buys quick handovers under loss, and a sender that sees its queue in time.
+
+By [the receive benchmark](#past-the-socket), a lone datagram costs about 5.1 µs to send and 1.3 to receive. In a run of 16 it costs 0.75 and 0.5.
+That gives an estimate of the floor that the kernel sets, on that machine:
+
+| | Thousands a second | µs each, balancer and backend | Cores |
+|---|---|---|---|
+| Small datagrams in: received, sent and received | 86 | 7.7 | 0.7 |
+| Datagrams out: sent, received and sent | 104 | 11.5 | 1.2 |
+| Photos, in runs; one at a time | 191 | 1.8; 8.7 | 0.3; 1.7 |
+
+The floor is 2.2 to 3.6 cores, where 393e0ae took about 9 on a quiet one.
+
+## The profile
+
+A balancer thread spent 55% in `sendmmsg`, 14% in `recvmmsg`, 9% in sleeping and polling, and 22% in its own code.
+
+A worker spent only 20% in the kernel, and the rest was flat. No function had over 3%, and even those of a few instructions had half a percent. It served
+about seven datagrams each time that it woke, and we take the cost to be that of cold caches, for code as much as for data.
+
+## What was tried
+
+| Change | Balancers | Backends | Median handover delay beyond the network's, ms | Kept |
+|---|---|---|---|---|
+| 393e0ae | 0.39, 0.39 | 0.71, 0.73 | 3.7 | |
+| The start: a worker gathers for 1 ms, and a balancer for 0.5 | 0.39, 0.36 | 0.77, 0.66 | 3.6 | |
+| Sessions loaded ahead, but not their keys | 0.37, 0.40 | 0.70, 0.73 | 3.6 | See below |
+| ... and their table in huge pages | 0.39, 0.39 | 0.72, 0.73 | 3.6 | See below |
+| ... and a quiet session's packet acknowledged at once (98bd44b) | 0.39, 0.39 | 0.70, 0.73 | 3.6 | No: within the noise |
+| ... and a worker gathering for 3 ms | 0.39, 0.38 | 0.55, 0.51 | 5.5 | Yes |
+| ... and a balancer for 1.2 ms | 0.30, 0.30 | 0.55, 0.54 | 7.2 | Yes |
+| ... and bulk data acknowledged five times a round trip, to speed photos up | 0.32, 0.33 | 0.58, 0.62 | 7.2 | No: they were no faster |
+| 4 ms and 1.5 ms instead | 0.29, 0.30 | 0.51, 0.52 | 8.3 | No: the excess at p99.9 rose by 6 to 10 ms |
+| The whole heap in huge pages, from the start's row | 0.43, 0.36 | 0.85, 0.68 | 3.7 | No |
+
+**Gathering** is nearly all of the gain, and it is bought with delay. Both waits shorten as traffic grows. A worker waits for 64 datagrams, but for at least
+1 ms, and a balancer thread for 28 runs. So a busy worker behaves as it did, and neither waits at all for a few sessions.
+
+**Loading ahead** showed nothing while the keys, which lie in four boxes outside the session, were left out. With them, an echo at 10,000 a second among
+5,000 sessions went from 22.9, 23.9 and 21.2 µs to 18.4, 19.9 and 17.2, side by side with LTO. That includes the huge pages. It made it
+needless to hold the keys inside the session again, which had meant finding each by its heap address.
+
+**Receiving** now sets up only the message headers that the last call filled, where it rewrote all 64. That function had 2% of a balancer and 0.9% of a
+worker. It was not timed by itself.
+
+**A convoy** (a83f5bb) held an upload's datagrams at the balancer, so that they left as one run. It gained 0 to 3% at 8 ms and 5% at 16 ms, and photos took
+785 ms instead of 730. The kernel's count of sends shows why: it fell by only 5%. Without the convoy 707,000 datagrams already made two hops in 957,000
+sends, so most of the photos' datagrams were arriving joined. Where a real network spreads them out, a convoy could gain more.
+
+## Past the socket
+
+`bench/run receive` times three ways to receive over a veth pair. These are ns of CPU a datagram, as the median (range) of five rounds on a busy machine.
+
+| Datagrams | Way | Receiver | Receiver and sender |
+|---|---|---|---|
+| 100 bytes | `recvmmsg` | 1,273 (1,185-1,569) | 6,427 (5,734-7,293) |
+| | io_uring | 1,396 (1,153-1,613) | 7,198 (5,869-7,363) |
+| | AF_XDP | 637 (615-772) | 5,240 (4,880-6,029) |
+| 1,400 bytes | `recvmmsg` | 1,654 (1,535-1,719) | 7,088 (6,946-7,203) |
+| | io_uring | 1,667 (1,518-1,891) | 7,050 (6,869-7,482) |
+| | AF_XDP | 707 (701-820) | 5,326 (5,071-5,952) |
+| 1,400 bytes, in runs of 16 | `recvmmsg` | 512 (369-599) | 1,265 (1,081-1,432) |
+| | io_uring | 564 (408-626) | 1,196 (952-1,429) |
+| | AF_XDP | 500 (415-514) | 2,094 (1,928-2,399) |
+
+io_uring gains nothing. AF_XDP halves the receiver's cost for lone datagrams, but it loses runs, and a veth cannot show its zero-copy mode. Receiving is
+4% of a worker and 14% of a balancer, and a worker's whole time in the kernel is 20%. So neither way can give the job a third, and neither was adopted.
+A balancer with privileges already has [XDP](balancer-packet-path.md#xdp).
+
+## The result
+
+The tenth, five runs of each in turn on a shared Zen 5 guest, at a raised priority:
+
+| | 393e0ae | 44ad5a6 |
+|---|---|---|
+| Cores | 1.05, 1.09, 1.18, 1.02, 1.00 | 0.80, 1.01, 0.96, 0.80, 0.83 |
+| Handover excess at p99.9, ms | 141, 140, 143, 143, 141 | 144, 148, 148, 151, 148 |
+| Median photo, ms | 733, 718, 723, 724, 738 | 691, 685, 675, 679, 677 |
+
+That is about a fifth fewer cores, and not a quarter. Gathering for 4 and 1.5 ms gave 0.71 of 393e0ae on the quiet guest, but only 0.84 on this one.
+
+**The gain needs cores to spare.** A thread that waits for a core already finds a batch when it wakes. With three fleets side by side on a saturated machine,
+and 4 and 1.5 ms, the new code took 0.87 to 0.97 of the old. Its median photo took 0.9 to 4.5 s against 0.8 to 1.1, probably because it read those waits as
+overload and made uploads take turns.
+
+**The whole slice has not shown the gain.** Its only runs were of 86499a3, which gathers for 4 and 1.5 ms and does not load ahead, on a 32-core guest whose
+processors waited 270 to 570 s for the host in each run. All six broke P8, and the simulator was late or overloaded in each, so they prove nothing about handovers.
+
+| In turn | 393e0ae | 86499a3 |
+|---|---|---|
+| Cores | 11.1, 11.4, 12.7 | 10.7, 12.3, 12.7 |
+| Handover excess at p99.9, ms | 339, 337, 271 | 755, 867, 1,002 |
+| The simulator's lateness at p99.9, ms | 154, 58, 178 | 695, 830, 496 |
+| Median photo, ms | 833, 783, 779 | 840, 934, 991 |
+| Backend bytes a session | 5,073, 5,029, 5,045 | 5,817, 5,960, 5,979 |
+
+A lone backend's upload costs 0.78 of quiche's and its move 0.51, where the goal is 0.5. For uploads,
+[a loop that only receives and decrypts](backend-cost.md#the-fourth-round-is-half-of-quiches-upload-there-to-be-had) already costs half of quiche's.
