@@ -66,7 +66,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Token::Invalid => Some((ErrorCode::INVALID_TOKEN, DropReason::Unauthentic)),
             // Before any cryptography, so that a flood stays cheap.
             Token::Absent
-                if unproven >= self.config.retry_above.min(self.config.max_handshakes) =>
+                if unproven >= self.config.retry_above.min(self.config.max_handshakes)
+                    || self.lobby.as_ref().is_some_and(|it| it.is_in_famine(now)) =>
             {
                 let is_flooded = self.unproven >= FLOOD;
                 if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
@@ -141,7 +142,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         {
             session.set_observer(observer);
         }
-        self.governor.rest.spend(now, HANDSHAKE_PACKETS);
+        // One that passed in a famine leaves no debt, which would outlast the famine.
+        if self.governor.rest.has_room() {
+            self.governor.rest.spend(now, HANDSHAKE_PACKETS);
+        }
         self.handshakes.insert(name, key);
         match retry {
             Some(_) => self.proven_handshakes.add(origin, 1),

@@ -22,6 +22,11 @@ const BACKED_UP: Duration = Duration::from_millis(50);
 const A_TURN: usize = 8;
 /// A worker that never has time to spare still takes a turn this often.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
+/// A famine ends when the governor has held up no first packet for this long.
+const FAMINE_LINGERS: Duration = Duration::from_secs(2);
+/// In a famine, the time between two handshakes that pass the governor: at its start, and at the
+/// least. It halves every second.
+const RATION: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3));
 
 #[derive(Default)]
 pub(super) struct Lobby {
@@ -30,6 +35,40 @@ pub(super) struct Lobby {
     /// Bytes, by the address that their Retry token proves.
     proven: Shares,
     next_turn: Time,
+    famine: Famine,
+}
+
+/// A time in which the governor holds handshakes up.
+///
+/// The queue that it sees may be a stranger's flood, which no restraint shortens, and phones that
+/// wait send more than phones that are served. So the longer it lasts, the more proven clients pass.
+#[derive(Default)]
+struct Famine {
+    began: Time,
+    ends: Time,
+    next_ration: Time,
+}
+
+impl Famine {
+    fn prolong(&mut self, now: Time) {
+        if now >= self.ends {
+            (self.began, self.next_ration) = (now, now);
+        }
+        self.ends = now + FAMINE_LINGERS;
+    }
+
+    fn take_ration(&mut self, now: Time) -> bool {
+        let is_due = now < self.ends && self.next_ration <= now;
+        if is_due {
+            let gap = RATION
+                .0
+                .mul_f64(0.5f64.powf((now - self.began).as_secs_f64()));
+            // Only the rations of the last turn are kept.
+            let unused = (now - self.next_ration).saturating_sub(LONGEST_GAP);
+            self.next_ration += unused + gap.max(RATION.1);
+        }
+        is_due
+    }
 }
 
 struct Waiting {
@@ -50,6 +89,11 @@ impl Lobby {
     pub fn is_backed_up(&self, now: Time) -> bool {
         let first = self.waiting.front();
         first.is_some_and(|it| it.proven.is_some() && now - it.came > BACKED_UP)
+    }
+
+    /// Whether handshakes are so scarce that none should go to an address that may be forged.
+    pub fn is_in_famine(&self, now: Time) -> bool {
+        now < self.famine.ends
     }
 
     pub fn enter(
@@ -108,10 +152,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             lobby.leave();
             self.stats.dropped[DropReason::Overloaded as usize] += 1;
         }
+        let is_overdue = |first: &Waiting| now - first.came > BACKED_UP;
+        if !self.governor.rest.has_room() && lobby.waiting.front().is_some_and(is_overdue) {
+            lobby.famine.prolong(now);
+        }
         if caught_up || now >= lobby.next_turn {
             lobby.next_turn = now + LONGEST_GAP;
             for _ in 0..A_TURN {
-                if self.governor.rest.has_room()
+                if !lobby.waiting.is_empty()
+                    && (self.governor.rest.has_room() || lobby.famine.take_ration(now))
                     && let Some(mut next) = lobby.leave()
                     && let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram)
                 {
