@@ -123,7 +123,7 @@ moves every later packet, so each fix follows from a trace and not from the seed
 | 1028011 | P2 | A phone that had been told that the fleet was full, and had lost one packet, followed nothing up. | Only a round trip over 1 s stops follow-ups. |
 | 828407 | P2 | Such a phone was quiet for 5 s, across the verdict on a vanished backend. | After 13 s of silence it sends every 2 s. |
 | Plain 714002 | P8 | A move onto a standby path waited out a full backend's 400 ms between challenges. | A move's first challenge never does. |
-| Plain 56024433 | Photos unfinished | An acknowledgement waited out 120 s without coverage and was taken as a round trip. Each loss then took 25 s to find. | A sample counts as 8 s at most, or twice the estimate. |
+| Plain 56024433 | Photos unfinished | An acknowledgement waited out 120 s without coverage and was taken as a round trip. Each loss then took 25 s to find. | A sample counts as 8 s at most, or twice the estimate, and a path's first is ignored if it is longer. The first try missed that second case, which was the seed's. |
 | Plain 58207251 | P9 | After 18 silent paths the standby one answered, and brought no IDs, since its challenges carry no retirements. | They do once nothing has answered for 2 s. |
 | 919043 | P2 | Two backends were cut off before a balancer joined, and returned when all the older balancers were paused. No node could answer the new one, so it did not trust a closed port. | It learns of silent workers from the others' inquiries. |
 | 52255810 | P2 | A restarted balancer had heard a worker only through the tunnel, and had no incarnation to declare dead. The rebuild had lost the fix for 2218586. | It takes one from phones' IDs. Until then that worker's packets stay out of the kernel. |

@@ -54,6 +54,10 @@ impl Rtt {
     pub fn update(&mut self, now: Time, sent: Time, ack_delay: u64) {
         let sample = now.micros_since(sent);
         if !self.is_measured() {
+            // A first sample is the whole estimate, so the guess is better than one like that.
+            if sample > LONGEST_SURPRISE {
+                return;
+            }
             *self = Self {
                 least: sample,
                 round_began: now,
@@ -113,6 +117,7 @@ mod tests {
     fn an_acknowledgement_that_waited_out_an_outage_leaves_the_estimate_usable() {
         let rtt = after(&[100_000, 120_000_000, 120_000_000, 100_000]);
         assert!(rtt.loss_thresholds().1 < 2_000_000);
+        assert_eq!(after(&[120_000_000, 100_000]).smoothed, 100_000);
     }
 
     #[test]
