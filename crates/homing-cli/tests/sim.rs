@@ -159,6 +159,9 @@ fn output_that_cannot_be_written_or_would_replace_the_scenario_is_an_error() {
 /// One test, because runs across hosts use fixed ports.
 #[test]
 fn hosts_play_their_shares_and_merge_them() {
+    // Hosts find each other at fixed ports, so two runs on one machine take turns.
+    let turn = fs::File::open(std::env::temp_dir()).unwrap();
+    turn.lock().unwrap();
     let apart = "--balancers 127.0.9.1 --backends 127.0.9.2,127.0.9.3 --phones 127.0.9.4,127.0.9.5";
     play_and_merge(5, apart);
     // One real machine has room for one edge, so the whole fleet shares it.
