@@ -68,6 +68,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 |---|---|
 | [backend-cost](backend-cost.md) | What a backend's packets cost |
 | [cold-sessions](cold-sessions.md) | Loading a session that is not in the cache |
+| [fewer-cores](fewer-cores.md) | What a whole fleet costs, and ways past the socket |
 | [balancer-packet-path](balancer-packet-path.md) | How packets get in and out of a balancer |
 | [balancer-rig](balancer-rig.md) | Measuring balancers without a network card |
 | [one-machine](one-machine.md) | Two million phones on one machine |
@@ -90,4 +91,5 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [baseline](baseline.md) | The first commit that did the whole job |
 | [fault-runs](fault-runs.md) | Earlier runs of the fleet's fault scenarios |
 | [scale-runs](scale-runs.md) | Every run at scale |
+| [two-million-with-failures](two-million-with-failures.md) | Runs at scale with photos and failed nodes |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
