@@ -312,14 +312,20 @@ fn a_driver_with_many_uploads_waiting_does_not_keep_a_later_one_behind_them() {
 fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() {
     let mut crowd = Crowd::new();
     let phones: Vec<_> = (0..40).map(|_| crowd.join(Account::Own)).collect();
+    // A delay counts for less while only large datagrams, such as handshakes, have come.
+    for port in 1..=100 {
+        let remote = SocketAddr::from(([10, 0, 0, 2], port));
+        let route = Route { remote, local: 0 };
+        (crowd.listener).receive(crowd.now, route, Ecn::NotEct, &mut [0x40; 60]);
+    }
     queue_for(&mut crowd, 0, 1000);
-    queue_for(&mut crowd, 400, 200);
+    queue_for(&mut crowd, 120, 200);
     for &phone in &phones {
         let id = crowd.served(phone).open(Dir::Uni).unwrap();
         crowd.served(phone).write(id, b"update").unwrap();
     }
     crowd.ping(39);
-    queue_for(&mut crowd, 400, 200);
+    queue_for(&mut crowd, 120, 200);
     let has_update = |crowd: &Crowd, phone: usize| crowd.phones[phone].0.open_streams() > 0;
     let updated = |crowd: &Crowd| (0..39).filter(|&it| has_update(crowd, it)).count();
     assert!((1..10).contains(&updated(&crowd)), "{}", updated(&crowd));
