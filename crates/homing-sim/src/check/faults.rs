@@ -152,7 +152,7 @@ impl FaultLog {
     }
 
     /// Whether a backend may have taken a session at `opened` without knowing that it had been
-    /// declared dead: it was silent for longer than P3 covers, and no balancer has been well since.
+    /// declared dead: it was lately silent for longer than P3 covers, and no balancer has been well since.
     pub fn may_be_condemned(&self, backend: u32, opened: Duration) -> bool {
         let unwell_since = |number| {
             let spans = self.during(Node::Balancer(number), opened, opened);
@@ -160,6 +160,7 @@ impl FaultLog {
         };
         let balancers = 0..self.size.map_or(0, |size| size.0);
         let since = balancers.map(unwell_since).max().unwrap_or(opened);
+        let since = since.max(opened.saturating_sub(SILENCE_SURVIVED));
         let mut spans = self.during(Node::Backend(backend), since, opened);
         !spans.any(|span| span.fault == Fault::Dead) && self.lost(backend, since, opened)
     }

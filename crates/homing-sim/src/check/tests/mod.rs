@@ -326,8 +326,8 @@ fn p3_counts_an_owner_as_cut_off_once_its_heartbeats_reach_no_balancer_for_20_s(
 }
 
 #[test]
-fn p3_excuses_a_session_begun_after_a_long_cut_only_while_no_balancer_has_been_well() {
-    let broken = |cut_millis, is_degraded| {
+fn p3_excuses_a_session_begun_after_a_long_cut_only_briefly_and_while_no_balancer_has_been_well() {
+    let broken = |cut_millis, is_degraded, later_millis| {
         let mut run = Run::new();
         run.judge.expect_fleet(2, 5);
         let cut = Fault::CutFromBalancer(0);
@@ -338,14 +338,15 @@ fn p3_excuses_a_session_begun_after_a_long_cut_only_while_no_balancer_has_been_w
         run.begin(OWNER, cut).wait(cut_millis);
         run.judge.fault_ended(run.now, OWNER, cut);
         let second = SessionId { serial: 1, ..PHONE };
-        run.wait(2000);
+        run.wait(later_millis);
         run.judge.session_started(run.now, second, 3);
         (run.judge).session_ended(run.now, second, Ending::Reset);
         run.broken()
     };
-    assert_eq!(broken(20_001, true), []);
-    assert_eq!(broken(20_000, true), [Promise::P3]);
-    assert_eq!(broken(20_001, false), [Promise::P3]);
+    assert_eq!(broken(20_001, true, 2000), []);
+    assert_eq!(broken(20_000, true, 2000), [Promise::P3]);
+    assert_eq!(broken(20_001, false, 2000), [Promise::P3]);
+    assert_eq!(broken(20_001, true, 8001), [Promise::P3]);
 }
 
 #[test]
