@@ -31,3 +31,17 @@ one claim at a time for a delivery, so that takes two deaths within one write.
   of six `create` commands failed until we repeated conditional writes ourselves.
 
 A claim is voided by a second object and not deleted, because a claim whose write timed out can arrive after its deletion.
+
+## A photo with a receipt was lost
+
+The first run of `bench/scale/store-and-dispatch.toml` on real machines read back 1,553 of 1,554 photos. The missing one still had its claim.
+
+The first guess was the store's last power loss, since Garage's LMDB does not sync its last transaction. The times ruled that out.
+`garage bucket inspect-object` showed one version at the photo's key, *aborted*, begun half a second before a store node was cut off.
+
+A repeat put the same bytes at the photo's key again. Garage marks a put's version complete, which drops the older one, and marks it
+aborted if the request then fails or its client hangs up. Nothing is left. Garage's later source disarms that cleanup first, but
+the build that we ran does not. Our model had let a failed write arrive or not, and never erase.
+
+Only a put has that cleanup, so a repeat now puts a fresh claim and copies it, at the cost of one more request. The model's failed puts
+now erase, and three of its tests fail on the old code. The runs of `faults.py` had 858 raced deliveries and never met this.

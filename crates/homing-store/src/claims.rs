@@ -28,6 +28,9 @@ const ROUNDS: u64 = 10;
 const PATIENT_ROUNDS: u64 = 4;
 
 /// The calls that claims are made of. A write that fails may still take effect, at any later time.
+///
+/// A `put` that fails may also erase what its key held, as Garage 2's does. So a photo's key is only
+/// ever written by `copy`.
 pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn put(&self, key: &str, bytes: PutPayload) -> impl Future<Output = io::Result<()>> + Send;
     fn copy(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
@@ -112,8 +115,12 @@ impl<S: Storage> Delivery<'_, S> {
         Ok(names.iter().filter(stands).filter_map(describe).collect())
     }
 
+    fn fresh_claim(&self, digest: &str) -> String {
+        format!("{}/{digest}.{}", self.claims, layout::fresh_name())
+    }
+
     async fn claim(&self, digest: &str, photo: PutPayload) -> io::Result<Claim> {
-        let claim = format!("{}/{digest}.{}", self.claims, layout::fresh_name());
+        let claim = self.fresh_claim(digest);
         let obstacle = async {
             self.storage.put(&claim, photo).await?;
             if self.standing().await?.keys().any(|other| other != digest) {
@@ -138,7 +145,9 @@ impl<S: Storage> Delivery<'_, S> {
     /// Writing the same bytes again is the only way to have the service confirm them.
     async fn repeat(&self, stored: &[u8], photo: PutPayload) -> Result<(), StoreError> {
         compare(stored, &photo)?;
-        Ok(self.storage.put(self.key, photo).await?)
+        let claim = self.fresh_claim(&layout::digest(&photo));
+        self.storage.put(&claim, photo).await?;
+        Ok(self.storage.copy(&claim, self.key).await?)
     }
 }
 

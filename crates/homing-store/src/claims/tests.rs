@@ -16,6 +16,7 @@ struct Model {
     objects: BTreeMap<String, (Bytes, bool)>,
     /// Everything that was ever written at the photo's key.
     photos: BTreeSet<Bytes>,
+    receipts: usize,
     is_stormy: bool,
     /// A planted fault: lists miss confirmed writes too.
     lists_lag: bool,
@@ -64,12 +65,15 @@ impl Client {
         self.travel().await;
         Ok(answer)
     }
-}
 
-impl Storage for Client {
-    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
-        let (key, bytes) = (key.to_owned(), Bytes::from(bytes));
+    /// A write that `may_erase` can, if it fails, take the key's older object with it.
+    async fn write(&self, key: &str, bytes: Bytes, may_erase: bool) -> io::Result<()> {
+        let key = key.to_owned();
         self.request(move |model, confirmed| {
+            if may_erase && !confirmed && fastrand::bool() {
+                model.objects.remove(&key);
+                return;
+            }
             if key == PHOTO {
                 model.photos.insert(bytes.clone());
             }
@@ -80,10 +84,17 @@ impl Storage for Client {
         })
         .await
     }
+}
+
+impl Storage for Client {
+    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        let may_erase = bytes.content_length() > 0;
+        self.write(key, bytes.into(), may_erase).await
+    }
 
     async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
         let bytes = self.get(from).await?.ok_or(io::ErrorKind::NotFound)?;
-        self.put(to, bytes.into()).await
+        self.write(to, bytes, false).await
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
@@ -108,7 +119,8 @@ impl Storage for Client {
 
 async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
     put(&client, PHOTO, "claims", photo.into()).await?;
-    let model = client.model.lock();
+    let mut model = client.model.lock();
+    model.receipts += 1;
     assert!(
         model.objects[PHOTO].1,
         "a receipt came before the confirmation"
@@ -157,11 +169,34 @@ fn only_one_photo_is_ever_written_however_writers_race_fail_and_die() {
     let mut decided = 0;
     for seed in 0..20_000 {
         let model = seeded(seed, storm(false, seed as usize % 5));
-        let photos = model.lock().photos.len();
+        let model = model.lock();
+        let photos = model.photos.len();
         assert!(photos <= 1, "seed {seed}");
+        assert!(
+            model.receipts == 0 || model.objects.contains_key(PHOTO),
+            "seed {seed}"
+        );
         decided += photos;
     }
     assert!(decided > 10_000, "only {decided} races had a winner");
+}
+
+#[test]
+fn a_repeat_that_fails_leaves_the_photo_in_place() {
+    for seed in 0..1000 {
+        seeded(seed, async {
+            let model = Arc::<Mutex<Model>>::default();
+            store(Client::new(&model), "a").await.unwrap();
+            model.lock().is_stormy = true;
+            _ = store(Client::new(&model), "a").await;
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(
+                model.lock().objects.get(PHOTO),
+                Some(&("a".into(), true)),
+                "seed {seed}"
+            );
+        });
+    }
 }
 
 #[test]
