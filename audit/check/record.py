@@ -106,8 +106,9 @@ class Record:
 
     @cached_property
     def births(self) -> dict[int, float]:
-        """When each incarnation was first seen. `issued` runs from latest to earliest."""
-        return {m.incarnation: self.issued[wire] for wire, m in self.meanings.items()}
+        """When each incarnation was first seen."""
+        sightings = ((self.issued[w], m.incarnation) for w, m in self.meanings.items())
+        return {incarnation: t for t, incarnation in sorted(sightings, reverse=True)}
 
     def first_id(self, session: Session) -> bytes:
         """The ID that a session was given in its handshake."""
