@@ -45,3 +45,6 @@ the build that we ran does not. Our model had let a failed write arrive or not, 
 
 Only a put has that cleanup, so a repeat now puts a fresh claim and copies it, at the cost of one more request. The model's failed puts
 now erase, and three of its tests fail on the old code. The runs of `faults.py` had 858 raced deliveries and never met this.
+
+A review found the same kind once more, by reading. `object_store` repeats a failed put, so a claim's key could be put twice, and a first
+request that arrived late could erase the confirmed second. Claims now go through a client that never repeats.

@@ -66,23 +66,24 @@ impl Bucket {
             return Err(invalid("the region or key ID is not plain text".into()));
         }
         // A backend whose store is away does better to send its phones elsewhere than to insist.
-        let retry = RetryConfig {
-            max_retries: 3,
+        let retry = |max_retries| RetryConfig {
+            max_retries,
             retry_timeout: Duration::from_secs(5),
             ..RetryConfig::default()
         };
-        let client = AmazonS3Builder::new()
+        let builder = AmazonS3Builder::new()
             .with_client_options(ClientOptions::new().with_allow_http(true))
             .with_endpoint(&self.endpoint)
             .with_region(&self.region)
             .with_bucket_name(name)
             .with_access_key_id(&self.credentials.key_id)
             .with_secret_access_key(&self.credentials.secret)
-            .with_disable_bulk_delete(true)
-            .with_retry(retry)
-            .build()?;
-        let prefix = layout::path(prefix)?;
-        Ok(Objects(Arc::new(PrefixStore::new(client, prefix))))
+            .with_disable_bulk_delete(true);
+        let client = |retries| {
+            let client = builder.clone().with_retry(retry(retries)).build()?;
+            io::Result::Ok(Arc::new(PrefixStore::new(client, layout::path(prefix)?)))
+        };
+        Ok(Objects(client(3)?, client(0)?))
     }
 }
 
@@ -191,5 +192,43 @@ impl Objects {
     async fn lists(&self, key: &str) -> io::Result<bool> {
         let (parent, name) = key.rsplit_once('/').unwrap_or_default();
         Ok(self.names(parent).await?.iter().any(|it| it == name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_claim_is_put_once_and_other_objects_again() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let bucket = Bucket {
+            url: "s3://photos".into(),
+            endpoint: format!("http://{}", listener.local_addr().unwrap()),
+            region: "test".into(),
+            credentials: Credentials {
+                key_id: "id".into(),
+                secret: "secret".into(),
+            },
+        };
+        let (requests, seen) = mpsc::channel();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                requests
+                    .send(lines.take_while(|line| !line.is_empty()).count())
+                    .unwrap();
+                _ = stream.write_all(b"HTTP/1.1 503 No\r\nconnection: close\r\n\r\n");
+            }
+        });
+        let objects = bucket.connect().unwrap();
+        assert!(objects.put_once("claim", PutPayload::new()).await.is_err());
+        assert_eq!(seen.try_iter().count(), 1);
+        assert!(objects.put("mark", PutPayload::new()).await.is_err());
+        assert!(seen.try_iter().count() > 1);
     }
 }

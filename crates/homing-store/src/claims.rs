@@ -30,9 +30,12 @@ const PATIENT_ROUNDS: u64 = 4;
 /// The calls that claims are made of. A write that fails may still take effect, at any later time.
 ///
 /// A `put` that fails may also erase what its key held, as Garage 2's does. So a photo's key is only
-/// ever written by `copy`.
+/// ever written by `copy`, and a claim's by one request.
 pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn put(&self, key: &str, bytes: PutPayload) -> impl Future<Output = io::Result<()>> + Send;
+    /// Like `put`, but the request is never repeated.
+    fn put_once(&self, key: &str, bytes: PutPayload)
+    -> impl Future<Output = io::Result<()>> + Send;
     fn copy(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
     fn get(&self, key: &str) -> impl Future<Output = io::Result<Option<Bytes>>> + Send;
     /// The last parts of the keys under `parent`.
@@ -122,7 +125,7 @@ impl<S: Storage> Delivery<'_, S> {
     async fn claim(&self, digest: &str, photo: PutPayload) -> io::Result<Claim> {
         let claim = self.fresh_claim(digest);
         let obstacle = async {
-            self.storage.put(&claim, photo).await?;
+            self.storage.put_once(&claim, photo).await?;
             if self.standing().await?.keys().any(|other| other != digest) {
                 return Ok(Some(Claim::Contested));
             }
@@ -146,7 +149,7 @@ impl<S: Storage> Delivery<'_, S> {
     async fn repeat(&self, stored: &[u8], photo: PutPayload) -> Result<(), StoreError> {
         compare(stored, &photo)?;
         let claim = self.fresh_claim(&layout::digest(&photo));
-        self.storage.put(&claim, photo).await?;
+        self.storage.put_once(&claim, photo).await?;
         Ok(self.storage.copy(&claim, self.key).await?)
     }
 }

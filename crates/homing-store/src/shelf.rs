@@ -79,8 +79,8 @@ impl Shelf {
             Location::Folder(root) => {
                 let folder = Folder::new(root)?;
                 let local = LocalFileSystem::new();
-                let rooted = PrefixStore::new(local, prefix_of(&folder.root)?);
-                (Objects(Arc::new(rooted)), Some(folder))
+                let rooted = Arc::new(PrefixStore::new(local, prefix_of(&folder.root)?));
+                (Objects(rooted.clone(), rooted), Some(folder))
             }
         };
         Ok(Self {
@@ -223,7 +223,11 @@ impl Draft {
 
 /// A store's contents by key.
 #[derive(Clone, Debug)]
-pub(crate) struct Objects(pub Arc<dyn ObjectStore>);
+pub(crate) struct Objects(
+    pub Arc<dyn ObjectStore>,
+    /// The same objects, through a client that never repeats a request.
+    pub Arc<dyn ObjectStore>,
+);
 
 impl Objects {
     pub async fn exists(&self, key: &str) -> io::Result<bool> {
@@ -238,6 +242,10 @@ impl Objects {
 impl Storage for Objects {
     async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
         Ok(self.0.put(&layout::path(key)?, bytes).await.map(drop)?)
+    }
+
+    async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        Ok(self.1.put(&layout::path(key)?, bytes).await.map(drop)?)
     }
 
     async fn copy(&self, from: &str, to: &str) -> io::Result<()> {

@@ -88,6 +88,13 @@ impl Client {
 
 impl Storage for Client {
     async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        match self.put_once(key, bytes.clone()).await {
+            Err(_) if fastrand::bool() => self.put_once(key, bytes).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
         let may_erase = bytes.content_length() > 0;
         self.write(key, bytes.into(), may_erase).await
     }
