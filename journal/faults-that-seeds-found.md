@@ -150,3 +150,18 @@ when condemned. But a long loss of heartbeats would then renew every ID five tim
 One kind is left, and the checkers still report it: every node loses its disk, and the key is rotated seven times while an old session's phone is quiet (3044359).
 Holding every new fleet's keys for 200 s would cure it, but then no seed would drop a key under traffic. A balancer could also reset IDs under keys that have been dropped, but
 sessions that began while the epoch was lost hold such IDs and are alive.
+
+## What is left
+
+The last two sweeps ran 1,540,000 seeds that had not been run before, and ten failed.
+
+| Seed | Promise | What is known |
+|---|---|---|
+| Dense 60403811 | P3 | One balancer is mute and every other backend drains, so the verdict on a cut-off backend comes after 13 s and not 21.5. Its phones have no other backend, and P2 asks for a close within 15 s. The cut went on for 40 s |
+| Dense 60626467 | P3 | For 25 s a backend's only witness is cut off, lossy or paused. Its heartbeats could have got through for under 2 s of that, so the checker does not excuse the verdict |
+| Dense 64004468 | P4 | The only balancer loses its disk and rotates ten times while the only old backend is paused |
+| Plain 60512674 | P8 | The backend was paused during the move. The checker may be wrong |
+| Plain 61922603 | P4 | Not traced. One of two balancers loses 30% |
+| Dense 64622826 | P9 | Not traced. A phone ran out of IDs after 16 silent paths, and the promise is 17 |
+| Plain 100196163; dense 101121133 and 101146729 | P8 | Not traced. Each is a rebinding |
+| Dense 101003917 | P2 | Not traced. A session was still open after 17.4 s |

@@ -106,7 +106,7 @@ That is about a fifth fewer cores, and not a quarter. Gathering for 4 and 1.5 ms
 and 4 and 1.5 ms, the new code took 0.87 to 0.97 of the old. Its median photo took 0.9 to 4.5 s against 0.8 to 1.1, probably because it read those waits as
 overload and made uploads take turns.
 
-**The whole slice has not shown the gain.** Its only runs were of 86499a3, which gathers for 4 and 1.5 ms and does not load ahead, on a 32-core guest whose
+**The whole slice takes 21% fewer cores** at fecb14d on an idle guest, and the tenth 22% ([results](../docs/results.md#backends)). Its first runs showed no gain. They were of 86499a3, which gathers for 4 and 1.5 ms and does not load ahead, on a 32-core guest whose
 processors waited 270 to 570 s for the host in each run. All six broke P8, and the simulator was late or overloaded in each, so they prove nothing about handovers.
 
 | In turn | 393e0ae | 86499a3 |

@@ -39,3 +39,18 @@ seeds of `zone-loss.toml` and 15 of `saturated-link.toml`:
 | The first, second and last together | | 9; 30 to 46 s |
 
 The shorter waits look free until a link does saturate, and then they double its recovery. None was kept.
+
+## The final runs
+
+The numbers of runs were fixed beforehand, and [the results](../docs/results.md#at-scale) have their figures. The runs without a store were of fecb14d.
+Only the store's claims and some checks changed after it.
+
+- **The storm.** The product's late handovers that were read came in it, and lost packets inside the fleet or waited at a worker. Hosts withheld 3,300 to 3,800 s
+  of processor time in a run. The likely cause is that a starved worker reads its wait as a queue and stops sending copies, as the audit saw on one machine. It was not tested at scale.
+- **Photos.** In the third run they took 36 s at p99, against 2.8 s in the first, and backends' sockets dropped 75,650 datagrams against 1,074. This was not traced.
+- **The flood.** With the ration of handshakes, a ping that met the fault took 10 to 15 s at p99, against 64 s without. The two runs differ mostly in the simulator's own lateness.
+- **The store.** The first run, of fecb14d, [lost a photo](one-photo-without-create-if-absent.md#a-photo-with-a-receipt-was-lost) of 1,554. The second had the first half of the fix, and read back all 3,260.
+  The third, of 099e129, had all of it. Their phones were sent elsewhere 13,473, 13,073 and 14,395 times, and the first two had 726 and 22 late handovers on stalled links.
+  One more attempt between them started no phone, because its start time had passed.
+- **Phones sent in circles.** Garage on those machines stores fewer photos than were offered once a node fails. Each backend then finds it stalled every 10 to 30 s,
+  and sends its phones to whichever has not yet. A rule like that for NATS, where most of the others must be well for 5 s, would probably end most of it. It was not built.
