@@ -1,1 +1,1 @@
-"""An outside check of what the manual promises. See docs/audit.md."""
+"""An outside check of what the manual promises. See docs/contributing.md."""

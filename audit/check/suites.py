@@ -1,4 +1,15 @@
-"""Which checks judge which story. Each must find something to judge there."""
+"""Which checks judge which story. Each must find something to judge there.
+
+No story covers:
+
+- scale, speed, XDP, or overload of a processor or a balancer;
+- power cuts, since the audit sees the order of a folder's syncs and not the disk;
+- any S3 service but Garage, a bucket restored from a backup, or a disk cloned block by block;
+- JetStream, `homing.online`, `homing.via`, `Homing-Sender`, NATS's TLS, or the order of arrivals and departures;
+- that moves wait last in an overload, or that a phone syncs its record of an update before it answers;
+- Kotlin, Swift, real phones, or the library's plain streams and server;
+- forged heartbeats.
+"""
 
 from . import (
     addresses,

@@ -1,4 +1,4 @@
-//! The courier protocol, without I/O. `docs/courier.md` gives the bytes.
+//! The courier protocol, without I/O. `docs/wire-formats.md` gives the bytes.
 //!
 //! [`BackendSession`] and [`PhoneSession`] are the two ends of one session. Pass each the
 //! transport's events, with the `Connection` that they came from. [`Phone`] runs a phone's sessions

@@ -1,6 +1,21 @@
 //! The checkers. They judge each promise by what crosses the simulated wire and what the
 //! applications read, never by the product's counters.
 //!
+//! | Promise | A violation is |
+//! |---|---|
+//! | P1 | A byte that is not the one written, or an update that is missing or repeated. |
+//! | P2 | A late close, unless the phone first lost a packet or its path, or met a failed balancer. |
+//! | P3 | The end of a session that no death, long silence or lost coverage excuses, and that the application did not choose. |
+//! | P4 | Three packets, 500 ms apart, that healthy nodes took and did not answer. On the virtual clock, also any wrong routing decision. |
+//! | P5 | An ID issued twice, or two IDs in a row of one session that agree in 7 of their 16 hidden bytes. |
+//! | P6 | A datagram that takes the bytes sent to an unvalidated address past 3 times the bytes from it. |
+//! | P7 | Any frame but a probe, padding or an acknowledgement, sent to an address that has not answered a challenge. |
+//! | P8 | A late handover that met no loss, full queue or failed node. Its round trip is the longest that its own packets met. |
+//! | P9 | An ID sent on two paths or ports, or a session that runs out of IDs before 17 paths in a row have been silent. |
+//! | P10 | A photo with a receipt that the store does not hold whole at the end. |
+//!
+//! P11 has no checker. `scenarios/failures/run.py` and `bench/overload/run.py` print its figures.
+//!
 //! Each shard has one [`Judge`]. Every `at` is the time since the scenario's time 0. All traffic
 //! from and to one address, real or forged, must pass through the same shard.
 

@@ -80,11 +80,15 @@ pub struct Report {
     pub handover: HandoverFigures,
     pub late_handovers: Option<LateHandovers>,
     pub ping_ms: PingFigures,
+    /// From an update's writing to its reading.
     pub update_delay_ms: Percentiles,
+    /// From the first packet that a dead owner did not answer, to the session's close.
     pub close_ms: Percentiles,
     pub slowest_closes: Vec<Incident>,
     pub avoidable_gaps: Vec<Incident>,
+    /// From the end of a phone's only session to its next.
     pub reconnect_ms: Percentiles,
+    /// From a photo's taking to its receipt.
     pub photo_ms: Percentiles,
     /// What each group got done in each second.
     pub work_by_second: BTreeMap<String, Vec<Work>>,
@@ -109,6 +113,7 @@ pub struct SessionFigures {
     pub peak: u64,
     pub started: u64,
     pub ended_with_owner: u64,
+    /// Sessions that ended for any reason but their owner's end.
     pub broken: u64,
     pub failed_handshakes: u64,
     pub gaps_after_stop: u64,
@@ -133,8 +138,9 @@ pub struct HandoverFigures {
     pub mid_upload: HandoverClass,
     /// Moves onto a standby path.
     pub standby: HandoverClass,
+    /// The stall of handovers that a fault interrupted, until an echo on whichever session.
     pub interrupted_ms: Percentiles,
-    /// The excess of all handovers, the interrupted ones included.
+    /// The excess of all handovers, the interrupted ones included, except on a network that loses everything.
     pub every_ms: Percentiles,
     /// Until the phone reads an update written after the move. It means little unless updates are frequent.
     pub fresh_update_ms: Percentiles,
@@ -144,6 +150,7 @@ pub struct HandoverFigures {
     pub slowest_interrupted: Vec<Incident>,
 }
 
+/// From a ping's writing until the phone knows that a backend has it.
 #[derive(Debug, Serialize)]
 pub struct PingFigures {
     pub all: Percentiles,
@@ -154,6 +161,7 @@ pub struct PingFigures {
 #[derive(Debug, Serialize)]
 pub struct HandoverClass {
     pub count: u64,
+    /// Those that the next move cut short while they were still in time. They are only counted.
     pub overtaken: u64,
     pub interrupted: u64,
     pub unfinished: u64,
@@ -161,7 +169,9 @@ pub struct HandoverClass {
     pub met_loss_in_fleet: u64,
     pub excused_by_loss_in_fleet: u64,
     pub waited_for_id: u64,
+    /// From a probe's writing to its echo.
     pub stall_ms: Percentiles,
+    /// The stall, less the path's base round trip.
     pub excess_ms: Percentiles,
     /// The excess that the network's own delays force.
     pub forced_excess_ms: Percentiles,
@@ -169,7 +179,7 @@ pub struct HandoverClass {
     pub beyond_network_ms: Percentiles,
 }
 
-/// All 0 when `count` is.
+/// In milliseconds, and all 0 when `count` is. A wait that never ended counts as 1e9.
 #[derive(Debug, Serialize)]
 pub struct Percentiles {
     pub count: u64,
@@ -189,6 +199,7 @@ pub struct CostFigures {
 
 #[derive(Debug, Serialize)]
 pub struct OfferedFigures {
+    /// The least share of any scheduled rate that was really offered.
     pub share: f64,
     pub by_load: BTreeMap<String, f64>,
     pub overloaded: bool,
