@@ -14,6 +14,8 @@ const PHONE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Stack {
     Homing,
+    /// Homing 0.1.
+    Release,
     QuinnCubic,
     QuinnBbr,
     NoqBbr3,
@@ -39,11 +41,16 @@ pub trait End {
 }
 
 impl Stack {
+    pub fn is_peer(self) -> bool {
+        !matches!(self, Self::Homing | Self::Release)
+    }
+
     /// A phone that is about to dial, and its server.
     pub fn ends(self, seed: u64) -> [Box<dyn End>; 2] {
         let seed = std::array::from_fn(|at| seed.to_le_bytes()[at % 8]);
         match self {
-            Self::Homing => homing::ends(seed),
+            Self::Homing => homing::present::ends(seed),
+            Self::Release => homing::release::ends(seed),
             Self::QuinnCubic => peers::quinn::ends(
                 Arc::new(quinn_proto::congestion::CubicConfig::default()),
                 seed,
