@@ -67,9 +67,7 @@ def load(kind: str, rate: int) -> str:
     if kind == "moves":
         storm = 'do = "storm"\ngroup = "load"\nkind = "hard"\nover = "2s"\n'
         return group + "".join(event(at) + storm for at in range(START, END, 2))
-    # A scenario cannot stop pings, so these phones lose their coverage.
-    silence = 'do = "network"\nnetwork = "load"\nset = { loss = "100%" }\n'
-    return f'{group}ping = {{ size = "200B", every = "200ms" }}\n{event(END)}{silence}'
+    return f'{group}ping = {{ size = "200B", every = "200ms" }}\npings_end = "{END}s"\n'
 
 
 def scenario(kind: str, rate: int, backends: int) -> str:

@@ -147,6 +147,8 @@ pub struct Group {
     pub start: Duration,
     pub ramp: Duration,
     pub ping: Option<Flow>,
+    /// When the phones stop writing pings. They keep their sessions.
+    pub pings_end: Option<Duration>,
     pub update: Option<Flow>,
     pub photo: Option<Flow>,
     pub moves: MoveRates,

@@ -169,7 +169,9 @@ pub(super) fn connect(due: Time, phone: &mut Phone, stage: &mut Stage) {
 }
 
 pub(super) fn ping(due: Time, phone: &mut Phone, stage: &mut Stage) {
-    let Some(flow) = stage.scenario.groups[phone.group()].ping else {
+    let group = &stage.scenario.groups[phone.group()];
+    let has_ended = group.pings_end.is_some_and(|end| due >= Time::ZERO + end);
+    let Some(flow) = group.ping.filter(|_| !has_ended) else {
         return;
     };
     stage

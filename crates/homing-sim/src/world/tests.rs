@@ -303,3 +303,13 @@ fn a_late_shard_connects_phones_only_once_it_has_caught_up() {
     assert_eq!(results.handshake_lateness.count(), 20);
     assert_eq!(results.lateness.count(), 500);
 }
+
+#[test]
+fn pings_stop_when_the_group_says_so() {
+    let ping = r#"ping = { size = "200B", every = "100ms" }"#;
+    let phones = format!(r#"networks = ["near"]; {ping}; pings_end = "5s""#);
+    let report = report(&phones, &[]);
+    let work = &report.work_by_second["all"];
+    assert_eq!(work[4].pings, 200);
+    assert!(work.iter().skip(6).all(|second| second.pings == 0));
+}

@@ -180,7 +180,7 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
         &[
             "count", "networks", "start", "ramp", "ping", "update", "photo",
         ],
-        &["moves", "linger", "gap", "standby"],
+        &["moves", "linger", "gap", "standby", "pings_end"],
     ])?;
     let networks = table.required("networks", |value| match list(value)? {
         [] => Err(mistake(value, "name at least one network")),
@@ -196,6 +196,7 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
         start: table.or("start", Duration::ZERO, duration)?,
         ramp: table.or("ramp", Duration::from_secs(5), duration)?,
         ping: table.optional("ping", flow)?,
+        pings_end: table.optional("pings_end", duration)?,
         update: table.optional("update", flow)?,
         photo: table.optional("photo", flow)?,
         moves: table.or("moves", MoveRates::default(), move_rates)?,
