@@ -8,6 +8,7 @@ It needs root, for the control group that holds the node.
 
 import argparse
 import json
+import math
 import subprocess
 import sys
 import tempfile
@@ -20,9 +21,11 @@ from pathlib import Path
 from typing import Any
 
 # The seconds of a run: phones connect, the load comes, and the load has ended.
-START, END, DURATION = 5, 17, 27
+START, END, DURATION = 5, 17, 37
 # The load's first seconds are left out of the work done.
 WARM_UP = 2
+# A node counts as normal only if it stays so for this long before the run ends.
+PROOF = 5
 PERIOD_US = 10_000
 
 # For each kind of load, the report's name for its work, and a light load a second for one core.
@@ -42,7 +45,7 @@ class Point:
     offered: int
     done: float
     bystanders_p99_ms: float
-    recovery_s: int
+    recovery_s: float
     peak_mb: float
     final_mb: float
     broken: int
@@ -161,13 +164,14 @@ def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> 
         for at, second in enumerate(work["bystanders"])
         if second["slow_handovers"] > 1
     ]
+    normal = max([END, *(at + 1 for at in slow)])
     return Point(
         offered=rate,
         done=done / (END - START - WARM_UP),
         bystanders_p99_ms=report["handover"]["by_group"]["bystanders"]["excess_ms"][
             "p99"
         ],
-        recovery_s=max([0, *(at + 1 - END for at in slow)]),
+        recovery_s=normal - END if normal <= DURATION - PROOF else math.inf,
         peak_mb=max(memory),
         final_mb=memory[-1],
         broken=report["sessions"]["broken"],
@@ -184,7 +188,7 @@ def curve(args: argparse.Namespace, role: str, kind: str) -> str:
         points.append(measure(args, role, kind, 2 * points[-1].offered))
     rows = (
         f"{role:9}{kind:11}{it.offered:8}{it.offered / peak:7.1f}{it.done:8.0f}{it.done / peak:8.0%}"
-        f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10}{it.peak_mb:8.0f}{it.final_mb:8.0f}"
+        f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10.0f}{it.peak_mb:8.0f}{it.final_mb:8.0f}"
         f"{it.broken:8}{it.lateness_ms:9.0f}"
         for it in points
     )
