@@ -2,7 +2,8 @@
 """Draws the overload curves of a worker and of a balancer's thread, with real processes.
 
 One node is held to a part of a core while the load of one kind doubles from run to run, until it is
-four times the most that the node did. Other phones, the bystanders, move and ping all the while.
+four times the most that the node did. Bystanders move while the load lasts, and
+watchers move all the time, which shows when the node is back to normal.
 It needs root, for the control group that holds the node.
 """
 
@@ -36,6 +37,7 @@ KINDS = {
     "pings": ("pings", 20_000),
 }
 NETWORK = 'rtt = ["40ms", "90ms"]\njitter = "15ms"\nloss = "0.5%"\nspeed = "5Mbit"'
+OTHERS = 'count = 500\nnetworks = ["cell"]\nramp = "2s"\nping = { size = "200B", every = "10s" }'
 
 
 @dataclass
@@ -81,13 +83,19 @@ fleet = {{ balancers = 1, backends = {backends} }}
 {NETWORK}
 [networks.load]
 {NETWORK}
-[phones.bystanders]
-count = 500
-networks = ["cell"]
-ramp = "2s"
-ping = {{ size = "200B", every = "10s" }}
+[phones.watchers]
+{OTHERS}
 moves = {{ hard = 50 }}
-{load(kind, rate)}"""
+[phones.bystanders]
+{OTHERS}
+{load(kind, rate)}
+[[events]]
+at = "{START}s"
+do = "storm"
+group = "bystanders"
+kind = "hard"
+over = "{END - START}s"
+"""
 
 
 @contextmanager
@@ -160,9 +168,7 @@ def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> 
     done = sum(second[KINDS[kind][0]] for second in work["load"][START + WARM_UP : END])
     # One slow handover in a second may be the radio's doing.
     slow = [
-        at
-        for at, second in enumerate(work["bystanders"])
-        if second["slow_handovers"] > 1
+        at for at, second in enumerate(work["watchers"]) if second["slow_handovers"] > 1
     ]
     normal = max([END, *(at + 1 for at in slow)])
     return Point(
