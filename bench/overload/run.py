@@ -4,22 +4,21 @@
 One node is held to a part of a core while the load of one kind doubles from run to run, until it is
 four times the most that the node did. Bystanders move while the load lasts, and
 watchers move all the time, which shows when the node is back to normal.
-It needs root, for the control group that holds the node.
+It needs root. The node has the last of the cores that this program may use, and all else the others.
 """
 
 import argparse
 import json
 import math
+import os
 import subprocess
 import sys
 import tempfile
-import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from hold import held
 
 # The seconds of a run: phones connect, the load comes, and the load has ended.
 START, END, DURATION = 5, 17, 37
@@ -27,7 +26,6 @@ START, END, DURATION = 5, 17, 37
 WARM_UP = 2
 # A node counts as normal only if it stays so for this long before the run ends.
 PROOF = 5
-PERIOD_US = 10_000
 
 # For each kind of load, the report's name for its work, and a light load a second for one core.
 KINDS = {
@@ -98,26 +96,6 @@ over = "{END - START}s"
 """
 
 
-@contextmanager
-def held(pid: int, cores: float) -> Iterator[None]:
-    """Holds a process to a part of a core, under either version of control groups."""
-    root, quota = Path("/sys/fs/cgroup"), int(cores * PERIOD_US)
-    limits = {"cpu.max": f"{quota} {PERIOD_US}"}
-    if not (root / "cgroup.controllers").exists():
-        root /= "cpu"
-        limits = {"cpu.cfs_period_us": f"{PERIOD_US}", "cpu.cfs_quota_us": f"{quota}"}
-    group = root / f"homing-overload-{pid}"
-    group.mkdir()
-    try:
-        for name, value in (limits | {"cgroup.procs": f"{pid}"}).items():
-            (group / name).write_text(value)
-        yield
-    finally:
-        while (group / "cgroup.procs").read_text():
-            time.sleep(0.1)
-        group.rmdir()
-
-
 def node_of(simulator: int, role: str) -> int:
     children = Path(f"/proc/{simulator}/task/{simulator}/children").read_text().split()
     argv = {
@@ -155,7 +133,7 @@ def measure(args: argparse.Namespace, role: str, kind: str, rate: int) -> Point:
             if not any(second >= START for second in seconds):
                 sys.exit(f"the simulator could not play {kind} at {rate} a second")
             node = node_of(simulator.pid, role)
-            with held(node, args.cores):
+            with held(node, args.core, args.cores):
                 memory = []
                 for second in seconds:
                     if second < DURATION:
@@ -215,19 +193,15 @@ def main() -> None:
     parser.add_argument(
         "--shards", type=int, default=3, help="threads that play the phones"
     )
-    parser.add_argument("--jobs", type=int, default=2, help="curves drawn at once")
     args = parser.parse_args()
+    *others, args.core = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, others)
     print(
         "node     load        offered  /peak    done   /peak  others p99  normal s peak MB  end MB  broken  sim late"
     )
-    with ThreadPoolExecutor(args.jobs) as pool:
-        curves = [
-            pool.submit(curve, args, role, kind)
-            for role in args.roles
-            for kind in args.kinds
-        ]
-        for drawn in curves:
-            print(drawn.result(), flush=True)
+    for role in args.roles:
+        for kind in args.kinds:
+            print(curve(args, role, kind), flush=True)
 
 
 if __name__ == "__main__":
