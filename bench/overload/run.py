@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Draws the overload curves of a worker and of a balancer's thread, with real processes.
 
-One node is held to a part of a core while the load of one kind doubles from run to run, until it is
-four times the most that the node did. Bystanders move while the load lasts, and
+One node is held to a part of a core. Short runs find the most that it does of one kind of load, and
+then it is offered two and four times that. Bystanders move while the load lasts, and
 watchers move all the time, which shows when the node is back to normal.
 It needs root. The node has the last of the cores that this program may use, and all else the others.
 """
@@ -26,6 +26,10 @@ START, END, DURATION = 5, 17, 37
 WARM_UP = 2
 # A node counts as normal only if it stays so for this long before the run ends.
 PROOF = 5
+# A node that does this share of what is offered keeps up.
+KEEPING_UP = 0.95
+# The search for the peak ends when it has been bounded within this ratio.
+CLOSE_ENOUGH = 1.1
 
 # For each kind of load, the report's name for its work, and a light load a second for one core.
 KINDS = {
@@ -73,9 +77,9 @@ def load(kind: str, rate: int) -> str:
     return f'{group}ping = {{ size = "200B", every = "200ms" }}\npings_end = "{END}s"\n'
 
 
-def scenario(kind: str, rate: int, backends: int) -> str:
-    return f"""duration = "{DURATION}s"
-settle = "3s"
+def scenario(kind: str, rate: int, backends: int, duration: int) -> str:
+    return f"""duration = "{duration}s"
+settle = "{3 if duration > END else 0}s"
 fleet = {{ balancers = 1, backends = {backends} }}
 [networks.cell]
 {NETWORK}
@@ -109,10 +113,12 @@ def resident_mb(pid: int) -> float:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096 / 1e6
 
 
-def measure(args: argparse.Namespace, role: str, kind: str, rate: int) -> Point:
+def measure(
+    args: argparse.Namespace, role: str, kind: str, rate: int, duration: int
+) -> Point:
     with tempfile.TemporaryDirectory() as scratch:
         file, out = Path(scratch) / "load.toml", Path(scratch) / "report.json"
-        file.write_text(scenario(kind, rate, 1 if role == "backend" else 4))
+        file.write_text(scenario(kind, rate, 1 if role == "backend" else 4, duration))
         command = [
             args.homing,
             "sim",
@@ -136,7 +142,7 @@ def measure(args: argparse.Namespace, role: str, kind: str, rate: int) -> Point:
             with held(node, args.core, args.cores):
                 memory = []
                 for second in seconds:
-                    if second < DURATION:
+                    if second < duration:
                         memory.append(resident_mb(node))
         return point(json.loads(out.read_text()), kind, rate, memory)
 
@@ -163,20 +169,48 @@ def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> 
     )
 
 
-def curve(args: argparse.Namespace, role: str, kind: str) -> str:
-    points = [measure(args, role, kind, int(KINDS[kind][1] * args.cores * args.first))]
-    while (
-        points[-1].offered < 4 * (peak := max(it.done for it in points))
-        and len(points) < 7
-    ):
-        points.append(measure(args, role, kind, 2 * points[-1].offered))
-    rows = (
-        f"{role:9}{kind:11}{it.offered:8}{it.offered / peak:7.1f}{it.done:8.0f}{it.done / peak:8.0%}"
-        f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10.0f}{it.peak_mb:8.0f}{it.final_mb:8.0f}"
-        f"{it.broken:8}{it.lateness_ms:9.0f}"
-        for it in points
+def find_peak(args: argparse.Namespace, role: str, kind: str) -> float:
+    """Doubles the load until the node falls behind, and then closes in on where it does."""
+    rate = KINDS[kind][1] * args.cores * args.first
+    peak, kept_up, fell_behind = 0.0, 0.0, math.inf
+    while fell_behind > CLOSE_ENOUGH * kept_up and rate >= 5:
+        it = measure(args, role, kind, round(rate), END)
+        peak = max(peak, it.done)
+        print(row(role, kind, it, peak), flush=True)
+        if it.done >= KEEPING_UP * it.offered:
+            kept_up = rate
+        else:
+            fell_behind = rate
+        middle = math.sqrt(kept_up * fell_behind) if kept_up else rate / 2
+        rate = min(2 * rate, middle)
+    return peak
+
+
+def curve(args: argparse.Namespace, role: str, kind: str) -> None:
+    peak = args.peak or find_peak(args, role, kind)
+    # A node may do more past its capacity than at it. That is then its peak, and the loads follow.
+    for _ in range(1 if args.peak else 2):
+        rates = [round(times * peak) for times in args.times]
+        points = [measure(args, role, kind, rate, DURATION) for rate in rates]
+        assumed, peak = peak, max(peak, *(it.done for it in points))
+        for it in points:
+            print(row(role, kind, it, peak) + aftermath(it), flush=True)
+        if peak <= CLOSE_ENOUGH * assumed:
+            break
+
+
+def row(role: str, kind: str, it: Point, peak: float) -> str:
+    return (
+        f"{role:9}{kind:11}{it.offered:8}{it.offered / peak:7.1f}{it.done:8.0f}{it.done / peak:7.0%}"
+        f"{it.lateness_ms:10.0f}"
     )
-    return "\n".join(rows)
+
+
+def aftermath(it: Point) -> str:
+    return (
+        f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10.0f}{it.peak_mb:9.0f}{it.final_mb:8.0f}"
+        f"{it.broken:8}"
+    )
 
 
 def main() -> None:
@@ -193,15 +227,22 @@ def main() -> None:
     parser.add_argument(
         "--shards", type=int, default=3, help="threads that play the phones"
     )
+    parser.add_argument(
+        "--peak", type=float, help="a known peak a second, to skip the search"
+    )
+    parser.add_argument(
+        "--times", type=float, nargs="+", default=[2, 4], help="loads over the peak"
+    )
     args = parser.parse_args()
     *others, args.core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     print(
-        "node     load        offered  /peak    done   /peak  others p99  normal s peak MB  end MB  broken  sim late"
+        "node     load        offered  /peak    done  /peak  sim late"
+        "  others p99  normal s  peak MB  end MB  broken"
     )
     for role in args.roles:
         for kind in args.kinds:
-            print(curve(args, role, kind), flush=True)
+            curve(args, role, kind)
 
 
 if __name__ == "__main__":
