@@ -4,6 +4,10 @@
 One node is held to a part of a core. Short runs find the most that it does of one kind of load, and
 then it is offered two and four times that. Bystanders move while the load lasts, and
 watchers move all the time, which shows when the node is back to normal.
+
+The floor is the share of the node's time that would be left if it also ran the kernel's receive path
+for the datagrams that it drops. Over loopback the sender runs it, so the floor excuses no miss here.
+
 It needs root. The node has the last of the cores that this program may use, and all else the others.
 """
 
@@ -18,7 +22,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from hold import held
+from floor import seconds_a_drop
+from hold import cpu_seconds, held
 
 # The seconds of a run: phones connect, the load comes, and the load has ended.
 START, END, DURATION = 5, 17, 37
@@ -43,11 +48,23 @@ OTHERS = 'count = 500\nnetworks = ["cell"]\nramp = "2s"\nping = { size = "200B",
 
 
 @dataclass
+class Sample:
+    """The node at one moment."""
+
+    resident_mb: float
+    cpu_s: float
+    drops: int
+
+
+@dataclass
 class Point:
     """One run. Rates are for a second."""
 
     offered: int
     done: float
+    # The cores that the node used, and the share of its work that the kernel's drops would leave.
+    cores: float
+    floor: float
     bystanders_p99_ms: float
     recovery_s: float
     peak_mb: float
@@ -109,8 +126,14 @@ def node_of(simulator: int, role: str) -> int:
     return next(pid for pid, words in argv.items() if words[1] == role)
 
 
-def resident_mb(pid: int) -> float:
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096 / 1e6
+def sample(pid: int) -> Sample:
+    files = {file.resolve().name for file in Path(f"/proc/{pid}/fd").iterdir()}
+    sockets = (line.split() for line in Path("/proc/net/udp").read_text().splitlines())
+    return Sample(
+        resident_mb=int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096 / 1e6,
+        cpu_s=cpu_seconds(pid),
+        drops=sum(int(it[-1]) for it in sockets if f"socket:[{it[9]}]" in files),
+    )
 
 
 def measure(
@@ -140,14 +163,26 @@ def measure(
                 sys.exit(f"the simulator could not play {kind} at {rate} a second")
             node = node_of(simulator.pid, role)
             with held(node, args.core, args.cores):
-                memory = []
-                for second in seconds:
-                    if second < duration:
-                        memory.append(resident_mb(node))
-        return point(json.loads(out.read_text()), kind, rate, memory)
+                samples = {
+                    int(second): sample(node) for second in seconds if second < duration
+                }
+        return point(args, json.loads(out.read_text()), kind, rate, samples)
 
 
-def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> Point:
+def point(
+    args: argparse.Namespace,
+    report: dict[str, Any],
+    kind: str,
+    rate: int,
+    samples: dict[int, Sample],
+) -> Point:
+    loaded = [at for at in samples if START + WARM_UP <= at <= END]
+    first, last, lasted = (
+        samples[loaded[0]],
+        samples[loaded[-1]],
+        loaded[-1] - loaded[0],
+    )
+    memory = [it.resident_mb for it in samples.values()]
     work = report["work_by_second"]
     done = sum(second[KINDS[kind][0]] for second in work["load"][START + WARM_UP : END])
     # One slow handover in a second may be the radio's doing.
@@ -158,6 +193,8 @@ def point(report: dict[str, Any], kind: str, rate: int, memory: list[float]) -> 
     return Point(
         offered=rate,
         done=done / (END - START - WARM_UP),
+        cores=(last.cpu_s - first.cpu_s) / lasted,
+        floor=1 - (last.drops - first.drops) / lasted * args.drop_s / args.cores,
         bystanders_p99_ms=report["handover"]["by_group"]["bystanders"]["excess_ms"][
             "p99"
         ],
@@ -202,7 +239,7 @@ def curve(args: argparse.Namespace, role: str, kind: str) -> None:
 def row(role: str, kind: str, it: Point, peak: float) -> str:
     return (
         f"{role:9}{kind:11}{it.offered:8}{it.offered / peak:7.1f}{it.done:8.0f}{it.done / peak:7.0%}"
-        f"{it.lateness_ms:10.0f}"
+        f"{it.floor:7.0%}{it.cores:7.3f}{it.lateness_ms:10.0f}"
     )
 
 
@@ -236,8 +273,12 @@ def main() -> None:
     args = parser.parse_args()
     *others, args.core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
+    args.drop_s = seconds_a_drop()
     print(
-        "node     load        offered  /peak    done  /peak  sim late"
+        f"The kernel takes {args.drop_s * 1e9:.0f} ns to receive and drop a datagram."
+    )
+    print(
+        "node     load        offered  /peak    done  /peak  floor  cores  sim late"
         "  others p99  normal s  peak MB  end MB  broken"
     )
     for role in args.roles:
