@@ -35,6 +35,8 @@ PROOF = 5
 KEEPING_UP = 0.95
 # The search for the peak ends when it has been bounded within this ratio.
 CLOSE_ENOUGH = 1.1
+# A simulator that is later than this, at p99, did not offer the load that the row names.
+MOST_LATENESS_MS = 50
 
 # For each kind of load, the report's name for its work, and a light load a second for one core.
 KINDS = {
@@ -244,9 +246,10 @@ def row(role: str, kind: str, it: Point, peak: float) -> str:
 
 
 def aftermath(it: Point) -> str:
+    is_void = it.lateness_ms > MOST_LATENESS_MS
     return (
         f"{it.bystanders_p99_ms:12.0f}{it.recovery_s:10.0f}{it.peak_mb:9.0f}{it.final_mb:8.0f}"
-        f"{it.broken:8}"
+        f"{it.broken:8}{'  void: the simulator was late' if is_void else ''}"
     )
 
 
@@ -262,7 +265,7 @@ def main() -> None:
         "--first", type=float, default=1, help="scales the lightest load"
     )
     parser.add_argument(
-        "--shards", type=int, default=3, help="threads that play the phones"
+        "--shards", type=int, default=4, help="threads that play the phones"
     )
     parser.add_argument(
         "--peak", type=float, help="a known peak a second, to skip the search"
