@@ -54,6 +54,8 @@ pub(super) struct Handover {
     losses: u32,
     blackout: bool,
     pub holes: Holes,
+    /// Its backend said that the fleet was full.
+    pub was_told_full: bool,
     /// As it began, P9 allowed the phone to have no ID for the new path.
     pub may_lack_ids: bool,
 }
@@ -108,6 +110,7 @@ impl Handover {
             losses: 0,
             blackout: false,
             holes: Holes::default(),
+            was_told_full: false,
             may_lack_ids: false,
         }
     }
@@ -282,6 +285,18 @@ impl Handover {
             class.beyond_network.record_infinite();
         }
         results.slowest_handovers.offer(rank, self.began, describe);
+        let late = || {
+            let mut late = Late {
+                ended: at,
+                balancers: self.balancers.to_vec(),
+                owner: session.owner,
+                was_told_full: self.was_told_full,
+                ..Late::default()
+            };
+            late.case.at = self.began;
+            late
+        };
+        results.over_bound.extend((rank > ALLOWANCE).then(late));
         if self.losses == 0 && !(held && self.may_lack_ids) {
             let fault = self.lateness(at);
             if faults.lossy_links && has_holes && finished {
@@ -291,14 +306,7 @@ impl Handover {
             let Some(fault) = fault else {
                 return results.check(Promise::P8, self.began, true, String::new);
             };
-            let mut late = Late {
-                ended: at,
-                balancers: self.balancers.to_vec(),
-                owner: session.owner,
-                ..Late::default()
-            };
-            late.case.at = self.began;
-            results.handover_was_late(late, || format!("{fault}: {}", describe()));
+            results.handover_was_late(late(), || format!("{fault}: {}", describe()));
         }
     }
 
@@ -388,6 +396,9 @@ impl fmt::Display for Handover {
         let (up, down) = self.holes.count();
         if up + down > 0 {
             write!(f, ", and inside the fleet {up} up and {down} down")?;
+        }
+        if self.was_told_full {
+            f.write_str(", in a full fleet")?;
         }
         let arrival = |leg: Option<Leg>| leg.map(|leg| leg.arrived);
         let steps = [

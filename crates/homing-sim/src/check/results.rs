@@ -81,6 +81,8 @@ pub struct Results {
     pub slowest_interrupted: Slowest,
     /// The handovers that broke P8.
     pub late: Vec<Late>,
+    /// Every handover in the percentiles whose excess passed 200 ms, whether or not it broke P8.
+    pub over_bound: Vec<Late>,
     /// From a ping's writing until the phone knows that a backend has it.
     pub ping: Distribution,
     pub ping_met_fault: Distribution,
@@ -137,6 +139,7 @@ pub struct Late {
     /// The balancers that its packets were given to.
     pub balancers: Vec<u32>,
     pub owner: Option<u32>,
+    pub was_told_full: bool,
 }
 
 /// The few longest waits of some kind, longest first.
@@ -271,6 +274,7 @@ impl Results {
         self.slowest_handovers.merge(other.slowest_handovers);
         self.slowest_interrupted.merge(other.slowest_interrupted);
         self.late.extend(other.late);
+        self.over_bound.extend(other.over_bound);
         self.ping.merge(&other.ping);
         self.ping_met_fault.merge(&other.ping_met_fault);
         self.fresh_update.merge(&other.fresh_update);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use homing_courier::protocol::CONTROL_STREAM;
 use homing_quic::frame::{Frame, Frames};
-use homing_quic::{Connection, ConnectionId, Direction};
+use homing_quic::{Connection, ConnectionId, Direction, Load};
 
 use super::ids::is_long_header;
 use super::session::Asks;
@@ -255,6 +255,7 @@ impl Judge {
                     (Frame::PathChallenge(_) | Frame::NewConnectionId { .. }, _) => {
                         note.read_on_arrival = true
                     }
+                    (Frame::Load(Load::Full), Some(handover)) => handover.was_told_full = true,
                     (Frame::Ack(ack), Some(handover)) => handover.holes.acknowledged(&ack),
                     (
                         Frame::Stream {

@@ -54,10 +54,17 @@ impl<'a> Blame<'a> {
             Cause::UnavoidableLink => self.found.unavoidable_link += 1,
             Cause::Product => {
                 self.found.product += 1;
+                self.found.product_while_full += u64::from(late.was_told_full);
                 let quoted = &mut self.found.first_of_product;
                 quoted.extend((quoted.len() < QUOTED).then(|| Incident::from(&late.case)));
             }
         }
+    }
+
+    /// Counts one handover whose excess passed the bound.
+    pub fn add_over_bound(&mut self, phones: Ipv4Addr, slow: &Late) {
+        self.found.over_bound += 1;
+        self.found.over_bound_untroubled += u64::from(self.cause(phones, slow) == Cause::Product);
     }
 
     /// Also finds how often a handover at any time and place of the run would have met trouble.

@@ -17,7 +17,7 @@ use crate::check::Results;
 use crate::report::{Cost, FleetResults, LateHandovers, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 3\n";
+const FORMAT: &[u8] = b"homing results 4\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
@@ -135,6 +135,7 @@ fn late_handovers(scenario: &Scenario, shares: &[Share]) -> Option<LateHandovers
     for share in shares {
         let (host, _) = share.place.as_ref()?;
         (share.results.late.iter()).for_each(|late| blame.add(*host, late));
+        (share.results.over_bound.iter()).for_each(|slow| blame.add_over_bound(*host, slow));
     }
     Some(blame.finish(scenario.duration))
 }

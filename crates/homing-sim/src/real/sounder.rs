@@ -1,5 +1,5 @@
 //! Sounds the links between balancers' and backends' machines, and watches for this machine's own
-//! stalls, while a run lasts.
+//! stalls and losses, while a run lasts.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -16,7 +16,7 @@ use super::weather::{SLOW, Stamp, Trouble, Watch};
 
 const SOUND_EVERY: Duration = Duration::from_millis(20);
 const READ_EVERY: Duration = Duration::from_millis(4);
-const STEAL_EVERY: Duration = Duration::from_millis(100);
+const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Sounder {
     host: Ipv4Addr,
@@ -39,7 +39,7 @@ impl Sounder {
 
     pub fn run(self, clock: &Clock) -> Vec<Trouble> {
         let (mut incoming, mut outgoing) = (RecvBatch::new(BATCH), SendBatch::new());
-        let (mut watch, mut steal) = (Watch::new(self.host), Steal::default());
+        let (mut watch, mut machine) = (Watch::new(self.host), Machine::default());
         clock.sleep_until(Duration::ZERO);
         let (mut number, mut due) = (0, clock.now());
         while !clock.is_stopped() {
@@ -58,42 +58,80 @@ impl Sounder {
                     watch.time(clock.now(), sounding.from, sounding.bytes);
                 }
             }
-            steal.sample(now, self.host);
+            if now >= machine.sampled + SAMPLE_EVERY {
+                machine.sample(now, self.host, Counters::read());
+            }
             thread::sleep(READ_EVERY);
         }
-        [watch.finish(), steal.troubles].concat()
+        [watch.finish(), machine.troubles].concat()
     }
 }
 
-/// The time that a virtual machine's host has withheld from each of its cores.
+/// What the kernel has counted against this machine so far.
 #[derive(Default)]
-struct Steal {
+struct Counters {
+    /// The time that a virtual machine's host has withheld from each of its cores.
+    stolen: Vec<Duration>,
+    /// The packets that found a network card's queue full. Soundings are too few to see a short
+    /// burst of these.
+    dropped: u64,
+}
+
+impl Counters {
+    fn read() -> Self {
+        let cores = procfs::KernelStats::current().map_or(Vec::new(), |it| it.cpu_time);
+        let stolen = cores.iter().map(procfs::CpuTime::steal_duration);
+        let cards = procfs::net::dev_status().unwrap_or_default();
+        Self {
+            stolen: stolen.map(Option::unwrap_or_default).collect(),
+            dropped: cards.values().map(|card| card.sent_drop).sum(),
+        }
+    }
+}
+
+/// The troubles that lie on every link of this machine.
+#[derive(Default)]
+struct Machine {
     sampled: Duration,
-    by_core: Vec<Duration>,
+    counters: Option<Counters>,
     troubles: Vec<Trouble>,
 }
 
-impl Steal {
-    fn sample(&mut self, now: Duration, host: Ipv4Addr) {
-        if now < self.sampled + STEAL_EVERY {
-            return;
+impl Machine {
+    fn sample(&mut self, now: Duration, host: Ipv4Addr, counters: Counters) {
+        if let Some(before) = &self.counters {
+            let growth = |(now, before): (&Duration, &Duration)| now.saturating_sub(*before);
+            let stalls = counters.stolen.iter().zip(&before.stolen).map(growth);
+            let stall = stalls.max().filter(|most| *most > SLOW);
+            if stall.is_some() || counters.dropped > before.dropped {
+                self.troubles.push(Trouble {
+                    from: host,
+                    to: host,
+                    // A core is charged with its stall only when it runs again.
+                    began: self.sampled.saturating_sub(stall.unwrap_or_default()),
+                    ended: now,
+                });
+            }
         }
-        let cores = procfs::KernelStats::current().map_or(Vec::new(), |it| it.cpu_time);
-        let stolen = cores
-            .iter()
-            .map(|it| it.steal_duration().unwrap_or_default());
-        let before = std::mem::replace(&mut self.by_core, stolen.collect());
-        let growth = |(now, before): (&Duration, Duration)| now.saturating_sub(before);
-        let most = self.by_core.iter().zip(before).map(growth).max();
-        // A core is charged with its stall only when it runs again.
-        if let Some(most) = most.filter(|most| *most > SLOW) {
-            self.troubles.push(Trouble {
-                from: host,
-                to: host,
-                began: self.sampled.saturating_sub(most),
-                ended: now,
-            });
+        (self.sampled, self.counters) = (now, Some(counters));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_new_drops_and_long_stalls_are_a_machines_trouble() {
+        let mut machine = Machine::default();
+        let samples = [(900, 7), (930, 7), (930, 8), (930, 8), (990, 8)];
+        for (nth, (stolen, dropped)) in (1..).zip(samples) {
+            let stolen = vec![Duration::ZERO, Duration::from_millis(stolen)];
+            let counters = Counters { stolen, dropped };
+            machine.sample(SAMPLE_EVERY * nth, Ipv4Addr::LOCALHOST, counters);
         }
-        self.sampled = now;
+        let millis = |it: &Trouble| (it.began.as_millis(), it.ended.as_millis());
+        let found: Vec<_> = machine.troubles.iter().map(millis).collect();
+        assert_eq!(found, [(200, 300), (340, 500)]);
     }
 }

@@ -44,7 +44,7 @@ impl Stamp {
 }
 
 /// A time in which a link was slow or lost packets. With one machine at both ends, it is a time in
-/// which that machine's host withheld a core.
+/// which that machine's host withheld a core, or its network card's queue overflowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trouble {
     pub from: Ipv4Addr,

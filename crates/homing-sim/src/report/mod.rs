@@ -41,6 +41,13 @@ pub struct LateHandovers {
     pub avoidable_link: u64,
     /// One that was on every way, or on most.
     pub unavoidable_link: u64,
+    /// The product's late handovers whose backend said that the fleet was full.
+    pub product_while_full: u64,
+    /// The handovers with an excess over 200 ms. Unlike late ones, they may have lost packets on the radio.
+    pub over_bound: u64,
+    /// Those of them that met no trouble. If they are under a thousandth of all handovers, then
+    /// trouble is what puts the p99.9 over the bound.
+    pub over_bound_untroubled: u64,
     /// The share of all times and ways at which a handover of 400 ms would have met trouble. About
     /// this share of the product's own late handovers is put down to links by chance.
     pub chance_of_trouble: f64,

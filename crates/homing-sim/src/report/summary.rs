@@ -153,6 +153,15 @@ impl Report {
             );
             ("Late handovers", fact)
         }));
+        facts.extend(self.late_handovers.iter().map(|late| {
+            let (all, untroubled) = (late.over_bound, late.over_bound_untroubled);
+            let fact = format!(
+                "{}, of which {} met no trouble",
+                grouped(all),
+                grouped(untroubled)
+            );
+            ("Excess over 200 ms", fact)
+        }));
         if attack.sent > 0 {
             let ratio = attack.bytes_out as f64 / attack.bytes_in.max(1) as f64;
             facts.push((
