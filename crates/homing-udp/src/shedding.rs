@@ -62,6 +62,10 @@ impl Shedding {
         }
     }
 
+    pub fn of_balancer() -> Self {
+        Self::new(Duration::from_millis(20))
+    }
+
     /// The sieve that the socket should have, if any.
     pub fn sieve(&self) -> Option<Sieve> {
         (self.sieve.least_share() < 1.0).then_some(self.sieve)

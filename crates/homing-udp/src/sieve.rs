@@ -4,6 +4,7 @@
 //! datagram at no cost to the reader, and needs no privilege.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
@@ -16,6 +17,8 @@ use crate::Socket;
 /// A datagram at least this long is a part of a handshake or of an upload.
 const LARGE: usize = 1000;
 const UDP_HEADER_LEN: u32 = 8;
+/// It spreads neighbouring addresses and ports around the circle.
+const SCATTER: u32 = 0x9e37_79b9;
 const LONG_HEADER: u8 = 0x80;
 /// Where a long header gives the length of its destination ID, and that of the IDs that we issue.
 const ID_LEN_AT: u32 = 5;
@@ -47,6 +50,12 @@ impl Class {
             _ => Self::Bulk,
         }
     }
+}
+
+/// Whether a handshake's datagram is of a client that has not yet been answered.
+#[inline]
+pub(crate) fn is_newcomers(datagram: &[u8]) -> bool {
+    datagram.get(ID_LEN_AT as usize) != Some(&(ISSUED_ID_LEN as u8))
 }
 
 /// Which senders' datagrams a socket takes.
@@ -94,15 +103,38 @@ impl Sieve {
         small.min(handshake * self.newcomers).min(bulk)
     }
 
+    /// What the kernel decides about a bare datagram, for a simulation that has none.
+    pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8]) -> bool {
+        let ip = match sender.ip() {
+            IpAddr::V4(v4) => v4.to_bits(),
+            IpAddr::V6(v6) => (v6.to_bits() >> 64) as u32,
+        };
+        let (start, [small, handshake, newcomer, bulk]) = self.arcs();
+        let place = (ip ^ u32::from(sender.port())).wrapping_mul(SCATTER);
+        let arc = match Class::of(datagram) {
+            Class::Small => small,
+            Class::Handshake if is_newcomers(datagram) => newcomer,
+            Class::Handshake => handshake,
+            Class::Bulk => bulk,
+        };
+        place.wrapping_sub(start) >> 16 < arc
+    }
+
+    /// Where the arcs begin on a circle of 2^32 places, and their lengths on one of 2^16.
+    fn arcs(&self) -> (u32, [u32; 4]) {
+        let [small, handshake, bulk] = self.shares;
+        let shares = [small, handshake, handshake * self.newcomers, bulk];
+        let places = |share: f32| (share * 65_536.0) as u32;
+        (places(self.start) << 16, shares.map(places))
+    }
+
     /// A classic BPF program, which sees a datagram from its UDP header on.
     fn program(&self, framing: Framing) -> Vec<SockFilter> {
         let op = |code: u32, value: u32| SockFilter::new(code as u16, 0, 0, value);
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
             SockFilter::new((BPF_JMP | test) as u16, skip_if_so, skip_if_not, value)
         };
-        let [small, handshake, bulk] = self.shares.map(|share| (share * 65_536.0) as u32);
-        let start = ((self.start * 65_536.0) as u32) << 16;
-        let newcomer = (handshake as f32 * self.newcomers) as u32;
+        let (start, [small, handshake, newcomer, bulk]) = self.arcs();
         let packet = UDP_HEADER_LEN + framing.packet_at() as u32;
         let (mut program, ip_at, port_at) = match framing {
             // An IPv4 source address, or the end of an IPv6 one's prefix.
@@ -122,7 +154,7 @@ impl Sieve {
             op(BPF_MISC | BPF_TAX, 0),
             op(BPF_LD | BPF_H | BPF_ABS, port_at),
             op(BPF_ALU | BPF_XOR | BPF_X, 0),
-            op(BPF_ALU | BPF_MUL, 0x9e37_79b9),
+            op(BPF_ALU | BPF_MUL, SCATTER),
             op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),

@@ -255,6 +255,9 @@ fn a_sieve_lets_in_whole_senders_by_class() {
                 });
                 let whole = HashSet::<_>::from_iter(heard.iter().copied());
                 assert_eq!(heard.len(), 2 * whole.len());
+                for sender in senders.iter().map(|it| it.local_addr().unwrap()) {
+                    assert_eq!(whole.contains(&sender), sieve.lets_in(sender, datagram));
+                }
                 whole
             })
         };

@@ -175,6 +175,7 @@ impl Fleet {
         let is_mid_batch = matches!(node, Node::Backend(_))
             && arrival.is_some()
             && self.network.has_more_for(node, clock);
+        let sieve = self.network.sieve(node);
         let Some(machine) = self.machine(node) else {
             return;
         };
@@ -185,6 +186,9 @@ impl Fleet {
         if machine.pauses > 0 {
             let has_room = machine.backlog.len() < SOCKET_BUFFER;
             return machine.backlog.extend(arrival.filter(|_| has_room));
+        }
+        if let Process::Balancer(balancer) = process {
+            balancer.control.set_shedding(sieve.is_some());
         }
         let (mut outputs, mut decision) = (Vec::new(), None);
         match (arrival, &mut *process) {

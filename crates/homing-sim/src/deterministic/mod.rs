@@ -9,6 +9,7 @@ mod process;
 mod random;
 mod seeds;
 mod simulation;
+mod thread;
 mod tls;
 
 use std::ops::Range;

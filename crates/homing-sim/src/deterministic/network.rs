@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use homing_udp::Sieve;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use super::machine::Arrival;
+use super::thread::Thread;
 use crate::check::Node;
 use crate::scenario::FleetLinks;
 
@@ -18,6 +20,8 @@ pub(super) struct Network {
     sent: u64,
     /// When the queue in front of each balancer is next empty.
     busy_until: FxHashMap<Node, Duration>,
+    /// The balancers whose own thread is the bottleneck.
+    threads: FxHashMap<Node, Thread>,
     /// When a datagram last found a queue over half full.
     pub last_congested: Option<Duration>,
 }
@@ -29,6 +33,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             sent: 0,
             busy_until: FxHashMap::default(),
+            threads: FxHashMap::default(),
             last_congested: None,
         }
     }
@@ -63,9 +68,20 @@ impl Network {
                 return;
             }
             through += wait + Duration::from_secs(1) / bottleneck.packets_a_second;
+            if bottleneck.is_thread {
+                let thread = self.threads.entry(to).or_default();
+                if !thread.takes(now, through, &arrival) {
+                    return;
+                }
+            }
             *busy_until = through;
         }
         self.hand_over(through + delay, to, arrival);
+    }
+
+    /// What the balancer's kernel turns away, if anything.
+    pub fn sieve(&self, balancer: Node) -> Option<Sieve> {
+        self.threads.get(&balancer)?.sieve()
     }
 
     /// For what crosses no link.
@@ -140,6 +156,7 @@ mod tests {
             bottleneck: Some(Bottleneck {
                 packets_a_second: 100,
                 queue: 25 * MS,
+                is_thread: false,
             }),
             ..FleetLinks::default()
         };

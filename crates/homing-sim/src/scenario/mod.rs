@@ -93,6 +93,8 @@ pub struct Bottleneck {
     pub packets_a_second: u32,
     /// The longest wait. A packet that faces more is dropped.
     pub queue: Duration,
+    /// It is the balancer's own thread, which can shed load, and not a link before it.
+    pub is_thread: bool,
 }
 
 /// Something that phones attach to.

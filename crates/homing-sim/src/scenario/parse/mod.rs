@@ -11,8 +11,8 @@ use std::time::Duration;
 use toml::de::DeTable;
 
 use self::value::{
-    Mistake, Parsed, Table, Value, duration, expected, integer, list, mistake, number, percent,
-    position, positive_duration, range, size, speed, wide_integer,
+    Mistake, Parsed, Table, Value, choice, duration, expected, integer, list, mistake, number,
+    percent, position, positive_duration, range, size, speed, wide_integer,
 };
 use super::{
     Bottleneck, Conditions, Fleet, FleetLinks, Flow, Group, MoveRates, Network, Range, Scenario,
@@ -141,10 +141,13 @@ fn fleet_links<'a>(value: &'a Value<'a>) -> Parsed<FleetLinks> {
 
 fn bottleneck<'a>(value: &'a Value<'a>) -> Parsed<Bottleneck> {
     let table = Table::new("a bottleneck", value)?;
-    table.allow(&[&["packets", "queue"]])?;
+    table.allow(&[&["packets", "queue", "of"]])?;
     Ok(Bottleneck {
         packets_a_second: table.required("packets", integer(1, u32::MAX))?,
         queue: table.required("queue", duration)?,
+        is_thread: table.or("of", false, |of| {
+            choice(of, &[("link", false), ("thread", true)])
+        })?,
     })
 }
 

@@ -1,0 +1,61 @@
+//! A balancer's packet thread that is short of CPU, with the product's own rules for shedding.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use homing_route::tunnel::HEADER_LEN;
+use homing_udp::{Shedding, Sieve};
+
+use super::machine::Arrival;
+
+pub(super) struct Thread {
+    shedding: Shedding,
+    queue: VecDeque<Queued>,
+}
+
+/// A phone's datagram in the socket.
+struct Queued {
+    came: Duration,
+    leaves: Duration,
+    bytes: Vec<u8>,
+}
+
+impl Default for Thread {
+    fn default() -> Self {
+        Self {
+            shedding: Shedding::of_balancer(),
+            queue: VecDeque::new(),
+        }
+    }
+}
+
+impl Thread {
+    pub fn sieve(&self) -> Option<Sieve> {
+        self.shedding.sieve()
+    }
+
+    /// Whether the sieve lets in a datagram that would be forwarded at `leaves`.
+    pub fn takes(&mut self, now: Duration, leaves: Duration, arrival: &Arrival) -> bool {
+        while let Some(next) = self.queue.pop_front_if(|it| it.leaves <= now) {
+            self.shedding.took(&next.bytes);
+            (self.shedding).review(next.leaves, || next.leaves - next.came);
+        }
+        if self.queue.is_empty() {
+            self.shedding.review(now, Duration::default);
+        }
+        let Arrival::FromPhone(sender, buffer) = arrival else {
+            return true;
+        };
+        let bytes = &buffer[HEADER_LEN..];
+        let is_let_in = self.sieve().is_none_or(|it| it.lets_in(*sender, bytes));
+        if is_let_in {
+            let (came, bytes) = (now, bytes.to_vec());
+            self.queue.push_back(Queued {
+                came,
+                leaves,
+                bytes,
+            });
+        }
+        is_let_in
+    }
+}
