@@ -124,6 +124,8 @@ impl Control {
         if !Arc::ptr_eq(&self.shared.view.lock(), view) {
             *self.shared.view.lock() = view.clone();
             self.shared.announce_change();
+            // The packets that a thread holds may be waiting for this view.
+            self.shared.wake_all();
             if let Some(xdp) = &self.shared.xdp {
                 xdp.lock().update(view).map_err(io::Error::other)?;
             }

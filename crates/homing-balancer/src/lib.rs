@@ -58,6 +58,9 @@ pub struct Config {
     pub range: BackendRange,
     pub rotate_every: Duration,
     pub state_dir: PathBuf,
+    /// If this file exists, no fleet has run under the secret, so rotations need not wait for the
+    /// phones of an earlier one. The balancer removes it once it has caught up.
+    pub new_fleet_file: Option<PathBuf>,
     /// Other balancers on this machine listen on the same address, so this one leaves the traffic
     /// to them whenever it is not ready. Otherwise that is the router's job, and it forwards
     /// whatever arrives.
@@ -106,9 +109,13 @@ impl Balancer {
         let owns_cores = threads > 1 && threads == cores.numbers().len() && !config.shared_address;
         let pinning = (config.pin.is_none() && owns_cores).then(|| Pinning::new(threads));
         let sockets = Sockets::bind(&config)?;
-        let (state_file, stored) = StateFile::open(&config.state_dir)?;
+        let new_fleet_file = config
+            .new_fleet_file
+            .filter(|it| state_file::is_removable(it));
+        let (state_file, stored) = StateFile::open(&config.state_dir, new_fleet_file.clone())?;
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
+            new_fleet: new_fleet_file.is_some() && stored.is_none(),
             publics: public_addresses(sockets.public_addr())?,
             ..BalancerConfig::new(sockets.tunnel_addr(), config.range, config.seeds)
         };

@@ -116,7 +116,7 @@ impl PacketThread {
             if !waker.is_empty() {
                 rustix::io::read(&lane.waker, &mut [0; 8])?;
             }
-            self.take_up_changes();
+            self.take_up_changes(&lane.tally);
 
             let now = shared.now();
             if tunnel.contains(PollFlags::ERR) {
@@ -166,7 +166,7 @@ impl PacketThread {
         }
     }
 
-    fn take_up_changes(&mut self) {
+    fn take_up_changes(&mut self, tally: &Tally) {
         let generation = self.shared.generation();
         if generation != self.generation {
             self.generation = generation;
@@ -178,7 +178,30 @@ impl PacketThread {
             if pinned != self.pinned || (pinned && is_new) {
                 self.set_pinned(pinned);
             }
+            self.release_held(tally);
         }
+    }
+
+    /// Resets or forwards the packets that were waiting for a verdict.
+    fn release_held(&mut self, tally: &Tally) {
+        for (action, buffer) in self.forwarder.release(self.shared.now()) {
+            match action {
+                Action::ToFleet { to } => self.tunnel.batch().push(Envelope::to(to), &[&buffer]),
+                Action::ToPhone {
+                    client,
+                    public,
+                    ecn,
+                    len,
+                } => {
+                    tally.resets.add(1);
+                    let reset = &buffer[HEADER_LEN..][..len];
+                    self.public.push_to_phone(client, public, ecn, reset);
+                }
+                Action::Drop(reason) => tally.dropped(reason).add(1),
+                Action::Control | Action::Held => {}
+            }
+        }
+        self.flush(tally);
     }
 
     fn set_pinned(&mut self, pinned: bool) {
@@ -224,7 +247,7 @@ impl PacketThread {
                         );
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
-                    Action::Control => {}
+                    Action::Control | Action::Held => {}
                 }
             }
         }
@@ -268,6 +291,7 @@ impl PacketThread {
                         }
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
+                    Action::Held => {}
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! The state file, written on a thread of its own so that a slow disk delays no heartbeat.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::{fs, iter};
@@ -17,9 +17,17 @@ pub(crate) struct StateFile {
     writer: JoinHandle<()>,
 }
 
+/// Whether the file exists, in a folder that this process may change.
+pub(crate) fn is_removable(file: &Path) -> bool {
+    file.exists() && NamedTempFile::new_in(file.with_file_name(".")).is_ok()
+}
+
 impl StateFile {
-    /// Also returns the contents, if there is a file that can be read.
-    pub fn open(dir: &Path) -> Result<(Self, Option<Vec<u8>>), Error> {
+    /// Also returns the contents, if there is a file that can be read. The first write removes `outdated`.
+    pub fn open(
+        dir: &Path,
+        mut outdated: Option<PathBuf>,
+    ) -> Result<(Self, Option<Vec<u8>>), Error> {
         let writable = fs::create_dir_all(dir).and_then(|()| NamedTempFile::new_in(dir));
         writable.map_err(|cause| Error::State {
             path: dir.into(),
@@ -36,6 +44,8 @@ impl StateFile {
                 .and_then(|first| iter::once(first).chain(queue.try_iter()).last())
             {
                 write_state(&path, &newest);
+                // Another balancer may have removed it already.
+                let _ = outdated.take().map(fs::remove_file);
             }
         })?;
         Ok((Self { versions, writer }, stored))

@@ -20,6 +20,9 @@ use crate::host::random;
 const LEAF_DAYS: i64 = 824;
 const ROOT_DAYS: i64 = 3650;
 
+/// The file that tells the first balancers that no phone holds an ID yet.
+pub const NEW_FLEET: &str = "new-fleet";
+
 #[derive(clap::Args)]
 pub struct InitArgs {
     /// Where to write the files
@@ -117,6 +120,12 @@ impl InitArgs {
             ("server.key", server.1, Readers::Owner),
             ("client.pem", client.0, Readers::Anyone),
             ("client.key", client.1, Readers::Owner),
+            (
+                NEW_FLEET,
+                "No fleet has run under this secret. The first balancer removes this file.\n"
+                    .into(),
+                Readers::Anyone,
+            ),
             ("homing.toml", self.settings(), Readers::Anyone),
         ])
     }

@@ -59,7 +59,7 @@ pub(crate) enum Body {
 pub(crate) struct Beat {
     pub report: Report,
     pub news: EpochNews,
-    /// The sender has served before: in this run, or by its state file.
+    /// The sender has served before: in this run, or by its state file. Only release 0.1 reads this.
     pub veteran: bool,
     /// Some balancers that the sender hears.
     pub balancers: Vec<SocketAddr>,

@@ -102,10 +102,6 @@ impl Node {
         self.state
     }
 
-    pub fn is_veteran(&self) -> bool {
-        self.had_state || self.state != State::Starting
-    }
-
     /// Whether that is a change.
     pub fn set_state(&mut self, state: State) -> bool {
         let changed = std::mem::replace(&mut self.state, state) != state;
@@ -189,7 +185,7 @@ impl Node {
         Beat {
             report,
             news: self.epoch.news(now),
-            veteran: self.is_veteran(),
+            veteran: self.had_state || self.state != State::Starting,
             balancers: Vec::new(),
             urgent: false,
             condemned: None,

@@ -1,7 +1,7 @@
 //! A test of the way that sessions' packets would take to a worker, and back.
 //!
-//! A firewall that rejects a balancer's packets looks like a closed port, and the balancers that
-//! still reach the worker may be unable to say so. A probe needs only the packet path of each node
+//! The balancers that still reach a worker may be unable to say so, when their messages are lost or
+//! the link to the balancer that asks is broken. A probe needs only the packet path of each node
 //! on its way, and no state there.
 
 use std::net::SocketAddr;

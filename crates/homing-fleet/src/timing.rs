@@ -33,13 +33,9 @@ pub const MISSING: Duration = Duration::from_secs(3);
 /// How long a worker whose port is reported closed is asked about before it is declared dead.
 pub const CLOSED_VERDICT: Duration = Duration::from_millis(300);
 
-/// The silence that means death while every balancer answers. It is well over the 8 s pause that
-/// sessions survive, and leaves a phone 3 s to be told within 15 s.
-pub const QUICK_VERDICT: Duration = Duration::from_secs(12);
-
-/// The silence that means death while some balancer does not answer. That balancer may still be
-/// forwarding for the worker, which sessions survive for 20 s. A phone is told within 25 s.
-pub const SLOW_VERDICT: Duration = Duration::from_millis(21_500);
+/// The silence that means death. It is well over the 8 s pause that sessions survive, and leaves a
+/// phone 3 s to be told within 15 s.
+pub const SILENT_VERDICT: Duration = Duration::from_secs(12);
 
 /// A worker that has had no answer for this long may have been declared dead meanwhile.
 pub const MAYBE_CONDEMNED: Duration = Duration::from_secs(11);

@@ -37,6 +37,7 @@ pub fn config(
         range,
         rotate_every: Duration::from_secs(86_400),
         state_dir: state_dir.into(),
+        new_fleet_file: None,
         shared_address: false,
         xdp: None,
     }

@@ -50,6 +50,7 @@ impl Service for Balancer {
             range: config.range()?,
             rotate_every: config.fleet.rotate_every,
             state_dir: config.state_dir(Self::ROLE)?,
+            new_fleet_file: Some(config.origin.path(crate::init::NEW_FLEET)),
             shared_address: config.balancer.shared,
             xdp: config.balancer.xdp.clone(),
         })?)

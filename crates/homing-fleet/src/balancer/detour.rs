@@ -1,9 +1,10 @@
-//! Looking behind other balancers for a worker whose port was reported closed.
+//! Looking behind other balancers for a worker in doubt.
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
 use homing_quic::Time;
 use homing_route::tunnel::{Header, Kind};
+use rand_chacha::rand_core::RngCore;
 
 use super::Balancer;
 use crate::probe::Probe;
@@ -12,28 +13,26 @@ use crate::probe::Probe;
 const TRIED: usize = 3;
 
 impl Balancer {
-    /// Probes each of `closed` through the balancers that have gone longest without answering:
-    /// directly, and by way of a `helper`, since the fault may lie between the two balancers.
-    pub(super) fn probe(
-        &mut self,
-        now: Time,
-        closed: &[SocketAddrV4],
-        helper: Option<SocketAddrV4>,
-    ) {
-        let mut peers: Vec<_> = self
-            .peers
-            .iter()
-            .filter(|(_, it)| !it.has_drained(now))
+    /// Probes `worker` through balancers that may reach it and cannot say so. Each is tried directly
+    /// and by way of one of the `helpers`, since the fault may lie between the two balancers.
+    pub(super) fn probe(&mut self, now: Time, worker: SocketAddrV4, helpers: &[SocketAddrV4]) {
+        let closed = self.members.by_address[&worker].port_closed().is_some();
+        let mut peers: Vec<_> = (self.peers.iter())
+            .filter(|(_, it)| closed || !it.is_heard(now))
             .collect();
-        peers.sort_by_key(|(_, peer)| (peer.has_left(now), peer.contact.reached));
+        let random = self.node.rng.next_u32() as usize;
+        if closed {
+            // The verdict would come before a balancer that has just fallen silent counts as unheard.
+            peers.sort_by_key(|(_, peer)| (peer.has_left(now), peer.contact.reached));
+        } else if let Some(first) = random.checked_rem(peers.len()) {
+            peers.rotate_left(first);
+        }
         let expand = |worker| self.config.range.expand(worker);
-        let ways = peers.iter().take(TRIED).flat_map(|&(peer, _)| {
-            std::iter::once(vec![peer]).chain(helper.map(|helper| vec![expand(helper), peer]))
-        });
-        for way in ways {
-            for &worker in closed {
-                let path: Vec<SocketAddr> =
-                    [&[self.node.address], &way[..], &[expand(worker)]].concat();
+        let helper = (random >> 12).checked_rem(helpers.len());
+        for &(peer, _) in peers.iter().take(TRIED) {
+            let round_about = helper.map(|it| vec![expand(helpers[it]), peer]);
+            for way in std::iter::once(vec![peer]).chain(round_about) {
+                let path = [&[self.node.address], &way[..], &[expand(worker)]].concat();
                 let probe = Probe::new(self.node.stamp(now), path).seal(&self.node.keys);
                 self.node.queue(way[0], probe);
             }
@@ -48,14 +47,18 @@ impl Balancer {
             && probe.stamp.run == self.node.stamp(now).run
             && let [_, way @ .., worker] = &probe.path[..]
             && let Some(worker) = self.config.range.compress(*worker)
-            && let Some(doubt) =
-                (self.members.by_address.get_mut(&worker)).and_then(|it| it.doubt.as_mut())
+            && let Some(member) = self.members.by_address.get_mut(&worker)
+            && let Some(doubt) = &mut member.doubt
         {
             let sent = Time::from_micros(probe.stamp.micros);
             // Phones' packets are relayed through one balancer, and never through a worker.
             match way {
                 [relay] => self.changed |= doubt.heard_by(now, *relay, sent),
                 _ => doubt.ran_at(sent),
+            }
+            // No balancer may be hearing which keys this worker needs.
+            if let Some(report) = member.report {
+                self.hold_key(report, sent);
             }
         }
     }

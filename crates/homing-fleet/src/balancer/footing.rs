@@ -18,17 +18,11 @@ pub(super) const PAUSE: Duration = Duration::from_millis(800);
 /// others hear.
 #[derive(Default)]
 pub(super) struct Footing {
-    /// Since when it has heard some node, and every balancer that is not known to have stopped.
-    pub whole_since: Option<Time>,
-    /// Since when it has heard either those or more than half of the fleet.
+    /// Since when it has been fit to judge. For that it hears more than half of the fleet, or else
+    /// some node and every balancer that is not known to have stopped.
     pub fit_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// When it last heard no worker that could take a session, if it has heard another balancer
-    /// and kept its footing ever since.
-    pub last_without_workers: Time,
-    /// Since when it has heard another balancer.
-    seconded_since: Option<Time>,
     /// It has heard every balancer at once, so it has known every worker.
     was_ever_whole: bool,
     /// The latest time at which something that it sent is known to have reached another node.
@@ -49,28 +43,15 @@ impl Footing {
 impl Balancer {
     pub(super) fn find_footing(&mut self, now: Time) {
         let (heard, all) = self.votes(now);
-        let informed =
-            self.state() != State::Starting && heard > VOTE && !self.peers.any_out_of_earshot(now);
+        let informed = self.state() != State::Starting && heard > VOTE;
         let whole = informed && self.peers.are_all_accounted_for(now);
         let most = informed && 2 * heard > all;
         let footing = &mut self.footing;
         if now - self.last_tick > PAUSE {
-            (footing.whole_since, footing.fit_since, footing.woke) = (None, None, now);
+            (footing.fit_since, footing.woke) = (None, now);
         }
-        footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
         footing.was_ever_whole |= whole;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
-        let members = self.members.by_address.values();
-        let seconded = self.peers.iter().any(|(_, peer)| peer.is_heard(now));
-        footing.seconded_since = seconded.then(|| footing.seconded_since.unwrap_or(now));
-        // A balancer that has only just come back has not yet said whom it hears.
-        let seconded = (footing.seconded_since).is_some_and(|since| now - since >= UNHEARD);
-        let mut reports = members.filter_map(|it| it.fresh_report(now));
-        if !(footing.is_settled(now) && seconded) {
-            footing.last_without_workers = Time::ZERO;
-        } else if !reports.any(|it| it.state.is_serving()) {
-            footing.last_without_workers = now;
-        }
         footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
         footing.reached = footing.reached_next;
         footing.reached_next = if self.peers.is_only_balancer(now) {

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::View;
 use super::guard::Guard;
+use super::held::{self, Held};
 use super::retired;
 use super::view::Reach;
 use crate::epoch::oldest_routable;
@@ -39,6 +40,8 @@ pub enum Action {
     },
     /// Give the datagram to [`Balancer::handle_datagram`](super::Balancer::handle_datagram).
     Control,
+    /// The forwarder keeps the packet until [`Forwarder::release`].
+    Held,
     Drop(Discard),
 }
 
@@ -115,6 +118,7 @@ impl Sightings {
 pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
+    held: Held,
     /// The keys of a lost epoch that this thread has found, until a view has them.
     found: Option<Box<Keys>>,
     sightings: Sightings,
@@ -129,6 +133,7 @@ impl Forwarder {
             view,
             found: None,
             guard: Guard::new(&mut rng),
+            held: Held::default(),
             sightings: Sightings::default(),
             rng,
         }
@@ -141,6 +146,16 @@ impl Forwarder {
     pub fn set_view(&mut self, view: Arc<View>) {
         self.found.take_if(|found| found.epoch() <= view.epoch());
         self.view = view;
+    }
+
+    /// Call after `set_view`. It gives each held packet that the view has settled, and what to do with it.
+    pub fn release(&mut self, now: Time) -> Vec<(Action, Vec<u8>)> {
+        let settled = (self.held).release(now, |worker| self.view.closed.contains(&worker));
+        let decide = |mut it: held::Packet| {
+            let action = self.forward(now, it.header, false, &mut it.buffer);
+            (action, it.buffer)
+        };
+        settled.into_iter().map(decide).collect()
     }
 
     /// For [`Balancer::absorb`](super::Balancer::absorb). `None` if there is nothing to tell.
@@ -288,18 +303,32 @@ impl Forwarder {
                         to_phone(&header, 0, len)
                     });
             }
-            Decision::Owner { decoded, .. } => match view.reach.get(&decoded.id.owner.worker) {
-                Some(Reach::Relay(peer)) if !relayed => {
-                    header.kind = Kind::Relayed;
-                    *peer
-                }
-                reach => {
-                    if reach.is_none() {
-                        self.sightings.note_stranger(&decoded, view.epoch());
+            Decision::Owner {
+                decoded, wire_id, ..
+            } => {
+                let worker = decoded.id.owner.worker;
+                match view.reach.get(&worker) {
+                    Some(Reach::Relay(peer)) if !relayed => {
+                        header.kind = Kind::Relayed;
+                        *peer
                     }
-                    view.range.expand(decoded.id.owner.worker)
+                    Some(_) => view.range.expand(worker),
+                    None => {
+                        self.sightings.note_stranger(&decoded, view.epoch());
+                        let packet = || held::Packet {
+                            came: now,
+                            worker,
+                            header,
+                            buffer: buffer.to_vec(),
+                        };
+                        let waits = !relayed && view.closed.contains(&worker);
+                        if waits && self.held.hold(*wire_id, packet()) {
+                            return Action::Held;
+                        }
+                        view.range.expand(worker)
+                    }
                 }
-            },
+            }
             _ => match view.place(id) {
                 Some(worker) => worker,
                 None => return Action::Drop(Discard::NoBackend),

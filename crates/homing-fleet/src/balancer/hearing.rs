@@ -63,7 +63,7 @@ impl Balancer {
         for (owner, epoch) in sightings.strangers {
             self.note_id_epoch(now, owner, epoch);
             if self.members.note_stranger(now, owner) {
-                (self.fleet_ran, self.changed, self.next_tick) = (true, true, now);
+                (self.changed, self.next_tick) = (true, now);
                 // A report of its closed port counts only from now on, so it is drawn again.
                 self.prod(now, owner.worker);
             }
@@ -82,7 +82,6 @@ impl Balancer {
         let seen = before(now, SIGHTING_LAG);
         (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
         let member = self.members.by_address.entry(worker).or_default();
-        self.fleet_ran |= member.contact.heard.is_none();
         // A worker's last packets are collected after its goodbye.
         let has_left = member.report.is_none() && member.contact.heard >= Some(seen);
         if !has_left
@@ -145,9 +144,8 @@ impl Balancer {
             return;
         };
         self.node.epoch.merge(now, report.epoch, &beat.news);
-        self.fleet_ran |= beat.veteran && self.state() == State::Starting;
         for &address in &beat.balancers {
-            self.peers.vouch_for(now, address);
+            self.peers.add(now, address);
         }
         let owner = Owner {
             worker,
@@ -162,9 +160,6 @@ impl Balancer {
         let before = member.take_report(report);
         self.changed |= member.note != beat.extras.note;
         member.note.clone_from(&beat.extras.note);
-        // Two empty balancers can make each other ready before any worker has found them.
-        self.fleet_ran |=
-            before.is_none() && beat.veteran && (report.epoch > 0 || report.sessions > 0);
         self.changed |=
             before.is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);

@@ -17,10 +17,16 @@ use crate::timing::{BEAT, OVERDUE, UNHEARD, before};
 /// How many other workers are asked to answer at each inquiry about a closed port.
 const BYSTANDERS: usize = 4;
 
+/// While at most this many workers are in doubt, each is asked about at every tick. That finds one
+/// that is only just reachable.
+const FEW: usize = 16;
+
 impl Balancer {
     /// Asks the workers in doubt for heartbeats, and the other balancers when they last heard them.
     pub(super) fn inquire(&mut self, now: Time) {
-        let (mut workers, mut suspects, mut closed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut workers, mut suspects, mut any_closed) = (Vec::new(), Vec::new(), false);
+        let members = self.members.by_address.values();
+        let few = members.filter(|it| it.doubt.is_some()).nth(FEW).is_none();
         for (&worker, member) in &mut self.members.by_address {
             // A deaf worker may only be overloaded, so it gets many chances to hear.
             let deaf = member.is_deaf(now);
@@ -29,8 +35,8 @@ impl Balancer {
             };
             // Phones wait on a relay and on a closed port. A long silence can take its time.
             let urgent = doubt.port_closed.is_some() || now - doubt.asking_since < UNHEARD;
-            doubt.next_inquiry = now + if urgent || deaf { TICK } else { BEAT };
-            closed.extend(doubt.port_closed.map(|_| worker));
+            doubt.next_inquiry = now + if urgent || deaf || few { TICK } else { BEAT };
+            any_closed |= doubt.port_closed.is_some();
             workers.push(worker);
             suspects.extend(doubt.silent_since.keys().map(|&incarnation| Suspect {
                 worker: self.config.range.expand(worker),
@@ -38,11 +44,16 @@ impl Balancer {
                 urgent,
             }));
         }
+        if workers.is_empty() {
+            return;
+        }
+        let heard = self.members.heard();
+        for &worker in &workers {
+            self.probe(now, worker, &heard);
+        }
         // An answer shows that what this balancer sends gets through, even if no other is running.
-        if !closed.is_empty() {
-            let heard = self.members.heard();
+        if any_closed {
             let first = self.node.rng.next_u32() as usize % heard.len().max(1);
-            self.probe(now, &closed, heard.get(first).copied());
             let bystanders = heard.iter().cycle().skip(first);
             workers.extend(bystanders.take(BYSTANDERS.min(heard.len())));
         }

@@ -92,11 +92,6 @@ impl Member {
         before
     }
 
-    /// Its report, unless its heartbeats have stopped coming.
-    pub fn fresh_report(&self, now: Time) -> Option<Report> {
-        self.report.filter(|_| self.contact.is_heard(now))
-    }
-
     /// It and this balancer hear each other.
     pub fn is_heard(&self) -> bool {
         self.heard.is_some() && self.doubt.is_none()

@@ -7,6 +7,7 @@ mod footing;
 mod forwarder;
 mod guard;
 mod hearing;
+mod held;
 mod inquiry;
 mod lost_epoch;
 mod members;
@@ -48,6 +49,9 @@ pub struct BalancerConfig {
     pub rotate_every: Option<Duration>,
     /// How long the phones of a lost worker may go on using its IDs: over their idle timeout.
     pub phone_memory: Duration,
+    /// No fleet has run under this secret, so no phone holds an ID. Otherwise a balancer that has no
+    /// running one to catch up from keeps every key for `phone_memory`.
+    pub new_fleet: bool,
     /// Public addresses that it can send from. Workers are told the first eight, and learn of any
     /// other when a packet for it comes through this balancer.
     pub publics: Vec<SocketAddr>,
@@ -61,6 +65,7 @@ impl BalancerConfig {
             seeds,
             rotate_every: Some(Duration::from_secs(24 * 3600)),
             phone_memory: Duration::from_secs(200),
+            new_fleet: false,
             publics: Vec::new(),
         }
     }
@@ -77,10 +82,6 @@ pub struct Balancer {
     started: Time,
     footing: Footing,
     outrun: Outrun,
-    /// Some sign shows that the fleet ran before this balancer started.
-    fleet_ran: bool,
-    /// No ready balancer was there to catch up from.
-    caught_up_alone: bool,
     next_retired_log: Time,
     /// When any other node last gave a sign of life.
     heard_anyone: Option<Time>,
@@ -130,8 +131,6 @@ impl Balancer {
             )),
             footing: Footing::default(),
             outrun: Outrun::default(),
-            fleet_ran: node.is_veteran(),
-            caught_up_alone: false,
             next_retired_log: now,
             searches_rationed: false,
             config,
@@ -299,10 +298,8 @@ impl Balancer {
         if self.node.set_state(state) {
             if was_starting {
                 self.find_footing(now);
-                self.caught_up_alone = self.peers.most_workers().unwrap_or(0) == 0;
-                self.fleet_ran |= self.node.epoch.number() > 0;
                 // Another may catch up from the heartbeat below, and must get the hold with it.
-                self.hold_keys_of_the_lost(now);
+                self.hold_unknown_keys();
             }
             self.publish(now);
             self.beat_peers(now);

@@ -8,7 +8,7 @@ use homing_quic::Time;
 
 use super::footing::Footing;
 use crate::node::Contact;
-use crate::timing::{FRESH, MEMORY, MISSING, SLOW_VERDICT, UNHEARD};
+use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT};
 use crate::{Event, Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
@@ -26,8 +26,6 @@ pub(super) struct Peer {
     pub report: Option<Report>,
     /// When its port was last reported closed, if it has not been heard since.
     pub port_closed: Option<Time>,
-    /// When a worker last said that this one answers it.
-    vouched: Option<Time>,
     /// It has been reported missing.
     missing: bool,
     /// A worker was silent too when it went missing, so the two may be cut off together.
@@ -87,22 +85,6 @@ impl Peers {
             self.peers.entry(address).or_default().added = now;
         }
         new
-    }
-
-    pub fn vouch_for(&mut self, now: Time, address: SocketAddr) {
-        self.add(now, address);
-        if let Some(peer) = self.get_mut(address) {
-            peer.vouched = Some(now);
-        }
-    }
-
-    /// Whether a worker has just vouched for one that is not heard here. That one may hear workers
-    /// that this one does not, and cannot say so.
-    pub fn any_out_of_earshot(&self, now: Time) -> bool {
-        self.peers.values().any(|peer| {
-            let vouched = peer.vouched.filter(|at| now - *at < UNHEARD);
-            vouched.is_some_and(|at| at - peer.last_heard() >= UNHEARD)
-        })
     }
 
     pub fn get(&self, address: SocketAddr) -> Option<&Peer> {
@@ -190,7 +172,7 @@ impl Peers {
         self.peers.retain(|&address, peer| {
             let last = peer.last_heard();
             let watched = footing.fit_since.map(|since| now - since.max(last));
-            peer.written_off |= watched >= Some(SLOW_VERDICT);
+            peer.written_off |= watched >= Some(SILENT_VERDICT);
             if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
                 events.push(Event::BalancerBack(address));
             } else if !peer.missing

@@ -111,12 +111,14 @@ impl Balancer {
                 self.hold_key(report, heard);
             }
         }
-        // With no running balancer to catch up from, it cannot know of a worker that is silent just
-        // now, whose phones may hold any key. Only a new fleet has none.
-        if self.fleet_ran && std::mem::take(&mut self.caught_up_alone) {
-            self.node
-                .epoch
-                .hold(0, self.started + self.config.phone_memory);
+    }
+
+    /// Runs once, when it has caught up. With no running balancer to learn from, it cannot know of a
+    /// worker that is silent or dead, whose phones may hold any key.
+    pub(super) fn hold_unknown_keys(&mut self) {
+        if !self.config.new_fleet && self.peers.most_workers().unwrap_or(0) == 0 {
+            let until = self.started + self.config.phone_memory;
+            self.node.epoch.hold(0, until);
         }
     }
 }

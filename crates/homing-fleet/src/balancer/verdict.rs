@@ -9,7 +9,7 @@ use super::footing::Footing;
 use super::members::Member;
 use super::{Balancer, TICK};
 use crate::message::{Body, Finding, PAGE};
-use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, OVERDUE, QUICK_VERDICT, SLOW_VERDICT, UNHEARD};
+use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, OVERDUE, SILENT_VERDICT, UNHEARD};
 use crate::{Cause, Event};
 
 /// This many deaths are kept however old they are. An ID routes for days, and one whose owner is
@@ -166,25 +166,15 @@ impl Member {
                 && footing.reached >= Some(doubt.asking_since + TICK / 2)
                 && doubt.relay.is_none()
                 && now - doubt.asking_since.max(footing.woke) >= CLOSED_VERDICT;
-            doubt
-                .silent_since
-                .iter()
-                .filter_map(move |(&incarnation, &since)| {
-                    let lasted = |limit, watched: Option<Time>| {
-                        watched.is_some_and(|watched| now - since.max(watched) >= limit)
-                    };
-                    // Phones that could get no second session cannot close the first themselves.
-                    let quick = lasted(QUICK_VERDICT, footing.whole_since)
-                        || footing.last_without_workers > since
-                            && lasted(QUICK_VERDICT, footing.fit_since);
-                    let silent = quick || lasted(SLOW_VERDICT, footing.fit_since);
-                    let cause = if closed {
-                        Cause::PortClosed
-                    } else {
-                        Cause::Silence
-                    };
-                    (closed || silent).then_some((incarnation, cause))
-                })
+            let cause = if closed {
+                Cause::PortClosed
+            } else {
+                Cause::Silence
+            };
+            let watched = move |since: Time| Some(now - since.max(footing.fit_since?));
+            (doubt.silent_since.iter())
+                .filter(move |(_, since)| closed || watched(**since) >= Some(SILENT_VERDICT))
+                .map(move |(incarnation, _)| (*incarnation, cause))
         })
     }
 }

@@ -27,6 +27,8 @@ pub struct View {
     pub(super) range: BackendRange,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
+    /// The workers whose ports are reported closed, and that await a verdict.
+    pub(super) closed: FxHashSet<SocketAddrV4>,
     pub(super) dead: FxHashSet<Owner>,
     pub(super) placement: Placement,
 }
@@ -87,6 +89,9 @@ impl View {
             searches,
             range,
             reach: reach.collect(),
+            closed: (members.by_address.iter())
+                .filter_map(|(worker, it)| it.port_closed().map(|_| *worker))
+                .collect(),
             dead: members.deaths.keys().copied().collect(),
         }
     }

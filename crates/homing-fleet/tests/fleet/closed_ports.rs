@@ -1,6 +1,6 @@
 //! A dead process is found within the second, on little evidence and for every phone.
 
-use homing_fleet::{Cause, Event, WorkerConfig};
+use homing_fleet::{Action, Cause, Event, WorkerConfig};
 
 use crate::resets::all_reset;
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
@@ -127,4 +127,48 @@ fn replayed_probes_put_off_no_verdict() {
         rig.run(ms(100));
     }
     assert!(rig.deaths().contains(&worker(0)));
+}
+
+#[test]
+fn a_packet_that_nothing_follows_is_reset_at_the_verdict() {
+    let mut rig = Rig::busy(2, 2, 12);
+    rig.phones.iter_mut().for_each(|phone| phone.every = None);
+    rig.run(secs(1));
+    let phone = rig.phones_of(0)[0];
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    rig.run(ms(20));
+    let (from, packet) = (
+        rig.phones[phone].address(0),
+        rig.phones[phone].last_sent.clone(),
+    );
+    assert_eq!(rig.arrive(0, from, &packet), Action::Held);
+    // Only the first waits, so that a flood takes no room.
+    assert_eq!(
+        rig.arrive(0, from, &packet),
+        Action::ToFleet { to: worker(0) }
+    );
+    rig.until(ms(300) + RTT / 2, "the reset", |rig| {
+        all_reset(rig, &[phone])
+    });
+}
+
+#[test]
+fn a_packet_that_was_held_for_a_false_report_reaches_its_worker() {
+    let mut rig = Rig::busy(2, 2, 12);
+    rig.phones.iter_mut().for_each(|phone| phone.every = None);
+    rig.run(secs(1));
+    let phone = &rig.phones[rig.phones_of(0)[0]];
+    let (from, packet) = (phone.address(0), phone.last_sent.clone());
+    rig.workers[0].life = Life::Paused;
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    rig.run(ms(20));
+    assert_eq!(rig.arrive(0, from, &packet), Action::Held);
+    (rig.tape, rig.workers[0].life) = (Some(Vec::new()), Life::Running);
+    rig.run(ms(150));
+    let tape = rig.tape.take().unwrap();
+    let copies = tape
+        .iter()
+        .filter(|it| it.to == worker(0) && it.bytes.ends_with(&packet));
+    assert_eq!((copies.count(), rig.deaths().len()), (1, 0));
 }

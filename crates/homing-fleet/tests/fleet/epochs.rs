@@ -514,3 +514,21 @@ fn a_balancer_that_is_heard_again_holds_up_no_rotation() {
     (0..10).for_each(|_| rig.rotate(1));
     rig.assert_flowing();
 }
+
+#[test]
+fn a_fleet_that_has_lost_every_disk_keeps_the_keys_of_phones_that_are_quiet() {
+    let mut rig = Rig::busy(1, 1, 2);
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    rig.start_balancer(0, Disk::Empty);
+    rig.workers[0].life = Life::Paused;
+    rig.start_worker(1, Disk::Empty);
+    rig.run(secs(2));
+    for _ in 0..10 {
+        let _ = rig.balancers[0].core.rotate(rig.now);
+        rig.run(ms(600));
+    }
+    assert_eq!(rig.balancers[0].core.report().epoch, 6);
+    rig.workers[0].life = Life::Running;
+    rig.phones.iter_mut().for_each(|phone| phone.dark = false);
+    rig.assert_flowing();
+}

@@ -43,7 +43,7 @@ fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
         assert!(rig.deaths().is_empty());
 
         rig.workers[0].life = Life::Vanished;
-        rig.until(secs(23), "a true death is still found", |rig| {
+        rig.until(secs(13), "a true death is still found", |rig| {
             rig.deaths().contains(&worker(0))
         });
     }
@@ -245,7 +245,7 @@ fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
     for (from, packet) in &old {
         (0..2).for_each(|index| _ = rig.arrive(index, *from, packet));
     }
-    rig.until(secs(23), "a verdict", |rig| {
+    rig.until(secs(13), "a verdict", |rig| {
         rig.deaths().contains(&worker(1))
     });
 }
@@ -266,4 +266,35 @@ fn a_moment_without_workers_hurries_no_verdict_once_the_other_balancers_are_mute
     rig.lose = Box::new(move |sent| is_blind_spot(sent) || sent.is_control() && is_mute(sent));
     rig.run(secs(18));
     assert!(rig.deaths().is_empty());
+}
+
+#[test]
+fn the_only_worker_is_relayed_to_through_a_mute_balancer_for_any_time() {
+    let mut rig = Rig::busy(3, 1, 12);
+    rig.lose = Box::new(|sent| {
+        let is_mute = sent.is_control() && touches(sent, balancer(1));
+        is_mute || is_blind_spot(sent) || is_between(sent, balancer(2), worker(0))
+    });
+    rig.run(secs(60));
+    rig.assert_flowing();
+    assert!(rig.deaths().is_empty());
+}
+
+#[test]
+fn a_third_of_the_fleet_is_found_dead_in_time_though_half_of_all_packets_are_lost() {
+    for seed in 0..5 {
+        let mut rig = Rig::new(9, 60);
+        let rng = std::cell::RefCell::new(fastrand::Rng::with_seed(seed));
+        // A flood fills the queues in front of the balancers.
+        rig.lose = Box::new(move |sent| {
+            (0..9).any(|it| sent.to == balancer(it)) && rng.borrow_mut().bool()
+        });
+        rig.run(secs(3));
+        (6..9).for_each(|index| rig.balancers[index].life = Life::Vanished);
+        (40..60).for_each(|index| rig.workers[index].life = Life::Vanished);
+        rig.run(secs(13));
+        let died = |(_, event): &&(_, Event)| matches!(event, Event::Died { .. });
+        assert_eq!(rig.events.iter().filter(died).count(), 6 * 20);
+        assert_eq!(rig.deaths(), (40..60).map(worker).collect());
+    }
 }

@@ -91,7 +91,11 @@ impl Machine {
         );
         self.process = Some(match self.node {
             Node::Balancer(_) => {
-                let config = BalancerConfig::new(address, range, seeds);
+                let config = BalancerConfig {
+                    // Only the processes that `homing init` was run for are told so.
+                    new_fleet: clock.is_zero(),
+                    ..BalancerConfig::new(address, range, seeds)
+                };
                 let control = Balancer::new(now, config, secrets, disk, random.random())
                     .expect("the address is valid");
                 let forwarder = Forwarder::new(control.view().clone(), random.random());

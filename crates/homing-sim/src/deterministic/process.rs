@@ -107,7 +107,7 @@ pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
             client,
             buffer[HEADER_LEN..][..len].to_vec(),
         )),
-        Action::Control | Action::Drop(_) => None,
+        Action::Control | Action::Held | Action::Drop(_) => None,
     }
 }
 
@@ -122,6 +122,8 @@ impl BalancerProcess {
         }
         if !Arc::ptr_eq(control.view(), forwarder.view()) {
             forwarder.set_view(control.view().clone());
+            let released = forwarder.release(now).into_iter();
+            out.extend(released.filter_map(|(action, buffer)| carry_out(action, buffer)));
         }
         while let Some((to, datagram)) = control.poll_transmit() {
             out.push(Output::ToNode(to, datagram));

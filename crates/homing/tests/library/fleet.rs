@@ -27,6 +27,7 @@ fn fleet() -> Fleet {
         range,
         rotate_every: Duration::from_secs(86_400),
         state_dir: directory.path().into(),
+        new_fleet_file: None,
         shared_address: true,
         pin: None,
         xdp: None,

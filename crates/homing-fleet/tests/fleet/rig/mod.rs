@@ -254,7 +254,7 @@ impl Rig {
                 };
                 self.outside.push_back((self.now + RTT / 2, datagram));
             }
-            Action::Control | Action::Drop(_) => {}
+            Action::Control | Action::Held | Action::Drop(_) => {}
         }
     }
 

@@ -89,6 +89,7 @@ impl Rig {
     pub fn start_balancer(&mut self, index: usize, disk: Disk) {
         let config = BalancerConfig {
             rotate_every: self.rotate_every,
+            new_fleet: self.workers.is_empty() && index == self.balancers.len(),
             publics: vec![super::own_public(index), super::PUBLIC],
             ..BalancerConfig::new(balancer(index), range(), seeds())
         };
@@ -215,6 +216,9 @@ impl Rig {
         }));
         while let Some((to, bytes)) = shell.core.poll_transmit() {
             self.inside.push_back(Datagram { from, to, bytes });
+        }
+        for (action, bytes) in forwarder.release(self.now) {
+            self.act(index, action, bytes);
         }
     }
 
