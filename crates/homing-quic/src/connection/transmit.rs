@@ -253,6 +253,7 @@ impl Connection {
     ) -> Contents {
         probe.write(out);
         let received = &mut self.data.received;
+        let is_beside_bulk = plan.bulk || received.has_bulk_unacked();
         // An acknowledgement that rides in a packet costs bytes; one that waits costs a packet.
         if (received.has_unacked() || probe.with_ack) && received.write_ack(now, out, MAX_ACK) {
             received.on_ack_sent();
@@ -262,6 +263,8 @@ impl Connection {
         }
         if probe.with_copies {
             self.streams.write_copies(out);
+        } else if is_beside_bulk && self.recovery.take_message_copy(now, &self.data.sent) {
+            self.streams.write_short_copies(out);
         }
         let mut frames = SentFrames::new();
         if plan.small {
@@ -271,11 +274,11 @@ impl Connection {
         if plan.small || plan.bulk {
             self.streams.write_frames(out, &mut frames, plan.bulk);
         }
-        if plan.small
-            && has_stream_data(&frames)
-            && let Some(paths) = self.paths.client().filter(|_| self.homing)
-        {
-            paths.on_small_sent(now);
+        if plan.small && has_stream_data(&frames) {
+            self.recovery.owes_message_copy = true;
+            if let Some(paths) = self.paths.client().filter(|_| self.homing) {
+                paths.on_small_sent(now);
+            }
         }
         let tracked = !frames.is_empty() || (plan.ping && out.try_varints(&[kind::PING]));
         self.ping_owed &= !tracked;

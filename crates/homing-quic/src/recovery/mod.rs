@@ -68,6 +68,8 @@ pub(crate) struct Recovery {
     pub paced_until: Time,
     /// Runs ahead by one interval for each small packet that passes a full window.
     trickle_clock: Time,
+    /// A small message has been sent, and no copy of it.
+    pub owes_message_copy: bool,
     backoff: u8,
     /// Probe timeouts since the last acknowledgement.
     timeouts: u8,
@@ -88,6 +90,7 @@ impl Recovery {
             in_flight: 0,
             paced_until: Time::NEVER,
             trickle_clock: Time::ZERO,
+            owes_message_copy: false,
             backoff: 0,
             timeouts: 0,
             peer_ack_delay_exponent: 3,
@@ -375,6 +378,14 @@ impl Recovery {
     /// Call when no stream has anything to send, and treat the frames that it gives as lost.
     pub fn take_spare(&mut self, log: &mut SentLog) -> Option<SentFrames> {
         self.bulk.as_mut()?.spares.take(log)
+    }
+
+    /// Whether a packet of bulk data, or an acknowledgement of some, is to repeat the short messages
+    /// in flight. That costs no datagram, and saves a lost message a round trip or more.
+    pub fn take_message_copy(&mut self, now: Time, log: &SentLog) -> bool {
+        std::mem::take(&mut self.owes_message_copy)
+            && now.micros_since(log.last_eliciting) < self.rtt.smoothed
+            && !self.congestion.is_pressed
     }
 
     pub fn on_probe_timeout(&mut self) {

@@ -143,6 +143,10 @@ impl ReceivedLog {
         self.unacked > 0
     }
 
+    pub fn has_bulk_unacked(&self) -> bool {
+        self.unacked > 1
+    }
+
     pub fn on_ack_sent(&mut self) {
         (self.unacked, self.ack_due) = (0, Time::NEVER);
     }

@@ -66,6 +66,13 @@ impl Streams {
             .collect()
     }
 
+    /// Repeats the short messages that are in flight.
+    pub fn write_short_copies(&self, out: &mut Writer<'_>) {
+        for stream in self.table.iter().filter(|it| it.send.is_short()) {
+            stream.send.write_copy(stream.id, out);
+        }
+    }
+
     /// Frames that are not about streams or flow control are ignored.
     pub fn settle(&mut self, frame: SentFrame, fate: Fate) {
         let lost = fate == Fate::Lost;

@@ -12,6 +12,8 @@ use crate::wire::varint::{Writer, varint_len};
 /// A stream holding no more than this counts as a small message: it may pass a full congestion
 /// window, and is copied across a move.
 const SMALL_BACKLOG: usize = 2400;
+/// A message up to this long costs little to send twice.
+const SHORT_BACKLOG: usize = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum SendState {
@@ -70,6 +72,10 @@ impl SendHalf {
 
     pub fn is_small(&self) -> bool {
         self.buffer.len() <= SMALL_BACKLOG
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.is_live() && self.buffer.len() <= SHORT_BACKLOG
     }
 
     /// Whether it has a frame to send, given the session's credit.

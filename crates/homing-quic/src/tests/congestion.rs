@@ -161,3 +161,20 @@ fn the_receipt_of_an_upload_that_met_losses_goes_twice() {
         assert_eq!(sent.len(), copies);
     }
 }
+
+#[test]
+fn a_short_message_beside_a_photo_seldom_waits_for_a_repair() {
+    let mut world = connect(1, 200, 5000, 0.05);
+    world.server.echoes = true;
+    let photo = world.phone.open();
+    world.phone.send(photo, 100 * PHOTO as u64);
+    let echo = |_: &usize| {
+        let before = world.phone.flows[0].wanted;
+        world.phone.send(0, 32);
+        let took = world.run_until(5000, |world| world.phone.flows[0].echoed > before);
+        took.unwrap() > 400
+    };
+    // A tenth of the messages or their answers are lost.
+    let late = (0..100).filter(echo).count();
+    assert!(late <= 3, "{late} of 100");
+}
