@@ -1,7 +1,8 @@
 //! Measures the queues between the balancers and a worker, by the round trips of heartbeats.
 //!
 //! A heartbeat waits in the same queues as phones' packets: in front of the balancer, and in the
-//! worker's own socket. What it takes over the least of recent round trips is their delay.
+//! worker's own socket. What it takes over the least of recent round trips is their delay. The wait
+//! in the worker's socket counts only as far as the worker's load has caused it.
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub(super) struct Queues {
     datagrams: u32,
     next_sounding: Time,
     own_wait: Duration,
+    own_queue: Duration,
 }
 
 /// The least round trips of the last period and of this one.
@@ -52,9 +54,10 @@ impl Base {
 }
 
 impl Worker {
-    /// Says how long the datagrams of the next batch may have waited in the worker's own socket.
-    pub fn set_own_wait(&mut self, wait: Duration) {
-        self.queues.own_wait = wait;
+    /// Says how long the datagrams of the next batch may have waited in the worker's own socket,
+    /// and how much of that is a queue. The rest is time in which the worker slept or was stalled.
+    pub fn set_own_wait(&mut self, wait: Duration, queue: Duration) {
+        (self.queues.own_wait, self.queues.own_queue) = (wait, queue);
     }
 
     /// Phones' datagrams have come by `link`.
@@ -83,8 +86,10 @@ impl Worker {
             base.last_timed = sent;
             let least = SHEDDING_DELAY * u32::from(is_shedding);
             let delay = base.excess(now, now - sent);
-            let own = delay.min(self.queues.own_wait).min(USEFUL_OWN_WAIT);
-            let delay = delay - own + own / OWN_WAIT_DIVISOR;
+            let outside = delay.saturating_sub(self.queues.own_wait);
+            let own = self.queues.own_queue.min(delay - outside);
+            let useful = own.min(USEFUL_OWN_WAIT);
+            let delay = outside + own - useful + useful / OWN_WAIT_DIVISOR;
             self.listener.on_queue_delay(now, link, delay.max(least));
         }
     }

@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use super::doubt::Doubt;
 use crate::Time;
 
-/// The limit is lifted when it has not been needed for this long.
+/// The limit is lifted when it has not been needed for this long, or sooner if the queue was in doubt.
 const LINGER: Duration = Duration::from_secs(2);
 /// The part of itself by which the limit drifts in a second, at the largest error.
 const DRIFT: f64 = 0.5;
@@ -42,6 +43,7 @@ pub(super) struct Allowance {
     last_queued: Time,
     /// When work last waited, or the delay was over the target.
     last_needed: Time,
+    doubt: Doubt,
     /// Under this limit the delay has passed the target while work waited.
     has_overshot: bool,
     /// In packets a second.
@@ -60,6 +62,7 @@ impl Allowance {
             row: (Time::ZERO, 0),
             last_queued: Time::ZERO,
             last_needed: Time::ZERO,
+            doubt: Doubt::default(),
             has_overshot: false,
             limit: None,
             balance: 0.0,
@@ -79,20 +82,33 @@ impl Allowance {
         self.row.1 > 0
     }
 
+    /// Whether every sample has met a queue for as long as the doubt asks, which may be no time.
+    pub fn is_queue_believed(&self, now: Time) -> bool {
+        self.queue_age(now) >= self.doubt.patience()
+    }
+
+    fn queue_age(&self, now: Time) -> Duration {
+        (now - self.row.0) * u32::from(self.is_queue_seen())
+    }
+
     #[inline]
     pub fn has_room(&self) -> bool {
         self.limit.is_none() || self.balance >= 0.0
     }
 
     /// Takes one measurement. Jitter, a stall or one slow lane starts no limit, because a single
-    /// quick answer ends the row, and those that a stall has held arrive together.
-    pub fn on_sample(&mut self, now: Time, delay: f64) {
+    /// quick answer ends the row, and those that a stall has held arrive together. Nor does a
+    /// queue that `is_clearing` by itself.
+    pub fn on_sample(&mut self, now: Time, delay: f64, is_clearing: bool, doubt: Doubt) {
+        self.doubt = doubt;
         self.row = match self.row {
             _ if delay <= self.policy.threshold => (now, 0),
             (_, 0) => (now, 1),
+            _ if is_clearing && !self.is_limited() => (now, 1),
             (since, count) => (since, count.saturating_add(1)),
         };
-        if self.row.1 >= SAMPLES && now - self.row.0 >= self.policy.patience {
+        let patience = self.policy.patience.max(doubt.patience());
+        if self.row.1 >= SAMPLES && self.queue_age(now) >= patience {
             self.begin(now);
         }
     }
@@ -109,6 +125,7 @@ impl Allowance {
     /// Call it every few milliseconds while there is a limit.
     pub fn step(&mut self, now: Time, delay: f64, is_work_waiting: bool) {
         let seconds = self.age(now).min(0.1);
+        let is_believed = self.is_queue_believed(now);
         let Some(limit) = &mut self.limit else { return };
         let error = (1.0 - delay / self.policy.target).max(-1.0);
         if error < 0.5 {
@@ -120,12 +137,14 @@ impl Allowance {
                 now - self.last_queued > FAR_OFF.1 || (!self.has_overshot && error > 0.0);
             let drift = if is_far_off { FAR_OFF.0 } else { DRIFT };
             *limit *= 1.0 + drift * error * seconds;
+        }
+        if is_work_waiting || (error < 0.0 && is_believed) {
             self.last_needed = now;
         }
         *limit = limit.max(LEAST);
         let rate = (*limit * (1.0 + error)).max(self.policy.floor);
         self.balance = (self.balance + rate * seconds).min(rate * SAVING);
-        if now - self.last_needed > LINGER {
+        if now - self.last_needed > self.doubt.shorten(LINGER) {
             self.limit = None;
         }
     }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::allowance::{Allowance, Policy};
+use super::doubt::Doubt;
 use crate::{Load, Route, Time};
 
 const BULK: Policy = Policy {
@@ -41,8 +42,10 @@ const FRESH: Duration = Duration::from_secs(1);
 const JAMMED: f64 = 0.01;
 /// A lane with more delay than this is left out of the mean, if few others have as much.
 const OUTLIER: f64 = 0.1;
-/// Clients are told that the fleet is full for this long after it last was.
+/// Clients are told that the fleet is full for this long after it last was, or less if in doubt.
 const FULL_LASTS: Duration = Duration::from_secs(1);
+/// A queue is clearing if it shrinks by this part of the time that passes.
+const CLEARING: f64 = 0.25;
 /// The weather is this many times the mean delay of about this many seconds without a limit.
 const WEATHER: (f64, f64) = (1.5, 5.0);
 
@@ -66,7 +69,8 @@ pub(super) struct Governor {
     weather: f64,
     /// The share of recent datagrams that were large.
     large_share: f32,
-    full_until: Time,
+    doubt: Doubt,
+    last_full: Time,
     is_full: bool,
 }
 
@@ -80,7 +84,8 @@ impl Governor {
             measured: Time::ZERO,
             weather: 0.0,
             large_share: 0.0,
-            full_until: Time::ZERO,
+            doubt: Doubt::default(),
+            last_full: Time::ZERO,
             is_full: false,
         }
     }
@@ -122,25 +127,30 @@ impl Governor {
         let (lane, delay) = (usize::from(lane), delay.as_secs_f64());
         let len = self.lanes.len().max(lane + 1);
         self.lanes.resize(len, Lane::default());
+        let last = self.lanes[lane];
+        let is_clearing = last.delay - delay > CLEARING * (now - last.measured).as_secs_f64();
+        // Uploads come in bursts, so the queues that they make fall too.
+        self.doubt.on_sample(self.beyond_bulk(last.delay - delay));
         self.lanes[lane] = Lane {
             delay,
             measured: now,
         };
         self.mean = self.mean_of_lanes(now);
         let seconds = (now - std::mem::replace(&mut self.measured, now)).as_secs_f64();
-        if self.load() == Load::Normal {
+        if self.load() == Load::Normal || self.doubt.is_strong() {
             // A stall counts for no more than a jam.
             let change = (WEATHER.0 * delay - self.weather).min(JAMMED);
             self.weather += change * (seconds / WEATHER.1).min(0.1);
         }
 
         let delay = delay - self.weather;
-        self.bulk.on_sample(now, delay);
-        self.rest.on_sample(now, self.beyond_bulk(delay));
-        if self.rest.is_limited() && self.delay().min(delay) > BULK.threshold {
+        self.bulk.on_sample(now, delay, is_clearing, self.doubt);
+        (self.rest).on_sample(now, self.beyond_bulk(delay), is_clearing, self.doubt);
+        let is_believed = self.rest.is_queue_believed(now);
+        if self.rest.is_limited() && is_believed && self.delay().min(delay) > BULK.threshold {
             self.bulk.begin(now);
             if self.beyond_bulk(self.delay().min(delay)) > REST.target {
-                (self.is_full, self.full_until) = (true, now + FULL_LASTS);
+                (self.is_full, self.last_full) = (true, now);
             }
         }
     }
@@ -158,7 +168,7 @@ impl Governor {
         let delay = self.delay();
         self.bulk.step(now, delay / tolerance, bulk_wait.is_some());
         (self.rest).step(now, self.beyond_bulk(delay), is_rest_waiting);
-        self.is_full = now < self.full_until;
+        self.is_full &= now - self.last_full < self.doubt.shorten(FULL_LASTS);
     }
 
     /// One slow balancer must not hold back the phones of the others.
@@ -205,6 +215,69 @@ mod tests {
         assert_eq!(worst_load(slow_lane), Load::Normal);
         let hiccups = |sample, _| 400 * MS * u32::from(sample % 10 < 2);
         assert_eq!(worst_load(hiccups), Load::Normal);
+    }
+
+    /// The parts of a minute in which a lightly loaded worker is at least busy, and full. Its two
+    /// balancers stall and run for random times with these means in milliseconds, each by itself or
+    /// both together.
+    fn shares_under_stalls(seed: u64, means: [f64; 2], together: bool) -> [f64; 2] {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut runs = [(); 2].map(|()| {
+            let mut runs = vec![true; 2000];
+            while runs.len() < 70_000 {
+                for (is_running, mean) in [false, true].into_iter().zip(means) {
+                    let ms = -mean * random.random::<f64>().ln();
+                    runs.resize(runs.len() + ms.ceil() as usize, is_running);
+                }
+            }
+            runs
+        });
+        if together {
+            runs[1] = runs[0].clone();
+        }
+        let (mut governor, mut unanswered, mut counts) = (Governor::new(), Vec::new(), [0; 2]);
+        for (ms, running) in (0..60_000).zip(runs[0].iter().zip(&runs[1])) {
+            let now = Time::ZERO + FRESH + MS * ms;
+            unanswered.retain(|&(lane, sent): &(u16, Time)| {
+                let is_answered = *if lane == 0 { running.0 } else { running.1 };
+                if is_answered {
+                    governor.on_delay(now, lane, now - sent - MS);
+                }
+                !is_answered
+            });
+            if ms % if governor.wants_samples() { 10 } else { 40 } == 0 {
+                unanswered.push((random.random_range(0..2), now));
+            }
+            governor.step(now, None, false);
+            counts[0] += u32::from(governor.load() >= Load::Busy);
+            counts[1] += u32::from(governor.load() == Load::Full);
+        }
+        counts.map(|count| f64::from(count) / 60_000.0)
+    }
+
+    #[test]
+    fn balancers_that_keep_stalling_seldom_hold_anything_back() {
+        for means in [[8.0, 2.0], [15.0, 30.0], [50.0, 50.0], [200.0, 400.0]] {
+            for seed in 0..6 {
+                let [busy, full] = shares_under_stalls(seed, means, seed % 2 == 0);
+                assert!(
+                    busy < 0.05 && full < 0.02,
+                    "{means:?}, {seed}: {busy}, {full}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_shrinks_by_itself_holds_nothing_back() {
+        let mut governor = Governor::new();
+        for sample in 0..300 {
+            let now = Time::ZERO + FRESH + 10 * MS * sample;
+            let backlog = (400 * MS).saturating_sub(5 * MS * ((sample + 100) % 200));
+            governor.on_delay(now, 0, backlog);
+            governor.step(now, None, false);
+            assert_eq!(governor.load(), Load::Normal);
+        }
     }
 
     #[test]

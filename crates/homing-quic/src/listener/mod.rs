@@ -4,6 +4,7 @@ mod admission;
 mod allowance;
 mod deferral;
 mod directory;
+mod doubt;
 mod governor;
 mod knocks;
 mod lobby;

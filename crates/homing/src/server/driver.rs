@@ -16,6 +16,7 @@ use super::intake::Intake;
 use super::nap::Nap;
 use super::shedder::Shedder;
 use super::sockets::Sockets;
+use super::strain::Strain;
 use super::{WorkerFailed, Workers};
 use crate::Session;
 use crate::clock::Alarm;
@@ -41,6 +42,7 @@ pub(super) struct Driver {
     alarm: Alarm,
     nap: Nap,
     shedder: Shedder,
+    strain: Strain,
     deadline: Time,
     state: State,
     /// What `dispatch` found under the lock, to be acted on outside it.
@@ -72,6 +74,7 @@ impl Driver {
             alarm: Alarm::new(hub.clock),
             nap,
             shedder: Shedder::new(framing),
+            strain: Strain::default(),
             deadline: Time::ZERO,
             state: State::Starting,
             woken: Vec::new(),
@@ -124,6 +127,7 @@ impl Driver {
                 // `sleep` would return at once, and the runtime would never look at the socket.
                 tokio::task::yield_now().await;
             } else {
+                self.strain.on_rest();
                 self.sleep().await;
             }
         }
@@ -152,7 +156,9 @@ impl Driver {
             datagrams += 1;
             self.shedder.takes(bytes, backlog)
         });
-        let served = state.core.engine.receive_batch(now, batch, wait);
+        let queue = self.strain.on_turn(now, wait);
+        state.core.engine.set_own_wait(wait, queue);
+        let served = state.core.engine.receive_batch(now, batch);
         let sessions = state.core.engine.listener().touched().take(served);
         self.nap.note(now, datagrams, sessions.map(|id| id.0));
         if self.deadline <= now {
@@ -175,7 +181,7 @@ impl Driver {
         (self.shedder).review(
             now,
             &self.sockets.main(),
-            self.intake.backlog(),
+            self.intake.backlog() * u32::from(self.strain.is_strained()),
             is_lobby_backed_up,
         );
         let next = engine.next_timeout().min(self.shedder.deadline());

@@ -14,6 +14,7 @@ mod shedder;
 mod sockets;
 mod sources;
 mod stats;
+mod strain;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
