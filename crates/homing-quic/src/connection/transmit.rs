@@ -119,6 +119,9 @@ impl Connection {
         if plan.bulk {
             self.paths.on_bulk(now);
         }
+        if plan.small || plan.bulk || plan.ping {
+            self.with_client_paths(now, |paths, context| paths.ask_for_ids(&mut probe, context));
+        }
         let ack_due = self.data.received.ack_due() <= now;
         let follows_up = self.follow_up_at() <= now;
         let has_data_packet =
@@ -127,7 +130,8 @@ impl Connection {
             return None;
         }
         let id = self.peer_ids.get(active.id)?;
-        let mut datagram = Datagram::new(buffer, self.size_limit(now, plan).min(active.allowance));
+        let limit = self.size_limit(now, plan, &probe).min(active.allowance);
+        let mut datagram = Datagram::new(buffer, limit);
         if !self.confirmed {
             self.draft_long_packets(now, &mut datagram, &id);
         }
@@ -221,8 +225,9 @@ impl Connection {
         self.recovery.may_send_bulk(now, percent)
     }
 
-    fn size_limit(&self, now: Time, plan: Plan) -> usize {
-        if plan.ping || !self.confirmed {
+    fn size_limit(&self, now: Time, plan: Plan, probe: &PathFrames) -> usize {
+        // A challenge may mean that the path has changed, and its size with it.
+        if plan.ping || !self.confirmed || !probe.is_empty() {
             return MIN_DATAGRAM;
         }
         let probe = self

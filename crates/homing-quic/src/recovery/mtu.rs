@@ -45,8 +45,10 @@ impl Mtu {
         }
     }
 
+    /// Begins on a new path, whose first data is what a move waits on and is not risked in a probe.
     pub fn restart(&mut self) {
         *self = Self::new(self.ceiling);
+        self.pause = PAUSE;
     }
 
     /// Falls back to the safe size, but remembers which sizes have failed. A lost probe may be

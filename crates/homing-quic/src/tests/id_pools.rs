@@ -327,3 +327,21 @@ fn the_first_answer_after_an_outage_refills_the_pool_even_after_a_rebinding() {
     );
     assert_eq!(world.phone.session.stats().spare_ids, 27);
 }
+
+#[test]
+fn a_path_that_answers_only_once_brings_ids_whichever_packet_it_answers() {
+    let mut world = with_pool(TransportConfig::default().id_pool);
+    let dead_path = |world: &mut World| {
+        world.hard_move(60);
+        world.link().up = false;
+        world.run(10);
+    };
+    (0..15).for_each(|_| dead_path(&mut world));
+    // The challenges are lost, and only a message gets through.
+    world.link().up = true;
+    world.phone.send(0, 32);
+    world.run(61);
+    (0..16).for_each(|_| dead_path(&mut world));
+    world.hard_move(60);
+    assert_eq!(world.echo(32), 120);
+}

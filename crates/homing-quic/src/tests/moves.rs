@@ -423,3 +423,42 @@ fn an_upload_keeps_moving_while_paths_flap_faster_than_they_answer() {
     flap(&mut world, 50, 300);
     assert!(world.phone.is_echoed(), "{}", world.phone.flows[0].echoed);
 }
+
+#[test]
+fn a_message_takes_the_chosen_path_too_when_the_standby_one_has_died_unannounced() {
+    let mut world = Setup::new(20).connect();
+    world.phone.session.set_standby(world.now, 0);
+    world.link().up = false;
+    world.soft_move(20);
+    world.link().up = false;
+    for _ in 0..8 {
+        world.phone.send(0, 32);
+        world.run(450);
+    }
+    world.link().up = true;
+    assert!(world.echo(32) <= 140);
+}
+
+#[test]
+fn a_response_fits_the_narrowest_path_even_in_mid_upload() {
+    let mut world = Setup::new(40).connect();
+    world.echo(100_000);
+    let (now, stream) = (world.now, world.phone.flows[0].id);
+    let mut challenge = (world.server.session()).forge(now, &[0x1a, 0x80, 0, 0, 0, 0, 0, 0, 0]);
+    let session = &mut world.phone.session;
+    (session.receive(now, session.route(), Ecn::NotEct, &mut challenge)).unwrap();
+    session.write(stream, &[0; 10_000]).unwrap();
+    let mut next_len = || (session.poll_transmit(now, &mut [0; MAX_DATAGRAM])).map(|it| it.len);
+    assert_eq!(next_len(), Some(1200));
+    assert!(next_len() > Some(1200));
+}
+
+#[test]
+fn the_first_data_on_a_new_path_is_not_risked_in_a_test_of_its_size() {
+    let mut world = Setup::new(100).connect();
+    world.phone.send(0, 5000);
+    world.run(60);
+    world.hard_move(100);
+    world.link().mtu = 1252;
+    assert!(world.await_echo(1000) <= 220);
+}

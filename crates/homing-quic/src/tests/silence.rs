@@ -309,3 +309,12 @@ fn a_replaced_session_that_is_challenged_responds_and_falls_quiet() {
     let sent = std::iter::from_fn(|| near.poll_transmit(now, &mut [0; MAX_DATAGRAM]));
     assert!((1..=3).contains(&sent.take(10).count()));
 }
+
+#[test]
+fn a_backend_that_vanishes_during_a_quiet_soft_move_is_replaced() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    let replaced = fleet.run_until(2000, |it| it.dialer.current() > FIRST);
+    assert!(replaced.is_some());
+}

@@ -216,8 +216,7 @@ impl Leg {
             ..PathFrames::default()
         };
         if self.challenge_at <= now {
-            probe.challenge = Some(context.key.challenge(now, Purpose::Move, self.local));
-            self.open_challenge = Some(now);
+            probe.challenge = Some(self.ask(Purpose::Move, context));
             probe.repeated |= self.tries == 0;
             self.challenge_at = now + self.retry_wait(is_active, context.crowded);
             self.tries = self.tries.saturating_add(1);
@@ -235,14 +234,19 @@ impl Leg {
 
     /// A single challenge, which asks the server for a single answer.
     pub fn take_check(&mut self, context: &Context<'_>) -> PathFrames {
-        (self.challenge_at, self.open_challenge) = (Time::NEVER, Some(context.now));
-        let challenge = (context.key).challenge(context.now, Purpose::Check, self.local);
+        self.challenge_at = Time::NEVER;
         PathFrames {
-            challenge: Some(challenge),
+            challenge: Some(self.ask(Purpose::Check, context)),
             padded: !context.homing || self.may_be_narrow() || context.wants_ids(),
             with_ids: context.wants_ids(),
             ..PathFrames::default()
         }
+    }
+
+    /// The data of a challenge that is about to leave.
+    pub fn ask(&mut self, purpose: Purpose, context: &Context<'_>) -> u64 {
+        self.open_challenge = Some(context.now);
+        context.key.challenge(context.now, purpose, self.local)
     }
 
     fn retry_wait(&self, is_active: bool, crowded: bool) -> Duration {

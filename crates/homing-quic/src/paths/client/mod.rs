@@ -14,6 +14,7 @@ pub use self::choice::{Path, path_of};
 use self::leg::Leg;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
+use super::challenge::Purpose;
 use super::{Arrival, Cargo, Change, Context, Destination, PathFrames};
 use crate::recovery::SentFrames;
 use crate::{Event, PathEvent, Route, Time};
@@ -196,6 +197,17 @@ impl ClientPaths {
         }
     }
 
+    /// Has a packet ask for IDs, if they are short and the active path has not answered. Any packet
+    /// may draw the only answer that this path ever gives.
+    pub fn ask_for_ids(&mut self, probe: &mut PathFrames, context: &Context<'_>) {
+        if let Some(active) = self.active.as_mut().filter(|leg| leg.rtt.is_none())
+            && context.wants_ids()
+        {
+            probe.challenge = Some(active.ask(Purpose::Move, context));
+            (probe.with_ids, probe.padded) = (true, true);
+        }
+    }
+
     /// A superseded session's dialer sends often enough by itself.
     pub fn on_challenge_sent(&mut self, now: Time, number: u64) {
         if !self.superseded {
@@ -208,13 +220,14 @@ impl ClientPaths {
         self.next.is_some() && self.copies_left > 0
     }
 
-    /// New small messages have left by the active path.
+    /// New small messages have left by the active path. That may have died, even if it is the
+    /// standby one, so the next path takes copies.
     pub fn on_small_sent(&mut self, now: Time) {
         let Some(next) = &mut self.next else { return };
         if self.copies_left > 0 {
             self.copies_left -= 1;
             next.rest(now);
-        } else if !is_on(&self.active, self.choice.standby) || now < next.since + RETURN_AFTER {
+        } else {
             next.challenge_by(now + LATER_COPY_DELAY);
         }
     }

@@ -313,6 +313,13 @@ impl ClientPaths {
         {
             standby.challenge_by(now);
         }
+        // The fault may be the backend's, and only the active path's silence can show that.
+        if let Some(active) = self.active.as_mut().filter(|leg| leg.search.is_none())
+            && !search.is_young()
+            && now >= self.last_answer + SILENCE / 2
+        {
+            active.challenge_by(now);
+        }
         if !(path.has_ports && self.may_move) {
             return;
         }
