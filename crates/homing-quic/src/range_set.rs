@@ -67,6 +67,42 @@ impl Deref for RangeSet {
     }
 }
 
+/// A [`RangeSet`] that is nearly always empty, and then takes one word.
+#[derive(Debug, Default)]
+pub(crate) struct RareRanges(Option<Box<RangeSet>>);
+
+impl RareRanges {
+    pub fn insert(&mut self, new: Range<u64>) {
+        if !new.is_empty() {
+            self.0.get_or_insert_default().insert(new);
+        }
+    }
+
+    pub fn take_lowest(&mut self, limit: u64) -> Option<Range<u64>> {
+        self.shrink(|set| set.take_lowest(limit))?
+    }
+
+    pub fn extend_run(&mut self, end: u64) -> u64 {
+        self.shrink(|set| set.extend_run(end)).unwrap_or(end)
+    }
+
+    #[inline]
+    fn shrink<R>(&mut self, remove: impl FnOnce(&mut RangeSet) -> R) -> Option<R> {
+        let removed = remove(self.0.as_mut()?);
+        self.0.take_if(|set| set.is_empty());
+        Some(removed)
+    }
+}
+
+impl Deref for RareRanges {
+    type Target = [Range<u64>];
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        self.0.as_ref().map_or(&[], |set| set)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

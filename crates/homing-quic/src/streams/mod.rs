@@ -28,8 +28,8 @@ use crate::wire::parameters::Parameters;
 
 #[derive(Debug)]
 pub(crate) struct Streams {
-    /// Sorted by ID. A lone stream lies in the session, and is loaded with it.
-    table: SmallVec<[Stream; 1]>,
+    /// Sorted by ID. Two streams lie in the session, and are loaded with it.
+    table: SmallVec<[Stream; 2]>,
     /// Streams with something to send, by falling priority; equals in the order of their turns.
     queue: SmallVec<[(i8, StreamId); 1]>,
     /// Some stream may owe a frame other than STREAM.

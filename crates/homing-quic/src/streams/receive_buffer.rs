@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::range_set::RangeSet;
+use crate::range_set::RareRanges;
 use crate::{ErrorCode, TransportError, spare};
 
 /// More gaps than loss could cause within a window.
@@ -31,7 +31,7 @@ pub(crate) struct ReceiveBuffer {
     read: u64,
     /// The end of the bytes that arrived in order.
     ordered: u64,
-    later: RangeSet,
+    later: RareRanges,
     aside: Option<Box<Aside>>,
 }
 
@@ -166,7 +166,7 @@ impl ReceiveBuffer {
 
     /// Keeps only what arrived in order.
     pub fn drop_unordered(&mut self) {
-        (self.later, self.aside) = (RangeSet::default(), None);
+        (self.later, self.aside) = (RareRanges::default(), None);
         self.bytes.truncate((self.ordered - self.base) as usize);
         self.bytes.shrink_to_fit();
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::range_set::RangeSet;
+use crate::range_set::RareRanges;
 use crate::spare;
 
 #[derive(Debug, Default)]
@@ -17,8 +17,8 @@ pub(crate) struct SendBuffer {
     base: u64,
     /// The offset of the first byte that was never sent.
     sent: u64,
-    acked: RangeSet,
-    lost: RangeSet,
+    acked: RareRanges,
+    lost: RareRanges,
 }
 
 impl SendBuffer {
