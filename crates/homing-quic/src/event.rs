@@ -70,6 +70,8 @@ pub enum Event {
     Silent,
     /// Client: a silent session's server has answered again.
     Heard,
+    /// The time that was given to `set_alarm` has come.
+    Alarm,
     /// The last event. `close_reason` says why.
     Closed,
 }

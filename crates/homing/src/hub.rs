@@ -3,16 +3,17 @@
 //! One lock covers a whole client or worker. A worker's driver and handlers run on one thread, so
 //! it is uncontended, and a session needs no allocation or lock of its own.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 
+use homing_quic::prefetch::prefetch_bytes;
 use homing_quic::{Connection, Event, StreamId, Time};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::clock::Clock;
+use crate::entries::Entries;
 use crate::waiters::Waiters;
 
 /// Past this many unread events, repeats and path events are left out, which bounds the queue by
@@ -24,6 +25,10 @@ pub(crate) trait Core: Send + 'static {
     fn connection(&self, key: u32) -> &Connection;
     fn connection_mut(&mut self, key: u32) -> &mut Connection;
     fn release(&mut self, now: Time, key: u32);
+    /// Whether its keys stay below the most sessions that it has held at once.
+    fn reuses_keys(&self) -> bool {
+        false
+    }
     fn peer_address(&self, key: u32) -> SocketAddr {
         self.connection(key).route().remote
     }
@@ -37,7 +42,7 @@ pub(crate) struct Hub<C: ?Sized> {
 }
 
 pub(crate) struct State<C: ?Sized> {
-    pub entries: FxHashMap<u32, Entry>,
+    pub entries: Entries<Entry>,
     /// Set while the driver sleeps.
     pub driver: Option<Waker>,
     /// The application has acted since the driver last sent.
@@ -51,7 +56,9 @@ pub(crate) struct Entry {
     pub waiters: Waiters,
     pub finishing: Vec<Finishing>,
     /// For `poll_event`. `None` once the application has used a stream handle instead.
-    pub events: Option<VecDeque<Event>>,
+    pub events: Option<SmallVec<[Event; 1]>>,
+    /// The address and the length of what `Session::load_with_events` was shown.
+    pub companion: (usize, u16),
     pub draining: bool,
     pub closed: bool,
     started: Time,
@@ -68,7 +75,7 @@ pub(crate) struct Finishing {
 impl<C: Core> Hub<C> {
     pub fn new(clock: Clock, core: C) -> Arc<Self> {
         let state = Mutex::new(State {
-            entries: FxHashMap::default(),
+            entries: Entries::new(core.reuses_keys()),
             driver: None,
             dirty: false,
             core,
@@ -92,7 +99,8 @@ impl<C: Core + ?Sized> State<C> {
             handles: 1,
             waiters: Waiters::default(),
             finishing: Vec::new(),
-            events: Some(VecDeque::new()),
+            events: Some(SmallVec::new()),
+            companion: (0, 0),
             draining: false,
             closed: false,
             started: now,
@@ -101,12 +109,12 @@ impl<C: Core + ?Sized> State<C> {
     }
 
     pub fn entry(&mut self, key: u32) -> &mut Entry {
-        let entry = self.entries.get_mut(&key);
+        let entry = self.entries.get_mut(key);
         entry.expect("a handle keeps its session listed")
     }
 
     pub fn deliver(&mut self, now: Time, key: u32, event: Event, woken: &mut Vec<Waker>) {
-        let Some(entry) = self.entries.get_mut(&key) else {
+        let Some(entry) = self.entries.get_mut(key) else {
             return;
         };
         match event {
@@ -125,8 +133,10 @@ impl<C: Core + ?Sized> State<C> {
             && (events.len() < SHORT_QUEUE
                 || !(matches!(event, Event::Path(_)) || events.contains(&event)))
         {
-            events.push_back(event);
+            events.push(event);
         }
+        let (address, len) = entry.companion;
+        prefetch_bytes(std::ptr::without_provenance(address), len.into());
         entry.waiters.notify(event, woken);
         if entry.handles == 0 {
             self.release_if_done(now, key);
@@ -139,7 +149,7 @@ impl<C: Core + ?Sized> State<C> {
         let entry = self.entry(key);
         if entry.handles == 0 && (entry.closed || entry.finishing.is_empty()) {
             let (closed, started) = (entry.closed, entry.started);
-            self.entries.remove(&key);
+            self.entries.remove(key);
             if !closed {
                 self.core.ended(key, started, now);
             }
@@ -150,6 +160,20 @@ impl<C: Core + ?Sized> State<C> {
 }
 
 impl Entry {
+    /// The oldest unread event.
+    ///
+    /// # Panics
+    /// If the application has used a stream handle.
+    pub fn pop_event(&mut self) -> Option<Event> {
+        let events = self.events.as_mut();
+        let events = events.expect("poll_event cannot be mixed with stream handles");
+        if events.is_empty() {
+            events.shrink_to_fit();
+            return self.closed.then_some(Event::Closed);
+        }
+        Some(events.remove(0))
+    }
+
     fn settle(&mut self, id: StreamId, answer: Result<(), u64>) {
         self.finishing.retain_mut(|stream| {
             if stream.id == id {

@@ -10,6 +10,7 @@
 #[cfg(feature = "client")]
 mod client;
 mod clock;
+mod entries;
 mod error;
 mod hub;
 mod recv_stream;

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use homing_quic::{CloseReason, Connection, ConnectionId, Dir, Event, SessionStats, StreamId};
 use parking_lot::MutexGuard;
@@ -156,11 +157,22 @@ impl Session {
     /// If a stream handle has been asked for on this session. Use one style or the other.
     pub fn poll_event(&self, cx: &mut Context<'_>) -> Poll<Event> {
         self.poll(cx, Topic::AnyEvent, &mut Ticket::POLL.into(), |state| {
-            let entry = state.entry(self.key);
-            let events = entry.events.as_mut();
-            let events = events.expect("poll_event cannot be mixed with stream handles");
-            events.pop_front().or(entry.closed.then_some(Event::Closed))
+            state.entry(self.key).pop_event()
         })
+    }
+
+    /// Has [`poll_event`](Self::poll_event) give one `Event::Alarm` after this long, in place of any
+    /// that was set before. It costs less than a timer of the runtime's for each session.
+    pub fn set_alarm(&self, after: Duration) {
+        let at = self.hub.clock.now() + after;
+        self.with_connection(|connection| connection.set_alarm(at));
+    }
+
+    /// Names the memory that the session's task needs for every event, which is then loaded into
+    /// the CPU's cache ahead of the task. Only its address is kept, and nothing is read from it.
+    pub fn load_with_events<T>(&self, memory: &T) {
+        let len = size_of::<T>().try_into().unwrap_or(0);
+        self.lock().entry(self.key).companion = (std::ptr::from_ref(memory).addr(), len);
     }
 
     /// Acts on the connection itself; whatever that queues is sent. Leave its datagrams, timers and

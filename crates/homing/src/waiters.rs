@@ -2,8 +2,12 @@
 
 use std::task::Waker;
 
+use homing_quic::prefetch::prefetch_bytes;
 use homing_quic::{Dir, Event, PathEvent, StreamId};
 use smallvec::SmallVec;
+
+/// How much of a task is loaded ahead of waking it. A waker's data is the start of its task.
+const TASK_BYTES: usize = 256;
 
 /// What a task waits for. The end of the session wakes them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,8 +78,9 @@ impl Waiters {
     /// Moves the wakers of those that `event` concerns to `woken`.
     pub fn notify(&mut self, event: Event, woken: &mut Vec<Waker>) {
         let mut index = 0;
-        while let Some((topic, ..)) = self.list.get(index) {
+        while let Some((topic, _, waker)) = self.list.get(index) {
             if topic.is_met_by(event) {
+                prefetch_bytes(waker.data().cast(), TASK_BYTES);
                 woken.push(self.list.swap_remove(index).2);
             } else {
                 index += 1;

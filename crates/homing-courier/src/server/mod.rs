@@ -118,8 +118,10 @@ impl Courier {
     }
 
     /// Serves a session until it ends.
-    pub async fn serve(self, session: Session) {
-        SessionTask::new(self.0, session).run().await;
+    pub fn serve(self, session: Session) -> impl Future<Output = ()> + Send + 'static {
+        // An `async fn` would keep its arguments beside the task, for as long as the session lasts.
+        let mut task = SessionTask::new(self.0, session);
+        std::future::poll_fn(move |cx| task.poll(cx))
     }
 
     fn newest_line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {

@@ -1,19 +1,17 @@
 //! The task that serves one session.
 
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use homing::Session;
 use homing::quic::Event;
-use tokio::time::{Instant, Sleep};
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
 use super::{Activity, ActivityKind, Departure, Shared, Visit};
-use crate::protocol::Report;
+use crate::protocol::{BackendSession, Report};
 use crate::{Fault, Name};
 
 /// A token may last longer than a timer can count.
@@ -25,43 +23,47 @@ pub(super) struct SessionTask {
     clerk: Clerk,
     /// Set while the session is on the roster.
     listed: Option<(Name, Visit)>,
-    /// The deadline that the timer is set for.
-    armed_us: Option<u64>,
+    /// The deadline that the session's alarm is set for.
+    armed_us: Option<NonZeroU64>,
 }
 
 impl SessionTask {
     pub fn new(shared: Arc<Shared>, session: Session) -> Self {
-        Self {
+        let line = Arc::new(Line::new(session));
+        line.session.load_with_events(&*line);
+        let mut task = Self {
             clerk: Clerk::new(shared.store.clone()),
-            line: Arc::new(Line::new(session)),
+            line,
             listed: None,
             armed_us: None,
             shared,
-        }
+        };
+        _ = task.handle(Event::Connected);
+        task
     }
 
-    pub async fn run(&mut self) {
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        _ = self.handle(Event::Connected);
-        if let Err(fault) = poll_fn(|cx| self.poll(cx, timer.as_mut())).await {
+    /// Ready when the session has ended.
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if let Err(fault) = ready!(self.serve(cx)) {
             self.line.refuse(fault);
             // The phone counts a ping as delivered once the transport has acknowledged it.
             if fault == Fault::ExpiredToken && self.listed.is_some() {
                 _ = self.handle(Event::Closed);
             }
         }
+        Poll::Ready(())
     }
 
-    fn poll(
-        &mut self,
-        cx: &mut Context<'_>,
-        mut timer: Pin<&mut Sleep>,
-    ) -> Poll<Result<(), Fault>> {
+    fn serve(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Fault>> {
         loop {
             if let Poll::Ready(event) = self.line.session.poll_event(cx) {
                 match event {
                     Event::Closed => return Poll::Ready(self.handle(event)),
                     Event::Path(_) | Event::Finished(_) => {}
+                    Event::Alarm => {
+                        self.armed_us = None;
+                        self.line.act(BackendSession::handle_timeout)?;
+                    }
                     _ => self.handle(event)?,
                 }
             } else if let Poll::Ready((stream, progress)) = self.clerk.poll(cx) {
@@ -75,10 +77,8 @@ impl SessionTask {
                         self.pass_on(reports);
                     }
                 }
-            } else if self.poll_deadline(cx, timer.as_mut()).is_ready() {
-                (self.line)
-                    .act(|protocol, session, now_us| protocol.handle_timeout(session, now_us))?;
             } else {
+                self.set_alarm();
                 return Poll::Pending;
             }
         }
@@ -141,17 +141,15 @@ impl SessionTask {
         }
     }
 
-    fn poll_deadline(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
-        let Some(deadline_us) = self.line.state.lock().protocol.deadline_us() else {
-            return Poll::Pending;
-        };
-        if self.armed_us.replace(deadline_us) != Some(deadline_us) {
-            let wait = Duration::from_micros(deadline_us.saturating_sub(self.line.clock.now_us()));
-            timer
-                .as_mut()
-                .reset(Instant::now() + wait.min(LONGEST_SLEEP));
+    fn set_alarm(&mut self) {
+        let deadline_us = self.line.state.lock().protocol.deadline_us();
+        if let Some(deadline_us) = deadline_us.and_then(NonZeroU64::new)
+            && self.armed_us.replace(deadline_us) != Some(deadline_us)
+        {
+            let wait_us = deadline_us.get().saturating_sub(self.line.clock.now_us());
+            let wait = Duration::from_micros(wait_us).min(LONGEST_SLEEP);
+            self.line.session.set_alarm(wait);
         }
-        timer.poll(cx).map(|()| self.armed_us = None)
     }
 
     fn log_close(&self, cause: &Departure) {

@@ -140,6 +140,7 @@ impl Connection {
             load: Default::default(),
             #[cfg(feature = "server")]
             holdings: Default::default(),
+            alarm: Time::NEVER,
             next_skipped_number: 32 + key.hash("first skip") % 256,
             moves: 0,
             bytes_received: 0,

@@ -41,7 +41,7 @@ use crate::streams::Streams;
 use crate::wire::header::Header;
 use crate::{
     CloseReason, ConnectionId, Direction, Event, Observer, Plaintext, Route, SessionStats, Space,
-    TransportConfig,
+    Time, TransportConfig,
 };
 
 /// One session, at either end. Over 1 kB inline, so box it.
@@ -76,6 +76,8 @@ pub struct Connection {
     #[cfg(feature = "server")]
     holdings: holdings::Holdings,
     next_skipped_number: u64,
+    /// When the application wants an `Event::Alarm`.
+    alarm: Time,
     moves: u32,
     bytes_received: u64,
     identity: Identity,

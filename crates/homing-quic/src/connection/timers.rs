@@ -6,7 +6,7 @@ use super::Connection;
 use super::idle::OUTAGE;
 use crate::paths::ClientPaths;
 use crate::recovery::{Fate, Settled};
-use crate::{CloseReason, Space, Time};
+use crate::{CloseReason, Event, Space, Time};
 
 /// While the fleet is full, the first probe and later ones wait this long at least. The packet is
 /// probably in a queue. The first serves as a follow-up too.
@@ -37,11 +37,13 @@ enum Timer {
     Pacing,
     /// A client gives a dead backend's reset a packet to answer.
     FollowUp,
+    /// The application's own.
+    Alarm,
 }
 
 impl Timer {
     /// In the order in which they fire.
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Handshake,
         Self::Idle,
         Self::IdRenewal,
@@ -53,10 +55,17 @@ impl Timer {
         Self::Ack,
         Self::Pacing,
         Self::FollowUp,
+        Self::Alarm,
     ];
 }
 
 impl Connection {
+    /// Raises one `Event::Alarm` at this time, in place of any that was set before. `Time::NEVER`
+    /// sets none. An overloaded server may raise it late, when the session may next send.
+    pub fn set_alarm(&mut self, at: Time) {
+        self.alarm = at;
+    }
+
     /// Right only after `poll_transmit` has given `None`.
     pub fn next_timeout(&self) -> Option<Time> {
         if let Some(closing) = &self.closing {
@@ -99,6 +108,7 @@ impl Connection {
             Timer::Drain => self.drain.deadline(),
             Timer::Paths => self.paths.deadline(),
             Timer::Copy => self.gate.deadline(),
+            Timer::Alarm => self.alarm,
             // The rest only send a packet on the active path.
             _ if !can_send => Time::NEVER,
             Timer::Ping => self.ping_at(),
@@ -125,6 +135,10 @@ impl Connection {
             Timer::Ping => self.ping_owed = true,
             Timer::Recovery => self.on_recovery_timeout(now, self.recovery_deadline().1),
             Timer::FollowUp => _ = self.with_client_paths(now, ClientPaths::on_probe_timeout),
+            Timer::Alarm => {
+                self.alarm = Time::NEVER;
+                self.streams.events.push(Event::Alarm);
+            }
             // `poll_transmit` looks at these for itself.
             Timer::Copy | Timer::Ack | Timer::Pacing => {}
         }

@@ -78,6 +78,10 @@ impl Core for Backend {
         self.engine.listener_mut().release(now, SessionId(key));
     }
 
+    fn reuses_keys(&self) -> bool {
+        true
+    }
+
     fn ended(&mut self, key: u32, started: Time, now: Time) {
         let connection = self.connection(key);
         let stats = connection.stats();

@@ -1,6 +1,7 @@
 //! How streams and sessions end, and what the other end sees.
 
 use std::future::poll_fn;
+use std::time::{Duration, Instant};
 
 use homing::quic::Event;
 use homing::{CloseReason, Dir, Server, ServerBuilder, Session, StreamError};
@@ -149,6 +150,29 @@ async fn events_from_before_the_first_poll_are_kept() {
             connection.peek(id).unwrap().to_vec()
         });
         assert_eq!(bytes, b"early");
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_alarm_replaces_the_one_before_and_rings_once_at_either_end() {
+    bounded(async {
+        let pair = pair().await;
+        for session in [&pair.near, &pair.far] {
+            let (wait, began) = (Duration::from_millis(50), Instant::now());
+            session.set_alarm(Duration::from_secs(3600));
+            session.set_alarm(wait);
+            while poll_fn(|cx| session.poll_event(cx)).await != Event::Alarm {}
+            assert!(began.elapsed() >= wait - Duration::from_micros(1));
+        }
+        pair.near.close(0, "");
+        for session in [&pair.near, &pair.far] {
+            while let event = poll_fn(|cx| session.poll_event(cx)).await
+                && event != Event::Closed
+            {
+                assert_ne!(event, Event::Alarm);
+            }
+        }
     })
     .await
 }
