@@ -1,5 +1,7 @@
 //! Binding, and what a socket reports beside datagrams.
 
+mod steering;
+
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::time::{Duration, UNIX_EPOCH};

@@ -61,15 +61,15 @@ impl Driver {
     ) -> io::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let hub = workers.hubs[index].clone();
-        let nap = Nap::install(&mut runtime, hub.clock, beat);
-        let runtime = runtime.enable_io().enable_time().build()?;
         let framing = hub.state.lock().core.engine.framing();
+        let nap = Nap::install(&mut runtime, hub.clock, beat, (sockets.express(), framing));
+        let runtime = runtime.enable_io().enable_time().build()?;
         let entered = runtime.enter();
         let driver = Self {
             workers: workers.clone(),
             index,
             handler,
-            intake: Intake::new(sockets.main())?,
+            intake: Intake::new(sockets.main(), sockets.express())?,
             sockets,
             alarm: Alarm::new(hub.clock),
             nap,
@@ -151,16 +151,15 @@ impl Driver {
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
         state.core.engine.look_ahead(&turn);
-        let mut datagrams = 0;
         let batch = turn.into_iter_mut().filter(|(_, bytes)| {
-            datagrams += 1;
+            self.nap.count(bytes.len());
             self.shedder.takes(bytes, backlog)
         });
         let queue = self.strain.on_turn(now, wait);
         state.core.engine.set_own_wait(wait, queue);
         let served = state.core.engine.receive_batch(now, batch);
         let sessions = state.core.engine.listener().touched().take(served);
-        self.nap.note(now, datagrams, sessions.map(|id| id.0));
+        self.nap.note(now, sessions.map(|id| id.0));
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }
@@ -209,6 +208,8 @@ impl Driver {
     }
 
     fn dispatch(&mut self, state: &mut hub::State<Backend>, now: Time) {
+        let reporting = state.core.engine.listener().reporting();
+        reporting.for_each(|id| state.entries.prefetch(id.0));
         while let Some((id, event)) = state.core.engine.listener_mut().poll_event() {
             match event {
                 Event::Connected => {
