@@ -71,6 +71,7 @@ impl Counters {
         let mut sockets = shared.sockets.lock();
         dropped.extend([
             ("public_queue_full", sockets.public.kernel_drops()),
+            ("stale", sum(&|tally| &tally.stale)),
             ("tunnel_queue_full", sockets.tunnel.kernel_drops()),
             (
                 "control_queue_full",
@@ -114,6 +115,7 @@ pub(crate) struct Tally {
     pub to_fleet: Direction,
     pub to_phone: Direction,
     pub resets: Counter,
+    pub stale: Counter,
     pub control_queue_full: Counter,
     dropped: [Counter; Discard::ALL.len()],
     /// By class, the bits of the share that is turned away.

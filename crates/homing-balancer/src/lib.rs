@@ -15,6 +15,7 @@ mod shared;
 mod sockets;
 mod state_file;
 mod steering;
+mod stride;
 
 use std::io;
 use std::net::SocketAddr;

@@ -16,15 +16,12 @@ use crate::control::Input;
 use crate::counters::Tally;
 use crate::crowd::Crowd;
 use crate::shared::Shared;
+use crate::stride::{MAX_BURST, Stride};
 
 const RECV_SLOTS: usize = 64;
 
-/// The wait in its socket that a thread past its capacity aims at.
-const TARGET_WAIT: Duration = Duration::from_millis(20);
-/// Datagrams or runs to take from one socket before sending. The further a thread falls behind,
-/// the longer the runs that each worker gets and the less a packet costs, until the burst
-/// outgrows the processor's cache.
-const MAX_BURST: usize = 8192;
+/// While it sheds, a thread drops what has waited this long. Its senders have repeated it already.
+const STALE: Duration = Duration::from_millis(150);
 const MAX_BURST_BYTES: usize = 2 << 20;
 
 /// A thread takes the memory for its longest burst at the start, so that neither a stall nor a
@@ -58,6 +55,7 @@ pub(crate) struct PacketThread {
     crowd: Crowd,
     shedding: Shedding,
     received: RecvBatch,
+    stride: Stride,
 }
 
 /// A socket, and what is waiting to leave by it.
@@ -91,7 +89,8 @@ impl PacketThread {
             forwarder,
             control,
             crowd: Crowd::default(),
-            shedding: Shedding::new(TARGET_WAIT),
+            shedding: Shedding::of_balancer(),
+            stride: Stride::default(),
             received: RecvBatch::resident(RECV_SLOTS),
         }
     }
@@ -132,6 +131,7 @@ impl PacketThread {
                 self.flush(&lane.tally);
             }
 
+            self.stride.end_turn(shared.now() - now);
             self.review_load(&lane.tally);
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
@@ -163,7 +163,27 @@ impl PacketThread {
                 None => socket.remove_sieve(),
             };
             tally.set_sieve(sieve);
+            if sieve.is_some() && wait() > STALE {
+                self.drop_backlog(tally);
+            }
         }
+    }
+
+    /// Reading a datagram costs a fifth of forwarding it, so the sieve's effect is seen that much sooner.
+    fn drop_backlog(&mut self, tally: &Tally) {
+        let (socket, began) = (&self.public.socket, self.shared.now());
+        let mut wait = Duration::MAX;
+        // The time limit is for a flood that comes faster than it can be read.
+        while wait > STALE / 8 && self.shared.now() < began + STALE {
+            let is_read = socket.recv(&mut self.received).is_ok();
+            tally.stale.add(self.received.iter_mut().count() as u64);
+            wait = socket
+                .last_wait()
+                .ok()
+                .filter(|_| is_read)
+                .unwrap_or_default();
+        }
+        self.shedding.resume(self.shared.now() - Time::ZERO, wait);
     }
 
     fn take_up_changes(&mut self, tally: &Tally) {
@@ -215,7 +235,7 @@ impl PacketThread {
 
     /// Returns how many bytes it took, as does `read_tunnel`.
     fn read_public(&mut self, now: Time, tally: &Tally) -> usize {
-        let mut burst = Burst::default();
+        let mut burst = Burst::of(self.stride.slots());
         while burst.take(&self.public.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
@@ -251,11 +271,13 @@ impl PacketThread {
                 }
             }
         }
+        self.stride.took(burst.slots);
         burst.bytes
     }
 
     fn read_tunnel(&mut self, now: Time, tally: &Tally) -> usize {
-        let mut burst = Burst::default();
+        // Replies go first and take more, since their work is done and is wasted if they are late.
+        let mut burst = Burst::of((2 * self.stride.slots()).min(MAX_BURST));
         while burst.take(&self.tunnel.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
@@ -295,6 +317,7 @@ impl PacketThread {
                 }
             }
         }
+        self.stride.took(burst.slots);
         burst.bytes
     }
 
@@ -315,17 +338,25 @@ impl PacketThread {
 }
 
 /// How much has been taken from a socket since the last send.
-#[derive(Default)]
 struct Burst {
+    most_slots: usize,
     slots: usize,
     bytes: usize,
 }
 
 impl Burst {
+    fn of(most_slots: usize) -> Self {
+        Self {
+            most_slots,
+            slots: 0,
+            bytes: 0,
+        }
+    }
+
     /// Refills `received`, unless the socket has run dry or the burst is long enough.
     fn take(&mut self, socket: &Socket, received: &mut RecvBatch) -> bool {
         let dry = self.slots > 0 && !received.is_full();
-        if dry || self.slots >= MAX_BURST || self.bytes >= MAX_BURST_BYTES {
+        if dry || self.slots >= self.most_slots || self.bytes >= MAX_BURST_BYTES {
             return false;
         }
         socket

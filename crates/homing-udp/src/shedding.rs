@@ -1,47 +1,110 @@
 //! Decides what a packet thread that is past its capacity leaves out (P11).
 //!
 //! The thread keeps its queue short by having the kernel turn senders away: those of photos first,
-//! then those of handshakes, and those of moves and small messages last. It remembers no sender.
-//! `journal/balancer-overload.md` compares this with a short queue alone.
+//! then new clients, then handshakes under way, and those of moves and small messages last. It
+//! remembers no sender. `journal/balancer-overload.md` compares this with a short queue alone.
 
 use std::time::Duration;
 
+use crate::sieve::is_newcomers;
 use crate::{Class, Sieve};
 
 /// How long the thread measures before it decides.
 const PERIOD: Duration = Duration::from_millis(20);
-/// The time in which it corrects a small difference from that.
+/// The time in which it corrects a small difference from its target. A move's later packets come a
+/// round trip after its first, so a quicker correction would swing.
 const CALM: Duration = Duration::from_millis(160);
+/// The time over which it averages capacity and demand. A share that jumps about cuts exchanges off.
+const MEMORY: Duration = Duration::from_millis(200);
+/// How long a sender that is let in stays in, before others have their turn.
+const TURN: Duration = Duration::from_secs(2);
+/// Workers stop uploads within this time. Large datagrams that still come then are mostly messages
+/// that have piled up and padded challenges, whose senders' small packets are no use without them.
+const UPLOADS_STOP: Duration = Duration::from_millis(500);
+/// From then on they have the same arc as small ones, within this part of the room.
+const MOST_FOR_BULK: f32 = 0.5;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
-/// The most that the estimate of capacity falls in one period, so that a stall does not set it.
-const FADING: f32 = 0.9;
-/// No class is shut out wholly, so that its demand can still be measured.
+/// A wait of this many times the target shows that the load has changed, and the past is no guide.
+const FAR_OFF: u32 = 4;
+/// No rank is shut out wholly, so that its demand can still be measured.
 const LEAST_SHARE: f32 = 1.0 / 256.0;
-/// How long a sender that is let in stays in, before others have their turn.
-const TURN: Duration = Duration::from_secs(1);
-const OPEN: [f32; 3] = [1.0; 3];
+/// A small share measures the demand badly, so it grows by this factor at most.
+const MOST_GROWTH: f32 = 4.0;
+const RANKS: usize = 4;
+const OPEN: [f32; RANKS] = [1.0; RANKS];
+
+/// The order in which datagrams are given room. It parts a new client's first packets from the
+/// rest of its handshake, so that a handshake which has begun can finish.
+#[derive(Clone, Copy)]
+enum Rank {
+    Small,
+    Handshake,
+    Newcomer,
+    Bulk,
+}
+
+impl Rank {
+    #[inline]
+    fn of(datagram: &[u8]) -> Self {
+        match Class::of(datagram) {
+            Class::Small => Self::Small,
+            Class::Handshake if is_newcomers(datagram) => Self::Newcomer,
+            Class::Handshake => Self::Handshake,
+            Class::Bulk => Self::Bulk,
+        }
+    }
+}
 
 /// Its times are counted from any origin.
 pub struct Shedding {
     target: Duration,
-    /// The share of newcomers for the sieve's next change.
-    newcomers: f32,
-    sieve: Sieve,
+    /// By rank, the share of senders that the thread has room for.
+    shares: [f32; RANKS],
+    /// The owner's limit on newcomers: for the sieve's next change, and in the present sieve.
+    newcomers: (f32, f32),
+    start: f32,
     /// When the sieve last changed. Datagrams that came earlier say nothing of its effect.
     changed: Duration,
     period: Period,
     growth: u8,
-    /// Datagrams a second that the thread took when it lately had a queue, or more if it has since.
-    capacity: f32,
+    /// When it last had room for all.
+    last_open: Duration,
+    /// What the thread takes while it has a queue.
+    capacity: Rate,
+    /// By rank, what would arrive if all were let in.
+    demand: [Rate; RANKS],
 }
 
 #[derive(Default)]
 struct Period {
     began: Duration,
     first_wait: Duration,
-    /// By class.
-    taken: [u32; 3],
+    /// By rank.
+    taken: [u32; RANKS],
+}
+
+/// Datagrams a second, by counts that fade.
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    datagrams: f32,
+    seconds: f32,
+}
+
+impl Rate {
+    fn add(&mut self, kept: f32, datagrams: f32, seconds: f32) {
+        self.datagrams = kept * self.datagrams + datagrams;
+        self.seconds = kept * self.seconds + seconds;
+    }
+
+    fn get(self) -> f32 {
+        self.datagrams / self.seconds.max(f32::MIN_POSITIVE)
+    }
+}
+
+/// The part of a count that is left after this time.
+fn kept_after(time: Duration) -> f32 {
+    (-time.div_duration_f32(MEMORY)).exp()
 }
 
 impl Shedding {
@@ -49,98 +112,152 @@ impl Shedding {
     pub fn new(target: Duration) -> Self {
         Self {
             target,
-            newcomers: 1.0,
-            sieve: Sieve {
-                shares: OPEN,
-                start: 0.0,
-                newcomers: 1.0,
-            },
+            shares: OPEN,
+            newcomers: (1.0, 1.0),
+            start: 0.0,
             changed: Duration::ZERO,
             period: Period::default(),
             growth: 0,
-            capacity: 0.0,
+            last_open: Duration::ZERO,
+            capacity: Rate::default(),
+            demand: Default::default(),
         }
     }
 
+    /// For a balancer's packet thread.
     pub fn of_balancer() -> Self {
         Self::new(Duration::from_millis(20))
     }
 
     /// The sieve that the socket should have, if any.
     pub fn sieve(&self) -> Option<Sieve> {
-        (self.sieve.least_share() < 1.0).then_some(self.sieve)
+        let arcs @ [small, handshake, newcomer, bulk] = self.arcs();
+        (arcs != OPEN).then_some(Sieve {
+            shares: [small, handshake, bulk],
+            start: self.start,
+            newcomers: newcomer / handshake,
+        })
     }
 
-    /// Sets [`Sieve::newcomers`], from the next `review` on.
+    /// By rank, the share of senders that is let in.
+    fn arcs(&self) -> [f32; RANKS] {
+        let [small, handshake, newcomer, bulk] = self.shares;
+        let newcomer = newcomer.min(handshake * self.newcomers.1);
+        [small, handshake, newcomer, bulk]
+    }
+
+    /// Sets the most that [`Sieve::newcomers`] may be, from the next `review` on.
     pub fn limit_newcomers(&mut self, share: f32) {
-        self.newcomers = share;
+        self.newcomers.0 = share;
     }
 
     #[inline]
     pub fn took(&mut self, datagram: &[u8]) {
-        self.period.taken[Class::of(datagram) as usize] += 1;
+        self.period.taken[Rank::of(datagram) as usize] += 1;
     }
 
     /// Call it after each turn, with how long the last datagram taken had been in the balancer.
     /// It says whether the sieve has changed.
     pub fn review(&mut self, now: Duration, wait: impl FnOnce() -> Duration) -> bool {
-        let lasted = now - self.period.began;
-        if lasted < PERIOD {
+        if now - self.period.began < PERIOD {
             return false;
         }
-        let is_idle = self.period.taken == [0; 3];
+        let is_idle = self.period.taken == [0; RANKS];
         let wait = if is_idle { Duration::ZERO } else { wait() };
         let next = Period {
             began: now,
             first_wait: wait,
-            taken: [0; 3],
+            taken: [0; RANKS],
         };
         let period = std::mem::replace(&mut self.period, next);
         let grew = wait > self.target && wait > period.first_wait;
-        self.growth = if grew {
-            self.growth.saturating_add(1)
-        } else {
-            0
-        };
-        let taken = period.taken.iter().sum::<u32>().max(1) as f32;
-        let rate = taken / lasted.as_secs_f32();
-        let was_busy = wait.min(period.first_wait) > self.target / 2;
-        self.capacity = rate.max(self.capacity * if was_busy { FADING } else { 1.0 });
+        self.growth = u8::from(grew) * self.growth.saturating_add(1);
+        self.measure_capacity(&period);
+
         let is_news = now - self.changed >= wait + PERIOD / 2;
-        let is_needed = self.sieve.shares != OPEN || self.growth >= GROWTH_PERIODS;
-        if !is_news || !(is_needed || self.newcomers.min(self.sieve.newcomers) < 1.0) {
+        let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
+        if !is_news || !(is_needed || self.newcomers != (1.0, 1.0)) {
             return false;
         }
-        // What it took in this period had arrived over a shorter time, if the queue grew.
-        let arrived_over = (lasted + period.first_wait).saturating_sub(wait);
-        let arrived_over = arrived_over.max(lasted / 100).as_secs_f32();
-        // The next decision comes when the queue has been served, so it should be short by then.
-        let backlog = wait.as_secs_f32() * (lasted.as_secs_f32() / arrived_over).max(1.0);
-        let shorten = (self.target + CALM).as_secs_f32() / (backlog + CALM.as_secs_f32());
         if is_needed {
-            self.share_out(period.taken, self.capacity * arrived_over * shorten);
+            let room = self.measure_demand(&period);
+            self.share_out(now, room);
         }
-        self.sieve.newcomers = self.newcomers;
-        let narrowest =
-            (self.sieve.shares.into_iter().chain([self.newcomers])).filter(|it| *it > LEAST_SHARE);
-        let step = narrowest.fold(1.0, f32::min) * (now - self.changed).div_duration_f32(TURN);
-        self.sieve.start = (self.sieve.start + step).fract();
+        self.newcomers.1 = self.newcomers.0;
+        let arcs = self.arcs().into_iter().filter(|it| *it > LEAST_SHARE);
+        let turns = (now - self.changed).div_duration_f32(TURN);
+        self.start = (self.start + arcs.fold(1.0, f32::min) * turns).fract();
         self.changed = now;
         true
     }
 
-    /// Sets the shares so that `room` datagrams come in where those `taken` did, the most urgent first.
-    fn share_out(&mut self, taken: [u32; 3], mut room: f32) {
-        for (share, taken) in self.sieve.shares.iter_mut().zip(taken) {
-            let demand = taken as f32 / *share;
-            let fits = if demand < room {
-                1.0
-            } else {
-                room / demand.max(1.0)
-            };
-            // A small share measures the demand badly, so it grows by steps.
-            *share = fits.clamp(LEAST_SHARE, 4.0 * *share);
-            room = (room - demand).max(0.0);
+    /// The thread has dropped a part of its queue unserved, so the present period measures nothing.
+    pub fn resume(&mut self, now: Duration, wait: Duration) {
+        self.period = Period {
+            began: now,
+            first_wait: wait,
+            taken: [0; RANKS],
+        };
+    }
+
+    /// `last` is the period that has just ended.
+    fn measure_capacity(&mut self, last: &Period) {
+        let lasted = self.period.began - last.began;
+        let rate = last.taken.iter().sum::<u32>() as f32 / lasted.as_secs_f32();
+        // A stall counts for no more than two periods.
+        let weight = lasted.min(2 * PERIOD);
+        let (kept, seconds) = (kept_after(weight), weight.as_secs_f32());
+        if self.period.first_wait.min(last.first_wait) > self.target / 2 {
+            self.capacity.add(kept, rate * seconds, seconds);
+        } else if self.shares == OPEN {
+            self.capacity = Rate::default();
+        } else {
+            let at_least = rate.max(self.capacity.get());
+            self.capacity.add(kept, at_least * seconds, seconds);
+        }
+    }
+
+    /// Returns the datagrams a second that would bring the queue to its target.
+    fn measure_demand(&mut self, last: &Period) -> f32 {
+        let (now, wait) = (self.period.began, self.period.first_wait);
+        let lasted = now - last.began;
+        // What it took in this period had arrived over a shorter time, if the queue grew.
+        let arrived_over = (lasted + last.first_wait).saturating_sub(wait);
+        let arrived_over = arrived_over.max(lasted / 100).as_secs_f32();
+        let is_afresh = self.shares == OPEN || wait > FAR_OFF * self.target;
+        let kept = f32::from(!is_afresh) * kept_after(now - self.changed);
+        for (rank, arc) in self.arcs().into_iter().enumerate() {
+            self.demand[rank].add(kept, last.taken[rank] as f32, arc * arrived_over);
+        }
+        // The next decision comes when the queue has been served, so it should be short by then.
+        let growth = lasted.as_secs_f32() / arrived_over;
+        let backlog = wait.as_secs_f32() * if is_afresh { growth.max(1.0) } else { 1.0 };
+        let calm = CALM.as_secs_f32();
+        self.capacity.get() * (self.target.as_secs_f32() + calm) / (backlog + calm)
+    }
+
+    /// Sets the shares so that `room` datagrams a second come in, the most urgent first.
+    fn share_out(&mut self, now: Duration, room: f32) {
+        let [small, handshake, newcomer, bulk] = self.demand.map(|it| it.get().max(1.0));
+        if self.shares == OPEN {
+            self.last_open = now;
+        }
+        let kept_for_bulk = match now - self.last_open > UPLOADS_STOP {
+            true => (room * bulk / (small + bulk))
+                .min(room * MOST_FOR_BULK)
+                .min(bulk),
+            false => 0.0,
+        };
+        let mut left = room - kept_for_bulk;
+        let claims = [
+            (small, 0.0),
+            (handshake, 0.0),
+            (newcomer, 0.0),
+            (bulk, kept_for_bulk),
+        ];
+        for (share, (demand, kept)) in self.shares.iter_mut().zip(claims) {
+            *share = ((left + kept) / demand).clamp(LEAST_SHARE, (MOST_GROWTH * *share).min(1.0));
+            left = (left - demand).max(0.0);
         }
     }
 }
@@ -186,7 +303,9 @@ mod tests {
             let mut outcome = Outcome::default();
             for _ in 0..millis {
                 self.now += MS;
-                let shares = self.shedding.sieve().map_or(OPEN, |sieve| sieve.shares);
+                let shares = self.shedding.sieve().map_or([1.0; 3], |it| {
+                    [it.shares[0], it.shares[1] * it.newcomers, it.shares[2]]
+                });
                 for (class, count) in offered.into_iter().enumerate() {
                     let let_in = (0..count).filter(|_| self.random.f32() < shares[class]);
                     self.queue.extend(let_in.map(|_| (self.now, class)));
@@ -216,15 +335,28 @@ mod tests {
             let outcome = model.run(1000, offered, CAPACITY);
             let case = format!("{offered:?} gave {outcome:?}");
             assert!(outcome.longest_wait <= 3 * TARGET, "{case}");
-            let mut room = CAPACITY;
-            for (offered, forwarded) in offered.into_iter().zip(outcome.forwarded) {
-                let due = offered.min(room);
+            let [small, handshakes, bulk] = offered;
+            let kept = (CAPACITY * bulk / (small + bulk).max(CAPACITY)).min(CAPACITY / 2);
+            let small = small.min(CAPACITY - kept);
+            let handshakes = handshakes.min(CAPACITY - kept - small);
+            let dues = [small, handshakes, CAPACITY - small - handshakes];
+            for (due, forwarded) in dues.into_iter().zip(outcome.forwarded) {
                 assert!(forwarded.abs_diff(1000 * due) <= 50 * CAPACITY, "{case}");
-                room -= due;
             }
             model.run(1000, [20; 3], CAPACITY);
             assert_eq!(model.shedding.sieve(), None, "{case}");
         }
+    }
+
+    #[test]
+    fn a_rush_of_uploads_takes_nothing_from_small_messages() {
+        let mut model = Model::new(0);
+        model.run(500, [80, 0, 0], CAPACITY);
+        for _ in 0..500 {
+            model.run(1, [80, 0, 60], CAPACITY);
+            assert!(model.shedding.sieve().is_none_or(|it| it.shares[0] == 1.0));
+        }
+        assert!(model.shedding.sieve().is_some());
     }
 
     #[test]
