@@ -9,6 +9,7 @@
 mod control;
 mod counters;
 mod crowd;
+mod narrowing;
 mod packets;
 mod pinning;
 mod shared;

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use crate::control::Input;
 use crate::counters::Tally;
 use crate::crowd::Crowd;
+use crate::narrowing::Meter;
 use crate::shared::Shared;
 use crate::stride::{MAX_BURST, Stride};
 
@@ -53,6 +54,7 @@ pub(crate) struct PacketThread {
     forwarder: Forwarder,
     control: SyncSender<Input>,
     crowd: Crowd,
+    meter: Meter,
     shedding: Shedding,
     received: RecvBatch,
     stride: Stride,
@@ -79,16 +81,19 @@ impl PacketThread {
             sockets.tunnel.sockets[index].clone(),
         );
         drop(sockets);
+        let mut tunnel = Outlet::new(tunnel, TO_FLEET);
+        tunnel.batch.keep_brief_apart(Framing::Tunnel);
         Self {
             index,
             generation: 0,
             pinned: false,
             shared,
             public: Outlet::new(public, TO_PHONES),
-            tunnel: Outlet::new(tunnel, TO_FLEET),
+            tunnel,
             forwarder,
             control,
             crowd: Crowd::default(),
+            meter: Meter::default(),
             shedding: Shedding::of_balancer(),
             stride: Stride::default(),
             received: RecvBatch::resident(RECV_SLOTS),
@@ -133,6 +138,7 @@ impl PacketThread {
 
             self.stride.end_turn(shared.now() - now);
             self.review_load(&lane.tally);
+            self.meter.look(&shared, self.shedding.sieve().is_some());
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
                 sightings_due = None;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::counters::Tally;
+use crate::narrowing::Narrowing;
 use crate::sockets::Sockets;
 use crate::steering::Cores;
 
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     /// One for each packet thread.
     pub lanes: Box<[Lane]>,
     pub cores: Cores,
+    pub narrowing: Option<Mutex<Narrowing>>,
     pinned: AtomicBool,
     /// Rises when `view`, `sockets` or `pinned` has changed, so that packet threads take no lock otherwise.
     generation: AtomicU64,
@@ -56,6 +58,7 @@ impl Shared {
         };
         Ok(Self {
             view: Mutex::new(core.view().clone()),
+            narrowing: (sockets.may_narrow).then(|| Mutex::new(Narrowing::new(threads))),
             sockets: Mutex::new(sockets),
             xdp: xdp.map(Mutex::new),
             report: Mutex::new(core.report()),

@@ -27,6 +27,9 @@ const TUNNEL: Options = Options {
 pub(crate) struct Sockets {
     pub public: Group,
     pub tunnel: Group,
+    /// Whether a few of the threads may take all the traffic. The sockets must all be this
+    /// balancer's, and each must have room for the others' share while its thread waits for a core.
+    pub may_narrow: bool,
     shared_address: bool,
     taking_traffic: bool,
 }
@@ -54,9 +57,9 @@ impl Sockets {
             .and_then(|address| Group::bind(address, threads, PUBLIC))
             .map_err(failed("public", config.listen))?;
 
-        if let Ok(granted) = public.sockets[0].receive_buffer_bytes()
-            && granted < BUFFER_BYTES / 4
-        {
+        let granted = public.sockets[0].receive_buffer_bytes().ok();
+        let too_small = granted.filter(|&granted| granted < BUFFER_BYTES / 4);
+        if let Some(granted) = too_small {
             tracing::warn!(
                 "the kernel grants a receive buffer of only {granted} bytes, so bursts will be lost: \
                  raise net.core.rmem_max and net.core.wmem_max to {BUFFER_BYTES}"
@@ -65,6 +68,7 @@ impl Sockets {
         let mut sockets = Self {
             public,
             tunnel,
+            may_narrow: threads > 1 && !config.shared_address && too_small.is_none(),
             shared_address: config.shared_address,
             taking_traffic: true,
         };
@@ -80,6 +84,14 @@ impl Sockets {
 
     pub fn tunnel_addr(&self) -> SocketAddr {
         self.tunnel.sockets[0].local_addr()
+    }
+
+    /// Gives all the traffic to the first `threads`.
+    pub fn narrow(&self, threads: usize) -> io::Result<()> {
+        [&self.public, &self.tunnel].iter().try_for_each(|group| {
+            let is_few = threads < group.sockets.len();
+            group.sockets[0].narrow(u16::try_from(threads).ok().filter(|_| is_few))
+        })
     }
 
     /// On a shared address, joins or leaves the sockets that the kernel spreads traffic over.
