@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 use std::net::IpAddr;
+use std::ops::Range;
+use std::time::Duration;
 
 use super::candidate::{CHALLENGE_INTERVAL, Candidate};
 use super::challenge::Purpose;
@@ -14,7 +16,10 @@ use crate::{Event, PathEvent, Route, Time};
 /// Candidates that are kept for timed repeats and for answers that come by another path.
 const KEPT_CANDIDATES: usize = 8;
 /// While the fleet is full, a way that has delivered this lately needs no replacement.
-const STILL_WORKS: std::time::Duration = std::time::Duration::from_secs(2);
+const STILL_WORKS: Duration = Duration::from_secs(2);
+/// A client that still tries ports this long after it began has not heard that the fleet is full, so
+/// its answers are being lost. Later than this, it has begun another search.
+const STILL_SEARCHING: Range<Duration> = Duration::from_millis(900)..Duration::from_secs(3);
 /// Between one round of sending and the next there may be more, so that none misses its challenge.
 const MAX_CANDIDATES: usize = 128;
 /// Tries at the full-size validation that follows a small one (RFC 9000 §8.2.1).
@@ -40,6 +45,8 @@ pub(crate) struct ServerPaths {
     pub claims: u32,
     /// When a fresh packet last came by any way but a port that the client is only trying.
     last_heard: Time,
+    /// When the client began its last search that went unanswered because the fleet was full.
+    search_began: Time,
     candidates: Vec<Candidate>,
 }
 
@@ -58,6 +65,7 @@ impl ServerPaths {
             size_checks_left: 0,
             claims: 0,
             last_heard: Time::ZERO,
+            search_began: Time::ZERO,
             candidates: Vec::new(),
         }
     }
@@ -131,8 +139,13 @@ impl ServerPaths {
         if from_active || !(context.homing && arrival.challenges.iter().any(is_check)) {
             self.last_heard = if arrival.fresh { now } else { self.last_heard };
         } else if context.crowded && now < self.last_heard + STILL_WORKS {
-            // The client is trying further ports because of a queue, which they all share.
-            return Change::default();
+            if now - self.search_began >= STILL_SEARCHING.end {
+                self.search_began = now;
+            }
+            if now - self.search_began < STILL_SEARCHING.start {
+                // The client is trying further ports because of a queue, which they all share.
+                return Change::default();
+            }
         }
         let (mut from, mut persists) = (None, false);
         if from_active {

@@ -4,6 +4,7 @@ mod admission;
 mod attacks;
 mod congestion;
 mod endurance;
+mod full_worker;
 mod handshake;
 mod hostile_handshake;
 mod hostile_ids;
