@@ -16,7 +16,6 @@ use super::guard::Guard;
 use super::held::{self, Held};
 use super::retired;
 use super::view::Reach;
-use crate::epoch::oldest_routable;
 use crate::keys::Keys;
 use crate::probe::{Hop, Probe};
 use crate::secret::Retired;
@@ -93,7 +92,9 @@ impl Discard {
 #[derive(Clone, Debug, Default)]
 pub struct Sightings {
     pub(super) epoch: u32,
+    /// The workers that have sent tunnel packets, and the latest epoch in any of those.
     pub(super) heard: FxHashSet<SocketAddr>,
+    pub(super) heard_epoch: u32,
     /// Owners that were neither heard nor known dead, and the latest epoch of their IDs.
     pub(super) strangers: FxHashMap<Owner, u32>,
     /// Nodes that hold only a retired secret.
@@ -165,6 +166,7 @@ impl Forwarder {
             heard,
             strangers,
             retired,
+            ..
         } = &self.sightings;
         let news = *epoch > self.view.epoch()
             || !(heard.is_empty() && strangers.is_empty() && retired.is_empty());
@@ -219,9 +221,8 @@ impl Forwarder {
                 )
             }
             Kind::ToPhone => {
-                // A worker whose IDs no longer route here must not keep this balancer in service.
-                let routes = header.epoch >= oldest_routable(self.view.epoch());
-                if routes && self.sightings.heard.len() < MAX_SIGHTINGS {
+                self.sightings.heard_epoch = self.sightings.heard_epoch.max(header.epoch);
+                if self.sightings.heard.len() < MAX_SIGHTINGS {
                     self.sightings.heard.insert(from);
                 }
                 if len == 0 {

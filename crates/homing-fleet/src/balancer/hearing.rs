@@ -54,8 +54,10 @@ impl Balancer {
     /// Takes what a forwarder has seen. Collect from each at least every 100 ms.
     pub fn absorb(&mut self, now: Time, sightings: Sightings) {
         self.node.raise_epoch(now, sightings.epoch);
+        // Workers that are behind may have lost the epoch, and hold IDs that do not open here.
+        let in_step = sightings.heard_epoch == self.node.epoch.number();
         for address in sightings.heard {
-            self.heard_from(now, address);
+            self.hear_tunnel(now, address, in_step);
         }
         for (node, retired) in sightings.retired {
             self.tell_retired(now, node, retired);
@@ -72,6 +74,12 @@ impl Balancer {
 
     /// An authentic tunnel packet came from `address`, by some path other than a forwarder.
     pub fn heard_from(&mut self, now: Time, address: SocketAddr) {
+        self.hear_tunnel(now, address, true);
+    }
+
+    /// Any such packet shows that its worker lives. One that is `in_step` with this balancer's epoch
+    /// also keeps the balancer in service.
+    fn hear_tunnel(&mut self, now: Time, address: SocketAddr, in_step: bool) {
         let Some(worker) = self.config.range.compress(address) else {
             return;
         };
@@ -80,7 +88,9 @@ impl Balancer {
             return;
         }
         let seen = before(now, SIGHTING_LAG);
-        (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
+        if in_step {
+            (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
+        }
         let member = self.members.by_address.entry(worker).or_default();
         // A worker's last packets are collected after its goodbye.
         let has_left = member.report.is_none() && member.contact.heard >= Some(seen);
@@ -185,7 +195,10 @@ impl Balancer {
             return;
         }
         self.heard_anyone = Some(now);
-        self.peers.add(now, sender);
+        if self.peers.add(now, sender) && self.is_ready() {
+            // The others may fail before workers would hear of it in the answers to their heartbeats.
+            self.beat_workers(now, &[sender]);
+        }
         let Some(peer) = self.peers.get_mut(sender) else {
             return;
         };
@@ -272,10 +285,10 @@ impl Balancer {
         );
     }
 
-    /// Tells every worker of a change, ahead of its next heartbeat.
-    pub(super) fn beat_workers(&mut self, now: Time) {
+    /// Tells every worker of a change, ahead of its next heartbeat, and names some `balancers`.
+    pub(super) fn beat_workers(&mut self, now: Time, balancers: &[SocketAddr]) {
         for worker in self.members.heard() {
-            self.beat_worker(now, worker, |_| {});
+            self.beat_worker(now, worker, |beat| beat.balancers = balancers.into());
         }
     }
 

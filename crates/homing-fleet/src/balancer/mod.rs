@@ -304,7 +304,7 @@ impl Balancer {
             self.publish(now);
             self.beat_peers(now);
             if was_starting || state == State::Draining {
-                self.beat_workers(now);
+                self.beat_workers(now, &[]);
             }
         }
     }

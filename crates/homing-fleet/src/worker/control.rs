@@ -192,7 +192,9 @@ impl Worker {
     }
 
     fn hear_beat(&mut self, now: Time, link: u16, beat: &Beat) {
-        self.links.answered(link, beat);
+        for quiet in self.links.answered(now, link, beat) {
+            self.beat_one(now, quiet);
+        }
         self.node.epoch.merge(now, beat.report.epoch, &beat.news);
         if let Some(outlook) = &beat.extras.outlook {
             self.control.take_outlook(now, outlook);

@@ -407,3 +407,34 @@ fn the_packet_that_shows_a_lost_epoch_is_routed_too() {
     rig.run(ms(100));
     assert_eq!(rig.balancers[0].core.report().epoch, 30);
 }
+
+#[test]
+fn workers_know_a_new_balancer_though_the_others_fail_as_it_joins() {
+    let mut rig = Rig::new(2, 4);
+    rig.start_balancer(2, Disk::Empty);
+    rig.run(ms(15));
+    (0..2).for_each(|index| rig.balancers[index].life = Life::Paused);
+    rig.run(secs(1));
+    let role = rig.balancers[2].core.report().role;
+    assert_eq!(role, homing_fleet::Role::Balancer { workers: 4 });
+}
+
+#[test]
+fn a_mute_balancer_stays_out_of_service_while_the_workers_are_behind_its_epoch() {
+    let mut rig = Rig::new(2, 1);
+    (0..7).for_each(|_| rig.rotate(0));
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&balancer(0)));
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[1].life = Life::Killed;
+    rig.run(secs(4));
+    rig.start_balancer(1, Disk::Empty);
+    rig.start_worker(0, Disk::Empty);
+    rig.lose =
+        Box::new(|sent| sent.from == balancer(0) || sent.is_control() && sent.to == balancer(0));
+    rig.run(secs(2));
+    // The worker's IDs of epoch 0 do not open in epoch 7, though its new ones do.
+    rig.rotate(1);
+    rig.run(secs(2));
+    assert_eq!(rig.workers[0].core.report().epoch, 1);
+    assert!(!rig.balancers[0].core.is_ready());
+}

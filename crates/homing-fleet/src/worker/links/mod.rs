@@ -200,7 +200,9 @@ impl Links {
         }
     }
 
-    pub fn answered(&mut self, index: u16, beat: &Beat) {
+    /// Gives the links to send a heartbeat at once. If all were quiet, the fault was probably the
+    /// worker's own, and the first to answer must not be left with every reply.
+    pub fn answered(&mut self, now: Time, index: u16, beat: &Beat) -> Vec<u16> {
         let report = beat.report;
         let declared: Option<Vec<_>> = (beat.extras.publics.as_ref())
             .map(|publics| publics.iter().filter_map(|it| self.number(*it)).collect());
@@ -214,7 +216,13 @@ impl Links {
             report.state,
             State::Draining | State::Stopped | State::LacksSecret
         );
+        let is_first = usable && self.usable.is_empty();
         self.set_usable(index, usable);
+        if !is_first {
+            return Vec::new();
+        }
+        let quiet = self.known().filter(|(_, link)| link.is_quiet(now));
+        quiet.map(|(index, _)| index).collect()
     }
 
     fn set_usable(&mut self, index: u16, usable: bool) {
