@@ -75,6 +75,6 @@ fn main() -> Result<()> {
     record.next_phase();
     sleep(SETTLE);
 
-    report::usage(&args, &before, &after);
+    report::usage(&args, &[before, after, cluster.usage()?]);
     report::traffic(record)
 }

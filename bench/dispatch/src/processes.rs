@@ -31,6 +31,10 @@ pub struct Usage {
     pub dispatch_threads_s: f64,
     /// The phones and the dispatchers.
     pub own_s: f64,
+    /// What the machine's host has withheld from it.
+    pub stolen_s: f64,
+    /// How often a backend's governor has made a session wait.
+    pub deferred: u64,
 }
 
 fn spawn(command: &mut Command) -> Result<Child> {
@@ -121,6 +125,7 @@ impl Cluster {
             .context("no nodes")?
             .iter();
         let backends = nodes.filter(|node| node["role"] == "backend");
+        let deferred = backends.clone().map(deferred).sum::<Result<_>>()?;
         let backends = Vec::from_iter(backends.map(|node| format!("/proc/{}", node["pid"])));
         let mut dispatch_threads_s = 0.0;
         for backend in &backends {
@@ -141,6 +146,8 @@ impl Cluster {
             backends: backends.iter().map(stat).collect::<Result<_>>()?,
             dispatch_threads_s,
             own_s: stat("/proc/self")?.0,
+            stolen_s: stolen_s()?,
+            deferred,
         })
     }
 }
@@ -152,6 +159,25 @@ impl Drop for Cluster {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
+}
+
+fn deferred(node: &Value) -> Result<u64> {
+    let argv = node["argv"].as_array().into_iter().flatten();
+    let admin = argv.skip_while(|&it| it != "--admin").nth(1);
+    let admin = admin.and_then(Value::as_str).context("no admin address")?;
+    let request = ureq::get(format!("http://{admin}/metrics")).config();
+    let mut answer = request.proxy(None).build().call()?;
+    let metrics = answer.body_mut().read_to_string()?;
+    let counts = (metrics.lines())
+        .filter(|line| line.starts_with("homing_sessions_deferred_total"))
+        .filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok());
+    Ok(counts.sum())
+}
+
+fn stolen_s() -> Result<f64> {
+    let text = fs::read_to_string("/proc/stat")?;
+    let ticks = text.split_whitespace().nth(8).context("no steal time")?;
+    Ok(ticks.parse::<f64>()? / 100.0)
 }
 
 /// The fields are those of proc_pid_stat(5), with ticks of 10 ms and pages of 4 KiB.

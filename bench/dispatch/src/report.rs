@@ -8,7 +8,7 @@ use crate::Args;
 use crate::processes::Usage;
 use crate::record::{KILLED, Record, STEADY, Times};
 
-pub fn usage(args: &Args, before: &Usage, after: &Usage) {
+pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
     let seconds = (after.at - before.at).as_secs_f64();
     let scale = 2e6 / args.phones as f64;
     let cpu = |processes: &[(f64, f64)]| processes.iter().map(|it| it.0).sum::<f64>();
@@ -43,6 +43,12 @@ pub fn usage(args: &Args, before: &Usage, after: &Usage) {
             memory.unwrap_or_default()
         );
     }
+    println!(
+        "The host withheld {:.2} cores. Governors held back {} sends, and {} after the kill.",
+        (after.stolen_s - before.stolen_s) / seconds,
+        after.deferred - before.deferred,
+        end.deferred - after.deferred
+    );
 }
 
 pub fn traffic(record: &Record) -> Result<()> {
