@@ -65,7 +65,7 @@ impl Bucket {
         if !header.all(|c| c.is_ascii_graphic()) {
             return Err(invalid("the region or key ID is not plain text".into()));
         }
-        // A backend whose store is away does better to send its phones elsewhere than to insist.
+        // A backend whose store is away does better to say so than to insist.
         let retry = |max_retries| RetryConfig {
             max_retries,
             retry_timeout: Duration::from_secs(5),

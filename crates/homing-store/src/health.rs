@@ -4,9 +4,11 @@ use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::StoreError;
+use crate::pace::Pace;
 use crate::shelf::Identity;
 
 /// How long a photo waits for a store in trouble. Then it is refused, and waits on the phone.
@@ -87,6 +89,7 @@ pub(crate) struct Health {
     pub verdict: watch::Sender<Result<Identity, Trouble>>,
     /// Asks the watch to test the store now, since a write has failed or is slow.
     pub suspicion: Notify,
+    pub pace: Mutex<Pace>,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
     pub failures: AtomicU64,
@@ -98,6 +101,7 @@ impl Health {
         Self {
             verdict: watch::Sender::new(Err(unchecked)),
             suspicion: Notify::new(),
+            pace: Mutex::default(),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),
             failures: AtomicU64::new(0),

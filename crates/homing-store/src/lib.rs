@@ -11,12 +11,14 @@ mod folder;
 mod health;
 mod import;
 mod layout;
+mod pace;
 mod proof;
 mod registry;
 mod shelf;
 mod store;
 mod threads;
 mod trail;
+mod trial;
 mod upload;
 mod watch;
 
@@ -26,11 +28,12 @@ pub use bucket::{Bucket, Credentials, Races};
 pub use health::{Cause, Stats, Trouble};
 pub use import::Imported;
 pub use layout::key;
+pub use pace::Condition;
 pub use proof::Peers;
 pub use shelf::Location;
 pub use store::{Entry, PhotoStore};
 pub use upload::{Progress, Upload};
-pub use watch::Fleet;
+pub use watch::{Fleet, REVIEW_EVERY};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {

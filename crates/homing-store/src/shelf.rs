@@ -112,6 +112,12 @@ impl Shelf {
         identity.expect(self.identify().await?)
     }
 
+    /// Clears a folder of what dead processes left half written.
+    pub async fn sweep(&self) -> io::Result<()> {
+        let folder = self.folder.clone();
+        blocking(move || folder.iter().try_for_each(Folder::sweep)).await
+    }
+
     /// Durably writes something other than a photo.
     pub async fn write(&self, key: &str, bytes: Bytes) -> io::Result<()> {
         match (self.folder.clone(), key.to_owned()) {

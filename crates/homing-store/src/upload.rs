@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
+use crate::pace::SLOW;
 use crate::shelf::Draft;
 use crate::threads::{RUNTIME, detached};
 use crate::{PhotoStore, StoreError};
@@ -20,8 +21,6 @@ use crate::{PhotoStore, StoreError};
 const BATCH_BLOCKS: usize = 16;
 /// Bytes leave memory after this long, so that slow or abandoned uploads hold none.
 const LINGER: Duration = Duration::from_secs(2);
-/// A write that takes this long has the store tested.
-const SLOW: Duration = Duration::from_secs(2);
 
 /// Offer it bytes while it has [`room`](Self::room), and [`poll`](Self::poll) it after each change.
 /// Dropping it leaves nothing behind, though a photo that was whole may still be stored.
@@ -195,8 +194,13 @@ impl Job {
                     Ok(Some(kept))
                 });
                 let prompt = timeout(SLOW, &mut write).await;
-                if matches!(prompt, Err(_) | Ok(Err(StoreError::Io(_)))) {
+                let was_prompt = !matches!(prompt, Err(_) | Ok(Err(StoreError::Io(_))));
+                if !was_prompt {
                     store.health.suspicion.notify_one();
+                }
+                // The first part of a photo may have gone no further than a local disk.
+                if whole {
+                    store.health.pace.lock().count(was_prompt);
                 }
                 match prompt {
                     Ok(outcome) => outcome,

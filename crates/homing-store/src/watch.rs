@@ -2,22 +2,21 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::PhotoStore;
-use crate::claims::Storage;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, CHECKS};
+use crate::pace::{Condition, SLOW};
 use crate::proof::{Peers, Proof};
 use crate::shelf::{Identity, Objects, Shelf};
 use crate::threads::{RUNTIME, blocking};
 use crate::trail::Trail;
+use crate::{PhotoStore, trial};
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
 const ROUND: Duration = Duration::from_millis(200);
@@ -27,10 +26,14 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(300);
 /// A store is stalled if a check takes this long and no photo is stored meanwhile.
 const STALL: Duration = Duration::from_secs(4);
-/// A backend keeps its phones for this long while it waits for a witness.
+/// No check is as much work as this many trials.
+const TRIALS_IN_A_CHECK: u32 = 32;
+/// A backend takes new phones for this long while it waits for a witness.
 const GRACE: Duration = Duration::from_secs(3);
-/// A store that is nearly full takes a mark but no photo, so a suspect is tried with this much.
-const TRIAL_BYTES: usize = 512 * 1024;
+/// A prompt write speaks for the store for this long, which is enough for the next trial to end.
+const PROMPT_LASTS: Duration = Duration::from_secs(6);
+/// The time between calls of [`Fleet::review`].
+pub const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A live backend rewrites its mark, so anything this old is a dead one's.
 const STALE: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -40,8 +43,12 @@ pub trait Fleet: Send + Sync + 'static {
     fn set_note(&self, note: Option<&[u8]>);
     /// `None` means that the fleet has not answered lately.
     fn peers(&self) -> Option<Peers>;
-    /// An impaired backend sends its phones elsewhere.
+    /// An impaired backend gets no new phones while others are ready.
     fn set_impaired(&self, impaired: bool);
+    /// While any backend is impaired, all try their stores, so that it can tell whose trouble it is.
+    fn is_any_impaired(&self) -> bool;
+    /// Says how the store does now. It is `Prompt` only while some backend is impaired.
+    fn review(&self, condition: Condition);
     /// The watch ends when this is true.
     fn is_gone(&self) -> bool;
 }
@@ -50,16 +57,17 @@ impl PhotoStore {
     /// Checks the store, proves that it is the fleet's, and goes on doing both in the background.
     /// With a `state_dir`, the backend remembers its store across restarts.
     pub fn watch(&self, fleet: impl Fleet, state_dir: Option<PathBuf>) {
-        let proof = Proof::new();
+        let (proof, fleet) = (Proof::new(), Arc::new(fleet));
         let mut reporter = Reporter {
             store: self.clone(),
-            fleet,
+            fleet: Arc::clone(&fleet),
             note: None,
             unproven_since: None,
             reported: None,
         };
         // Said at once, so that no backend that starts with this one takes itself to be alone.
         reporter.announce(proof.note(true));
+        RUNTIME.spawn(self.clone().keep_reviewing(fleet));
         RUNTIME.spawn(async move {
             let file = state_dir.map(|dir| dir.join("photo-store"));
             let mut checker = Checker {
@@ -77,6 +85,20 @@ impl PhotoStore {
             }
         });
     }
+
+    async fn keep_reviewing(self, fleet: Arc<impl Fleet>) {
+        let health = &self.0.health;
+        while !fleet.is_gone() {
+            let stored = health.stored.load(Relaxed);
+            sleep(REVIEW_EVERY).await;
+            let keeps_up = health.pace.lock().has_kept_up_within(PROMPT_LASTS);
+            fleet.review(match self.trouble() {
+                Some(_) if health.stored.load(Relaxed) == stored => Condition::Failing,
+                None if keeps_up && fleet.is_any_impaired() => Condition::Prompt,
+                _ => Condition::Uncertain,
+            });
+        }
+    }
 }
 
 struct Checker {
@@ -92,18 +114,19 @@ struct Checker {
 }
 
 impl Checker {
-    async fn check(
-        &mut self,
-        store: &PhotoStore,
-        peers: Option<Peers>,
-    ) -> Result<Identity, Trouble> {
-        let shelf = &store.0.shelf;
+    async fn check(&mut self, store: &PhotoStore, fleet: &impl Fleet) -> Result<Identity, Trouble> {
+        let (shelf, health, peers) = (&store.0.shelf, &store.0.health, fleet.peers());
         let is_due = self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY);
         let identity = match self.identity {
             Some(identity) if !is_due => identity,
             _ => {
-                self.is_suspect |= store.0.health.suspicion.notified().now_or_never().is_some();
+                self.is_suspect |= health.suspicion.notified().now_or_never().is_some();
                 let identity = self.look(shelf).await?;
+                let is_untried = !health.pace.lock().has_kept_up_within(LOOK_EVERY / 2);
+                if self.is_suspect || (is_untried && fleet.is_any_impaired()) {
+                    let took = trial::run(shelf, &format!("{}.trial", self.proof.mark())).await?;
+                    health.pace.lock().count(took < SLOW);
+                }
                 (self.looked, self.is_suspect) = (Some(Instant::now()), false);
                 identity
             }
@@ -130,8 +153,10 @@ impl Checker {
             && (shelf.folder.is_none() || shelf.identify().await? == known)
             && (!self.is_copy || self.finds_copy(shelf).await?)
         {
-            if self.is_suspect || self.written.elapsed() > WRITE_EVERY {
-                self.try_writing(shelf).await?;
+            if self.written.elapsed() > WRITE_EVERY {
+                self.write_mark(shelf).await?;
+            } else if self.is_suspect {
+                shelf.sweep().await?;
             }
             return Ok(known);
         }
@@ -139,7 +164,7 @@ impl Checker {
         if self.identity.take().is_some() {
             self.proof = Proof::new();
         }
-        self.try_writing(shelf).await?;
+        self.write_mark(shelf).await?;
         if let Identity::Bucket(races) = identity {
             races.check(&shelf.objects, &self.proof.mark()).await?;
         }
@@ -150,24 +175,9 @@ impl Checker {
         Ok(*self.identity.insert(identity))
     }
 
-    /// Writes this backend's mark and reads it back.
-    async fn try_writing(&mut self, shelf: &Shelf) -> io::Result<()> {
-        if let Some(folder) = shelf.folder.clone() {
-            blocking(move || folder.sweep()).await?;
-        }
-        let mut contents = vec![0; if self.is_suspect { TRIAL_BYTES } else { 16 }];
-        fastrand::fill(&mut contents);
-        let (mark, contents) = (self.proof.mark(), Bytes::from(contents));
-        shelf.write(&mark, contents.clone()).await?;
-        if shelf.objects.get(&mark).await? != Some(contents) {
-            return Err(io::Error::other(
-                "the store does not give back what was just written",
-            ));
-        }
-        if self.is_suspect {
-            // The room that the trial has found must be there for photos.
-            shelf.write(&mark, Bytes::new()).await?;
-        }
+    async fn write_mark(&mut self, shelf: &Shelf) -> io::Result<()> {
+        shelf.sweep().await?;
+        trial::write_and_read(shelf, &self.proof.mark(), 16).await?;
         // Every backend does this, so each does it seldom.
         if fastrand::u16(..300) == 0 && self.identity.is_some() && !self.is_suspect {
             RUNTIME.spawn(forget_the_dead(shelf.objects.clone()));
@@ -198,7 +208,7 @@ async fn forget_the_dead(objects: Objects) -> io::Result<()> {
 
 struct Reporter<F> {
     store: PhotoStore,
-    fleet: F,
+    fleet: Arc<F>,
     note: Option<Vec<u8>>,
     unproven_since: Option<Instant>,
     /// What the log and the fleet were last told: `Some(None)` is that all is well.
@@ -208,21 +218,11 @@ struct Reporter<F> {
 impl<F: Fleet> Reporter<F> {
     /// Makes one check, and says how long to wait before the next.
     async fn round(&mut self, checker: &mut Checker) -> Duration {
-        let (store, ailing) = (self.store.clone(), checker.proof.note(false));
-        let verdict = {
-            // A check is never abandoned, or those of a stalled disk would pile up.
-            let mut check = pin!(checker.check(&store, self.fleet.peers()));
-            loop {
-                let stored = store.0.health.stored.load(Relaxed);
-                match timeout(STALL, &mut check).await {
-                    Ok(verdict) => break verdict,
-                    Err(_) if store.0.health.stored.load(Relaxed) > stored => {}
-                    Err(_) => {
-                        self.announce(ailing.clone());
-                        self.publish(Err(Cause::Stalled.because("the store does not answer")));
-                    }
-                }
-            }
+        let (store, fleet) = (self.store.clone(), Arc::clone(&self.fleet));
+        let (ailing, mark) = (checker.proof.note(false), checker.proof.mark());
+        let verdict = tokio::select! {
+            verdict = checker.check(&store, &*fleet) => verdict,
+            () = self.until_check_is_lost(ailing, &mark) => return Duration::ZERO,
         };
         let works = !matches!(&verdict, Err(trouble) if trouble.cause != Cause::Unproven);
         self.announce(checker.proof.note(works));
@@ -232,6 +232,31 @@ impl<F: Fleet> Reporter<F> {
         }
         checker.is_suspect = true;
         LOOK_EVERY
+    }
+
+    /// Reports a stall. It returns if a bucket answers a new request so quickly that the check's must
+    /// have been lost. A folder's check is never abandoned, or those of a stalled disk would pile up.
+    async fn until_check_is_lost(&mut self, ailing: Option<Vec<u8>>, mark: &str) {
+        let (store, began) = (self.store.clone(), Instant::now());
+        loop {
+            let stored = store.stats().stored;
+            sleep(STALL).await;
+            if store.stats().stored == stored {
+                break;
+            }
+        }
+        self.announce(ailing);
+        self.publish(Err(Cause::Stalled.because("the store does not answer")));
+        let (shelf, key) = (&store.0.shelf, format!("{mark}.second-trial"));
+        loop {
+            if shelf.folder.is_none()
+                && let Ok(Ok(took)) = timeout(STALL, trial::run(shelf, &key)).await
+                && took * TRIALS_IN_A_CHECK < began.elapsed()
+            {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     fn announce(&mut self, note: Option<Vec<u8>>) {

@@ -60,7 +60,7 @@ impl CourierSlot {
         let _ = self.server.set(Arc::downgrade(server));
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
-            tokio::spawn(standing.follow_dispatch(move || dispatch.is_connected()));
+            standing.follow_dispatch(move || dispatch.is_connected());
         }
     }
 

@@ -1,4 +1,4 @@
-//! A worker whose application cannot do all of its job, and which sends its phones to others.
+//! A worker whose application cannot do all of its job, and which may send its phones to others.
 
 use std::time::Duration;
 
@@ -7,12 +7,12 @@ use homing_quic::{SessionId, Time};
 use super::Worker;
 use super::drain::{ASKING_GAP, STEP};
 
-/// The wait before each pass over the sessions. A fault that the whole fleet shares reaches the
-/// other backends meanwhile, and then no phone is sent anywhere.
+/// The wait before each pass over the sessions.
 const PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Impairment {
-    /// [`Time::NEVER`] while the worker is healthy.
+    is_on: bool,
+    /// [`Time::NEVER`] unless the worker is being emptied.
     pub next_step: Time,
     /// The sessions that this pass has yet to ask.
     left: Vec<SessionId>,
@@ -21,6 +21,7 @@ pub(super) struct Impairment {
 impl Default for Impairment {
     fn default() -> Self {
         Self {
+            is_on: false,
             next_step: Time::NEVER,
             left: Vec::new(),
         }
@@ -29,27 +30,37 @@ impl Default for Impairment {
 
 impl Impairment {
     pub fn is_on(&self) -> bool {
-        self.next_step != Time::NEVER
+        self.is_on
     }
 }
 
 impl Worker {
-    /// While any other worker is ready, an impaired one gets no new sessions and asks its own to
-    /// move, as a draining one does. Otherwise it serves as usual.
+    /// While any other worker is ready, an impaired one gets no new sessions. It keeps those it has.
     pub fn set_impaired(&mut self, now: Time, impaired: bool) {
-        if impaired != self.control.impairment.is_on() {
-            self.control.impairment = Impairment {
-                next_step: if impaired { now + PAUSE } else { Time::NEVER },
-                left: Vec::new(),
-            };
+        if std::mem::replace(&mut self.control.impairment.is_on, impaired) != impaired {
             self.beat_all(now);
         }
+    }
+
+    /// Has an impaired worker ask its sessions to move, as a draining one does, while any other is ready.
+    pub fn set_emptying(&mut self, now: Time, emptying: bool) {
+        let impairment = &mut self.control.impairment;
+        if emptying != (impairment.next_step != Time::NEVER) {
+            impairment.next_step = if emptying { now + PAUSE } else { Time::NEVER };
+            impairment.left = Vec::new();
+        }
+    }
+
+    /// Whether the balancers hear an impaired worker, which may be this one.
+    pub fn is_any_impaired(&self, now: Time) -> bool {
+        (self.control.outlook(now)).is_some_and(|it| it.impaired_workers > 0)
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {
         let outlook = self.control.outlook(now);
         let counts = outlook.map(|it| (it.ready_workers, it.impaired_workers));
-        let (Some((ready @ 1.., impaired)), true) = (counts, self.state().is_serving()) else {
+        let may_shed = self.state().is_serving() && self.control.impairment.is_on;
+        let (Some((ready @ 1.., impaired)), true) = (counts, may_shed) else {
             return self.control.impairment.next_step = now + PAUSE;
         };
         let mut left = std::mem::take(&mut self.control.impairment.left);
@@ -68,6 +79,7 @@ impl Worker {
             gap * count as u32
         };
         self.control.impairment = Impairment {
+            is_on: true,
             next_step: now + wait,
             left,
         };

@@ -11,6 +11,7 @@ use crate::rig::*;
 fn impair(rig: &mut Rig, workers: impl IntoIterator<Item = usize>, impaired: bool) {
     for index in workers {
         rig.workers[index].core.set_impaired(rig.now, impaired);
+        rig.workers[index].core.set_emptying(rig.now, impaired);
     }
 }
 
@@ -76,4 +77,14 @@ fn backends_that_are_all_impaired_keep_their_phones_and_take_more() {
     for phone in &rig.phones {
         assert_eq!(phone.asked_to_move.is_some(), phone.owner != Some(2));
     }
+}
+
+#[test]
+fn an_impaired_backend_keeps_its_phones_unless_it_is_emptied() {
+    let mut rig = Rig::busy(2, 3, 12);
+    assert!(!rig.workers[1].core.is_any_impaired(rig.now));
+    rig.workers[0].core.set_impaired(rig.now, true);
+    rig.run(secs(5));
+    assert!(rig.workers[1].core.is_any_impaired(rig.now));
+    assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_none()));
 }

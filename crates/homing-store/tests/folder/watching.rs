@@ -6,11 +6,12 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use homing_store::{Cause, Fleet, Location, Peers, PhotoStore};
+use homing_store::{Cause, Condition, Fleet, Location, Peers, PhotoStore};
+use parking_lot::Mutex;
 
 use crate::{count, new_store, send, until};
 
-struct Alone(Weak<AtomicBool>);
+struct Alone(Weak<AtomicBool>, Arc<Mutex<Option<Condition>>>);
 
 impl Fleet for Alone {
     fn set_note(&self, _: Option<&[u8]>) {}
@@ -23,6 +24,14 @@ impl Fleet for Alone {
         self.0.upgrade().inspect(|it| it.store(impaired, Relaxed));
     }
 
+    fn is_any_impaired(&self) -> bool {
+        true
+    }
+
+    fn review(&self, condition: Condition) {
+        *self.1.lock() = Some(condition);
+    }
+
     fn is_gone(&self) -> bool {
         self.0.strong_count() == 0
     }
@@ -31,6 +40,7 @@ impl Fleet for Alone {
 struct Backend {
     store: PhotoStore,
     is_impaired: Arc<AtomicBool>,
+    condition: Arc<Mutex<Option<Condition>>>,
 }
 
 impl Backend {
@@ -40,15 +50,22 @@ impl Backend {
 
     fn start_with(root: &Path, state: Option<&Path>) -> Self {
         let store = PhotoStore::new(Location::Folder(root.into())).unwrap();
-        let is_impaired = Arc::default();
-        store.watch(Alone(Arc::downgrade(&is_impaired)), state.map(Into::into));
-        Self { store, is_impaired }
+        let (is_impaired, condition) = (Arc::default(), Arc::default());
+        let fleet = Alone(Arc::downgrade(&is_impaired), Arc::clone(&condition));
+        store.watch(fleet, state.map(Into::into));
+        Self {
+            store,
+            is_impaired,
+            condition,
+        }
     }
 
     async fn becomes(&self, cause: Option<Cause>) {
+        let condition = cause.map_or(Condition::Prompt, |_| Condition::Failing);
         until(&format!("{cause:?}"), || {
             self.store.trouble().map(|trouble| trouble.cause) == cause
                 && self.is_impaired.load(Relaxed) == cause.is_some()
+                && *self.condition.lock() == Some(condition)
         })
         .await;
     }
@@ -168,11 +185,11 @@ async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     fs::remove_file(&incoming).unwrap();
     fs::create_dir(&incoming).unwrap();
     backend.becomes(None).await;
-    // The trial write leaves its room to photos.
-    for checks in fs::read_dir(root.path().join("v1/checks")).unwrap() {
-        let mark = fs::metadata(checks.unwrap().path().join("mark"));
-        assert!(mark.map_or(0, |mark| mark.len()) <= 16);
-    }
+    until("the trial to leave its room to photos", || {
+        let mut checks = fs::read_dir(root.path().join("v1/checks")).unwrap();
+        checks.all(|it| !it.unwrap().path().join("mark.trial").exists())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -169,10 +169,24 @@ impl Server {
     }
 
     /// Says whether the application cannot do all of its job. While another backend is ready, an
-    /// impaired one gets no new sessions and gradually asks its own to move. Otherwise it serves on.
+    /// impaired one gets no new sessions. It keeps those it has.
     pub fn set_impaired(&self, impaired: bool) {
         self.workers
             .each_member(|worker, now| worker.set_impaired(now, impaired));
+    }
+
+    /// Has an impaired backend gradually ask its sessions to move, while another backend is ready.
+    /// That ends them, so first make sure that the others do not share the trouble.
+    pub fn set_emptying(&self, emptying: bool) {
+        self.workers
+            .each_member(|worker, now| worker.set_emptying(now, emptying));
+    }
+
+    /// Whether the balancers hear an impaired backend, which may be this one.
+    pub fn is_any_impaired(&self) -> bool {
+        let hub = &self.workers.hubs[0];
+        let engine = &hub.state.lock().core.engine;
+        matches!(engine, Engine::Member(worker) if worker.is_any_impaired(hub.clock.now()))
     }
 
     /// Replaces [`FleetConfig::drain_grace`].

@@ -1,0 +1,120 @@
+//! What a backend tells the others about its store and its link to dispatch, and what it does when
+//! one of them fails.
+
+mod comparison;
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use homing::Server;
+use homing::fleet::Note;
+use homing_store::{Condition, Fleet, Peers};
+use parking_lot::Mutex;
+
+use comparison::Comparison;
+
+const SERVICES: [&str; 2] = ["the photo store", "dispatch"];
+
+type IsConnected = Box<dyn Fn() -> bool + Send + Sync>;
+
+/// The one writer of a server's note and of its switches for trouble. [`crate::PhotoStore::watch`]
+/// makes it.
+///
+/// The note is one byte, with a bit for each service that the backend vouches for, and then the
+/// store's note.
+#[derive(Clone)]
+pub struct Standing {
+    server: Weak<Server>,
+    has_dispatch: Arc<OnceLock<IsConnected>>,
+    comparisons: Arc<Mutex<[Comparison; SERVICES.len()]>>,
+    facts: Arc<Mutex<Facts>>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Facts {
+    store_note: Vec<u8>,
+    store_fails: bool,
+    vouches: u8,
+    /// A service that fails for this backend and works for the others.
+    left_out_of: Option<&'static str>,
+}
+
+impl Standing {
+    pub(crate) fn new(server: &Arc<Server>) -> Self {
+        Self {
+            server: Arc::downgrade(server),
+            has_dispatch: Arc::default(),
+            comparisons: Arc::default(),
+            facts: Arc::default(),
+        }
+    }
+
+    /// Has the server send its phones away if it cannot reach dispatch while the other backends can.
+    pub fn follow_dispatch(&self, is_connected: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_dispatch.get_or_init(|| Box::new(is_connected));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Facts)) {
+        let mut facts = self.facts.lock();
+        let before = facts.clone();
+        change(&mut facts);
+        if let (None, Some(service)) = (before.left_out_of, facts.left_out_of) {
+            tracing::warn!("other backends can use {service}; sending phones to them");
+        }
+        if let Some(server) = self.server.upgrade().filter(|_| *facts != before) {
+            server.set_note(Note::new(
+                &[&[facts.vouches], &facts.store_note[..]].concat(),
+            ));
+            server.set_impaired(facts.store_fails || facts.left_out_of.is_some());
+            server.set_emptying(facts.left_out_of.is_some());
+        }
+    }
+}
+
+impl Fleet for Standing {
+    fn set_note(&self, note: Option<&[u8]>) {
+        self.change(|facts| facts.store_note = note.unwrap_or_default().into());
+    }
+
+    fn peers(&self) -> Option<Peers> {
+        let neighbours = self.server.upgrade()?.neighbours()?;
+        let store_part = |note: &Note| (note.len() > 1).then(|| note[1..].to_vec());
+        let notes = Vec::from_iter(neighbours.notes.iter().filter_map(store_part));
+        let without = neighbours.notes.len() - notes.len();
+        let noted = (neighbours.noted as usize).saturating_sub(without);
+        Some(Peers { noted, notes })
+    }
+
+    fn set_impaired(&self, impaired: bool) {
+        self.change(|facts| facts.store_fails = impaired);
+    }
+
+    fn is_any_impaired(&self) -> bool {
+        self.server.upgrade().is_some_and(|it| it.is_any_impaired())
+    }
+
+    fn review(&self, store: Condition) {
+        let dispatch = match self.has_dispatch.get().map(|is_connected| is_connected()) {
+            Some(true) => Condition::Prompt,
+            Some(false) => Condition::Failing,
+            None => Condition::Uncertain,
+        };
+        let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
+        let (mut vouches, mut left_out_of) = (0, None);
+        let mut comparisons = self.comparisons.lock();
+        for (service, own) in [store, dispatch].into_iter().enumerate() {
+            let comparison = &mut comparisons[service];
+            let vouch = |note: &Note| note.first().is_some_and(|bits| bits >> service & 1 == 1);
+            comparison.look(
+                own,
+                neighbours.as_ref().map(|it| it.notes.iter().map(vouch)),
+            );
+            vouches |= u8::from(comparison.vouches()) << service;
+            left_out_of = left_out_of.or(comparison.is_left_out().then_some(SERVICES[service]));
+        }
+        self.change(|facts| (facts.vouches, facts.left_out_of) = (vouches, left_out_of));
+    }
+
+    fn is_gone(&self) -> bool {
+        self.server.strong_count() == 0
+    }
+}

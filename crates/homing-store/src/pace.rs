@@ -1,0 +1,59 @@
+//! How promptly the store has taken this backend's writes of late.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A write that takes this long is slow.
+pub(crate) const SLOW: Duration = Duration::from_secs(2);
+/// The share of about the last eight writes that may be slow in a store that keeps up.
+const MOST_SLOW: f32 = 0.25;
+
+/// How a service does for one backend, at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Nothing works.
+    Failing,
+    /// It is slow, or has not been tried lately.
+    Uncertain,
+    /// It has just been tried, and keeps up.
+    Prompt,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pace {
+    last_prompt: Option<Instant>,
+    slow_share: f32,
+}
+
+impl Pace {
+    /// Counts a photo or a trial. One that failed was not prompt.
+    pub fn count(&mut self, was_prompt: bool) {
+        self.slow_share += (f32::from(!was_prompt) - self.slow_share) / 8.0;
+        self.last_prompt = self.last_prompt.max(was_prompt.then(Instant::now));
+    }
+
+    pub fn has_kept_up_within(&self, span: Duration) -> bool {
+        self.slow_share < MOST_SLOW && self.last_prompt.is_some_and(|at| at.elapsed() < span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_keeps_up_while_few_writes_are_slow_and_one_was_prompt_lately() {
+        let keeps_up = |slow_every: u32| {
+            let mut pace = Pace::default();
+            (1..100).for_each(|write| pace.count(write % slow_every != 0));
+            pace
+        };
+        assert!(!Pace::default().has_kept_up_within(SLOW));
+        assert!(!keeps_up(2).has_kept_up_within(SLOW));
+        let pace = keeps_up(20);
+        assert!(pace.has_kept_up_within(SLOW));
+        tokio::time::advance(SLOW).await;
+        assert!(!pace.has_kept_up_within(SLOW));
+    }
+}
