@@ -5,6 +5,7 @@
 //! so NATS holds six subscriptions for each backend and none for a driver.
 
 mod agent;
+mod backlog;
 mod events;
 mod ledger;
 mod link;

@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const MAX_LANE_BYTES: usize = 16 << 20;
+/// No update is begun while this much of the first lane waits for NATS.
+const CROWDED_BYTES: usize = 512 << 10;
 /// About what a letter takes beyond its payload.
 const OVERHEAD_BYTES: usize = 512;
 
@@ -47,6 +49,7 @@ impl Letter {
 pub struct Outbox {
     lanes: Mutex<[Queue; 3]>,
     filled: Notify,
+    emptied: Notify,
 }
 
 #[derive(Default)]
@@ -82,9 +85,17 @@ impl Outbox {
     pub async fn take(&self) -> Letter {
         loop {
             if let Some(letter) = self.lanes.lock().iter_mut().find_map(Queue::pop) {
+                self.emptied.notify_one();
                 return letter;
             }
             self.filled.notified().await;
+        }
+    }
+
+    /// Waits until NATS keeps up with the first lane.
+    pub async fn room(&self) {
+        while self.lanes.lock()[Lane::Requests as usize].bytes > CROWDED_BYTES {
+            self.emptied.notified().await;
         }
     }
 

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_nats::{Client, ConnectOptions, Event, ServerAddr};
 use homing_courier::{ActivityKind, Courier};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::coop::unconstrained;
 
 use crate::agent::{Agent, Figures};
 use crate::events::Events;
@@ -22,6 +23,9 @@ use crate::{Ledger, Prefix};
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
+/// A busy thread wakes no more often than this, so that messages share its reads and writes, and
+/// those of its NATS server. journal/dispatch.md has the figures.
+const BEAT: Duration = Duration::from_micros(400);
 
 pub struct Settings {
     pub servers: Vec<ServerAddr>,
@@ -43,7 +47,7 @@ pub(crate) struct Shared {
     pub stop: Notify,
     stopped: watch::Sender<bool>,
     connected: AtomicBool,
-    overruns: AtomicU64,
+    pub overruns: AtomicU64,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +102,7 @@ impl Dispatch {
 
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(nap())
             .build()?;
         let link = Link::new(courier, Arc::clone(&shared), Box::new(fleet));
         let dispatch = Self(Arc::clone(&shared));
@@ -105,15 +110,11 @@ impl Dispatch {
             let client = connect(settings.options, settings.servers, &shared).await;
             let agent = Agent::new(backend, link);
             let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
-            let serve = async {
-                switchboard.run(&client, moves).await;
-                while shared.events.outbox.bytes() > 0 {
-                    tokio::task::yield_now().await;
-                }
-            };
-            tokio::select! {
-                () = serve => {}
-                () = publish(&client, &shared) => {}
+            // What is ready to go must never wait behind what is coming in.
+            tokio::spawn(unconstrained(publish(client.clone(), Arc::clone(&shared))));
+            switchboard.run(&client, moves).await;
+            while shared.events.outbox.bytes() > 0 {
+                tokio::task::yield_now().await;
             }
             let _ = client.flush().await;
             shared.stopped.send_replace(true);
@@ -188,6 +189,16 @@ impl Shared {
     }
 }
 
+/// What a thread that has run out of work does: it sleeps until a beat after it last did.
+fn nap() -> impl Fn() + Send + Sync {
+    let woke = Mutex::new(Instant::now());
+    move || {
+        let mut woke = woke.lock();
+        std::thread::sleep(BEAT.saturating_sub(woke.elapsed()));
+        *woke = Instant::now();
+    }
+}
+
 async fn connect(
     options: ConnectOptions,
     servers: Vec<ServerAddr>,
@@ -212,7 +223,7 @@ async fn connect(
         .expect("the addresses are parsed, and the dialling is in the background")
 }
 
-async fn publish(client: &Client, shared: &Shared) {
+async fn publish(client: Client, shared: Arc<Shared>) {
     loop {
         let letter = shared.events.outbox.take().await;
         let (subject, payload) = (letter.subject, letter.payload);

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_nats::{Client, Message, StatusCode, SubscribeError, Subscriber};
@@ -9,12 +10,14 @@ use futures_util::StreamExt;
 use futures_util::stream::{SelectAll, select_all};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::task::coop::cooperative;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::agent::{Agent, Host};
+use crate::backlog::{Backlog, Stage};
 use crate::events::unix_micros;
 use crate::link::Link;
-use crate::message::{BackendId, Revocation, Verdict};
+use crate::message::{self, BackendId, Push, Revocation, Verdict};
 use crate::service::Shared;
 use crate::{Ledger, request};
 
@@ -27,6 +30,7 @@ const LINGER: Duration = Duration::from_millis(200);
 
 pub struct Switchboard<L> {
     agent: Agent<Link>,
+    backlog: Backlog,
     shared: Arc<Shared>,
     ledger: L,
     started: Instant,
@@ -38,6 +42,7 @@ impl<L: Ledger> Switchboard<L> {
     pub fn new(agent: Agent<Link>, shared: Arc<Shared>, ledger: L) -> Self {
         Self {
             agent,
+            backlog: Backlog::default(),
             shared,
             ledger,
             started: Instant::now(),
@@ -65,9 +70,10 @@ impl<L: Ledger> Switchboard<L> {
                 shared.caught_up.send_replace(true);
             }
             tokio::select! {
-                Some(message) = requests.next() => self.request(&message),
-                Some(message) = mail.next() => drop(self.mail(&message)),
+                // Taking a message in costs little. Updates come last, so that all waiting is in the backlog.
+                biased;
                 Some((push, verdict)) = self.agent.host.settled() => self.agent.delivered(push, verdict),
+                Some(message) = mail.next() => drop(self.mail(&message)),
                 Some(driver) = moves.recv() => self.agent.moved(driver),
                 Some(revocations) = loads.recv() => self.agent.load(&revocations),
                 Some(Ok(stored)) = self.storing.join_next() => match stored {
@@ -87,8 +93,25 @@ impl<L: Ledger> Switchboard<L> {
                         return;
                     }
                 }
+                Some(message) = requests.next() => self.request(&message),
+                () = cooperative(shared.events.outbox.room()), if !self.backlog.is_empty() => self.serve(),
             }
         }
+    }
+
+    fn queue(&mut self, stage: Stage, push: Push) {
+        self.backlog.put(self.started.elapsed(), stage, push);
+    }
+
+    fn serve(&mut self) {
+        match self.backlog.take(self.started.elapsed()) {
+            Some((Stage::Deliver, push)) => self.agent.host.deliver(push),
+            Some((Stage::Route, push)) => self.agent.route(push),
+            Some((Stage::New, push)) => self.agent.push(push),
+            None => {}
+        }
+        let dropped = std::mem::take(&mut self.backlog.dropped);
+        self.shared.overruns.fetch_add(dropped, Relaxed);
     }
 
     fn request(&mut self, message: &Message) {
@@ -96,13 +119,14 @@ impl<L: Ledger> Switchboard<L> {
         let subject = self.shared.events.prefix.strip(&message.subject);
         let outcome = match subject.and_then(|subject| subject.split_once('.')) {
             Some(("update", name)) => {
-                request::update(name, message, unix_micros()).map(|push| self.agent.push(push))
+                let push = request::update(name, message, unix_micros());
+                push.map(|push| self.queue(Stage::New, push))
             }
             // If the driver has left this backend, the update then takes the usual way.
             Some(("via", rest)) => {
                 let name = rest.split_once('.').unwrap_or_default().1;
                 let push = request::update(name, message, unix_micros());
-                push.map(|push| self.agent.host.deliver(push))
+                push.map(|push| self.queue(Stage::Deliver, push))
             }
             Some(("revoke", name)) => {
                 request::revocation(name, &message.payload, unix_micros() / 1_000_000)
@@ -152,9 +176,11 @@ impl<L: Ledger> Switchboard<L> {
                 .host
                 .answer(parts.next(), Verdict::Unknown, sequence);
         } else {
-            let (from, message) = postcard::from_bytes(&message.payload).ok()?;
-            if from != self.shared.events.backend {
-                self.agent.receive(self.started.elapsed(), from, message);
+            match postcard::from_bytes(&message.payload).ok()? {
+                (from, _) if from == self.shared.events.backend => {}
+                (_, message::Message::Route(push)) => self.queue(Stage::Route, push),
+                (_, message::Message::Deliver(push)) => self.queue(Stage::Deliver, push),
+                (from, message) => self.agent.receive(self.started.elapsed(), from, message),
             }
         }
         Some(())

@@ -228,7 +228,8 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    fn route(&mut self, mut push: Push) {
+    /// Takes an update whose driver this backend keeps.
+    pub fn route(&mut self, mut push: Push) {
         let places = self.hints.places(&push.driver);
         push.others = places.filter(|&id| self.roster.contains(id)).collect();
         if let Some(newest) = push.others.pop() {
