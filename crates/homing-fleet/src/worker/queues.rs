@@ -2,7 +2,7 @@
 //!
 //! A heartbeat waits in the same queues as phones' packets: in front of the balancer, and in the
 //! worker's own socket. What it takes over the least of recent round trips is their delay. The wait
-//! in the worker's socket counts only as far as the worker's load has caused it.
+//! in the worker's socket is left out, since only the worker's driver can tell that from a stall.
 
 use std::time::Duration;
 
@@ -16,10 +16,6 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// It is more often while the listener limits work, or is about to.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
-/// Up to this much of the wait in the worker's own socket counts for less. Only one direction meets it, and a worker
-/// that serves larger batches does more.
-const USEFUL_OWN_WAIT: Duration = Duration::from_millis(10);
-const OWN_WAIT_DIVISOR: u32 = 4;
 /// A balancer that sheds packets keeps its queue short, so it counts as having this one.
 const SHEDDING_DELAY: Duration = Duration::from_millis(8);
 
@@ -30,7 +26,6 @@ pub(super) struct Queues {
     datagrams: u32,
     next_sounding: Time,
     own_wait: Duration,
-    own_queue: Duration,
 }
 
 /// The least round trips of the last period and of this one.
@@ -54,10 +49,9 @@ impl Base {
 }
 
 impl Worker {
-    /// Says how long the datagrams of the next batch may have waited in the worker's own socket,
-    /// and how much of that is a queue. The rest is time in which the worker slept or was stalled.
-    pub fn set_own_wait(&mut self, wait: Duration, queue: Duration) {
-        (self.queues.own_wait, self.queues.own_queue) = (wait, queue);
+    /// Says how long the datagrams of the next batch may have waited in the worker's own socket.
+    pub fn set_own_wait(&mut self, wait: Duration) {
+        self.queues.own_wait = wait;
     }
 
     /// Phones' datagrams have come by `link`.
@@ -86,10 +80,7 @@ impl Worker {
             base.last_timed = sent;
             let least = SHEDDING_DELAY * u32::from(is_shedding);
             let delay = base.excess(now, now - sent);
-            let outside = delay.saturating_sub(self.queues.own_wait);
-            let own = self.queues.own_queue.min(delay - outside);
-            let useful = own.min(USEFUL_OWN_WAIT);
-            let delay = outside + own - useful + useful / OWN_WAIT_DIVISOR;
+            let delay = delay.saturating_sub(self.queues.own_wait);
             self.listener.on_queue_delay(now, link, delay.max(least));
         }
     }

@@ -1,5 +1,7 @@
 //! How loaded the server is, as it tells its clients.
 
+use std::time::Duration;
+
 use super::Connection;
 use crate::Time;
 use crate::wire::frame::kind;
@@ -8,6 +10,10 @@ use crate::wire::varint::Writer;
 /// A client believes a LOAD frame for this long, which outlasts its keep-alive interval. So a
 /// server goes on sending the frame for as long after the load has passed.
 const LASTS: u64 = 30_000_000;
+
+/// While the fleet is full, a client sends its small messages at once this many times in a row. After
+/// that it gathers them, and sends them together at this interval.
+const GATHERING: (u32, Duration) = (2, Duration::from_secs(1));
 
 /// What a server is holding back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +41,9 @@ impl Load {
 pub(super) struct LoadNews {
     load: Load,
     until: Time,
+    /// Client: how long its recent sending would take at one go in each interval, in milliseconds
+    /// from the clock's origin. It wraps, and counts only while it lies just ahead.
+    paid_until_ms: u32,
     /// Both ends know the LOAD frame.
     pub is_understood: bool,
 }
@@ -47,6 +56,12 @@ impl LoadNews {
         }
     }
 
+    /// What is left of the intervals that recent sending has taken.
+    fn debt(&self, now: Time) -> Duration {
+        let debt = Duration::from_millis(self.paid_until_ms.wrapping_sub(millis(now)).into());
+        debt * u32::from(debt <= GATHERING.1 * GATHERING.0)
+    }
+
     /// The frame rides on packets that leave anyway. The next one makes good its loss.
     pub fn write_frame(&self, now: Time, out: &mut Writer<'_>) {
         if self.is_understood && now < self.until {
@@ -55,7 +70,32 @@ impl LoadNews {
     }
 }
 
+fn millis(time: Time) -> u32 {
+    (time - Time::ZERO).as_millis() as u32
+}
+
 impl Connection {
+    /// Whether small messages must wait for more to join them. A packet costs a full fleet several
+    /// times what a message does. A client that says little is never held.
+    pub(super) fn gathers_messages(&mut self, now: Time) -> bool {
+        if self.paths.is_server() || !self.is_crowded(now) {
+            return false;
+        }
+        let wait = (self.load.debt(now)).saturating_sub(GATHERING.1 * (GATHERING.0 - 1));
+        if !wait.is_zero() {
+            self.recovery.paced_until = self.recovery.paced_until.min(now + wait);
+        }
+        !wait.is_zero()
+    }
+
+    /// Small messages have been written to a packet.
+    pub(super) fn note_messages_sent(&mut self, now: Time) {
+        if self.is_crowded(now) && !self.streams.backlog().small {
+            let debt = (self.load.debt(now) + GATHERING.1).min(GATHERING.1 * GATHERING.0);
+            self.load.paid_until_ms = millis(now + debt);
+        }
+    }
+
     /// The server's load. A client knows what the server last told it.
     pub fn fleet_load(&self, now: Time) -> Load {
         if now < self.load.until {

@@ -43,8 +43,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if let Some(&key) = self.handshakes.get(&name) {
             return Ok(Some(key));
         }
-        if header.token.is_empty() && self.lobby.as_ref().is_some_and(|it| it.is_backed_up(now)) {
-            return Err(DropReason::Overloaded);
+        if header.token.is_empty()
+            && let Some(lobby) = self.lobby.as_mut().filter(|it| it.is_backed_up(now))
+        {
+            return Err(lobby.turn_away());
         }
         let token = self.retry_key.check(
             now,

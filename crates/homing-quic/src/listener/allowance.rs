@@ -117,7 +117,15 @@ impl Allowance {
     pub fn begin(&mut self, now: Time) {
         if self.limit.is_none() {
             self.age(now);
-            (self.limit, self.balance) = (Some(self.spent * self.policy.start), 0.0);
+            self.begin_at(now, self.spent);
+        }
+    }
+
+    /// The same for a caller who knows how many packets a second there is room for.
+    pub fn begin_at(&mut self, now: Time, rate: f64) {
+        if self.limit.is_none() {
+            self.age(now);
+            (self.limit, self.balance) = (Some(rate * self.policy.start), 0.0);
             (self.last_queued, self.last_needed, self.has_overshot) = (now, now, false);
         }
     }

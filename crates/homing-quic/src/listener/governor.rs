@@ -46,6 +46,9 @@ const OUTLIER: f64 = 0.1;
 const FULL_LASTS: Duration = Duration::from_secs(1);
 /// A queue is clearing if it shrinks by this part of the time that passes.
 const CLEARING: f64 = 0.25;
+/// A queue in the worker's own socket counts for this part of its length, since a worker that
+/// serves larger batches does more.
+const OWN_WEIGHT: f64 = 0.3;
 /// The weather is this many times the mean delay of about this many seconds without a limit.
 const WEATHER: (f64, f64) = (1.5, 5.0);
 
@@ -54,6 +57,25 @@ const WEATHER: (f64, f64) = (1.5, 5.0);
 struct Lane {
     delay: f64,
     measured: Time,
+}
+
+/// Datagrams a second, over the last period.
+#[derive(Default)]
+struct Meter {
+    began: Time,
+    count: u64,
+    rate: f64,
+}
+
+impl Meter {
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    fn update(&mut self, now: Time) {
+        if now - self.began >= Self::PERIOD {
+            let lasted = now - std::mem::replace(&mut self.began, now);
+            self.rate = std::mem::take(&mut self.count) as f64 / lasted.as_secs_f64();
+        }
+    }
 }
 
 pub(super) struct Governor {
@@ -70,6 +92,11 @@ pub(super) struct Governor {
     /// The share of recent datagrams that were large.
     large_share: f32,
     doubt: Doubt,
+    /// What the queue in the worker's own socket counts for.
+    own: f64,
+    served: Meter,
+    /// When the worker last had no time for all of its sessions' small packets.
+    last_swamped: Option<Time>,
     last_full: Time,
     is_full: bool,
 }
@@ -85,6 +112,9 @@ impl Governor {
             weather: 0.0,
             large_share: 0.0,
             doubt: Doubt::default(),
+            own: 0.0,
+            served: Meter::default(),
+            last_swamped: None,
             last_full: Time::ZERO,
             is_full: false,
         }
@@ -92,7 +122,7 @@ impl Governor {
 
     #[inline]
     pub fn load(&self) -> Load {
-        if self.is_full {
+        if self.is_full || self.last_swamped.is_some() {
             Load::Full
         } else if self.bulk.is_limited() || self.rest.is_limited() {
             Load::Busy
@@ -101,8 +131,13 @@ impl Governor {
         }
     }
 
-    /// How long packets queue.
-    pub fn delay(&self) -> f64 {
+    /// How long packets queue, in all.
+    pub fn whole_delay(&self) -> f64 {
+        self.delay() + self.own / OWN_WEIGHT
+    }
+
+    /// How long packets queue before they reach the worker.
+    fn delay(&self) -> f64 {
         (self.mean - self.weather).max(0.0)
     }
 
@@ -120,6 +155,7 @@ impl Governor {
 
     #[inline]
     pub fn on_arrival(&mut self, datagram: &[u8]) {
+        self.served.count += 1;
         self.large_share += (f32::from(datagram.len() >= LARGE) - self.large_share) / 128.0;
     }
 
@@ -155,6 +191,21 @@ impl Governor {
         }
     }
 
+    /// The worker knows why it is behind, so its own queue needs no inference. Uploads are held back
+    /// for it at once, and all else only if the worker `is_swamped` by small packets.
+    pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {
+        self.own = OWN_WEIGHT * queue.as_secs_f64();
+        self.served.update(now);
+        if self.own > BULK.target || is_swamped {
+            // What a worker serves while it has a queue is its capacity.
+            self.bulk.begin_at(now, self.served.rate);
+        }
+        if is_swamped {
+            self.last_swamped = Some(now);
+            self.rest.begin(now);
+        }
+    }
+
     /// Call it every few milliseconds while the load is not normal. If bulk work waits, `bulk_wait`
     /// is how long the oldest upload has.
     pub fn step(&mut self, now: Time, bulk_wait: Option<Duration>, is_rest_waiting: bool) {
@@ -166,8 +217,10 @@ impl Governor {
         let waited = bulk_wait.unwrap_or_default();
         let tolerance = (1.0 + waited.div_duration_f64(TOLERANCE_GROWS)).min(MOST_TOLERANCE);
         let delay = self.delay();
-        self.bulk.step(now, delay / tolerance, bulk_wait.is_some());
-        (self.rest).step(now, self.beyond_bulk(delay), is_rest_waiting);
+        self.last_swamped.take_if(|&mut at| now - at >= FULL_LASTS);
+        let own_for_rest = self.last_swamped.map_or(0.0, |_| self.own);
+        (self.bulk).step(now, delay / tolerance + self.own, bulk_wait.is_some());
+        (self.rest).step(now, self.beyond_bulk(delay) + own_for_rest, is_rest_waiting);
         self.is_full &= now - self.last_full < self.doubt.shorten(FULL_LASTS);
     }
 

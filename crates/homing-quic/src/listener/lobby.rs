@@ -18,8 +18,10 @@ const MAX_WAITING_BYTES: usize = 2048 * MIN_DATAGRAM;
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// A lobby whose first packet has waited this long has more than it can serve.
 const BACKED_UP: Duration = Duration::from_millis(50);
-/// About a millisecond's work, which is what a session's packet may wait behind.
-const A_TURN: usize = 8;
+/// A newcomer that would wait longer than this is turned away, and the worker still never idles.
+const NEWCOMERS_WAIT: Duration = Duration::from_millis(100);
+/// The first datagrams of one handshake, which is what a session's packet may wait behind.
+const A_TURN: usize = 2;
 /// A worker that never has time to spare still takes a turn this often.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// A famine ends when the governor has held up no first packet for this long.
@@ -36,6 +38,8 @@ pub(super) struct Lobby {
     proven: Shares,
     next_turn: Time,
     famine: Famine,
+    /// The datagrams that were turned away, less those that were served.
+    surplus: i32,
 }
 
 /// A time in which the governor holds handshakes up.
@@ -106,10 +110,12 @@ impl Lobby {
     ) -> Result<(), DropReason> {
         let proven = is_proven.then(|| route.remote.into());
         let held = proven.map_or(0, |origin| self.proven.held(origin));
+        let is_long = (self.waiting.front()).is_some_and(|it| now - it.came > NEWCOMERS_WAIT);
         if self.bytes + datagram.len() > MAX_WAITING_BYTES
+            || (is_long && !is_proven)
             || is_spent(held, self.bytes, MAX_WAITING_BYTES)
         {
-            return Err(DropReason::Overloaded);
+            return Err(self.turn_away());
         }
         self.bytes += datagram.len();
         if let Some(origin) = proven {
@@ -125,8 +131,14 @@ impl Lobby {
         Ok(())
     }
 
+    pub fn turn_away(&mut self) -> DropReason {
+        self.surplus = self.surplus.saturating_add(1);
+        DropReason::Overloaded
+    }
+
     fn leave(&mut self) -> Option<Waiting> {
         let next = self.waiting.pop_front()?;
+        self.surplus = self.surplus.saturating_sub(1);
         self.bytes -= next.datagram.len();
         if let Some(origin) = next.proven {
             self.proven.remove(origin, next.datagram.len());
@@ -150,7 +162,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         };
         while (lobby.waiting.front()).is_some_and(|first| now - first.came > LONGEST_WAIT) {
             lobby.leave();
-            self.stats.dropped[DropReason::Overloaded as usize] += 1;
+            lobby.surplus = lobby.surplus.saturating_add(1);
+            self.stats.dropped[lobby.turn_away() as usize] += 1;
         }
         let is_overdue = |first: &Waiting| now - first.came > BACKED_UP;
         if !self.governor.rest.has_room() && lobby.waiting.front().is_some_and(is_overdue) {
@@ -172,10 +185,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.has_waiting_handshakes() && self.governor.rest.has_room()
     }
 
-    /// Whether first packets come faster than they are served, so that fewer should be read.
-    pub fn is_lobby_backed_up(&self, now: Time) -> bool {
-        let first = self.lobby.as_ref().and_then(|lobby| lobby.waiting.front());
-        first.is_some_and(|it| now - it.came > BACKED_UP)
+    /// Whether more first packets were turned away than served since the last call, so that fewer
+    /// should be read.
+    pub fn take_lobby_overrun(&mut self) -> bool {
+        (self.lobby.as_mut()).is_some_and(|lobby| std::mem::take(&mut lobby.surplus) > 0)
     }
 
     pub(super) fn has_waiting_handshakes(&self) -> bool {

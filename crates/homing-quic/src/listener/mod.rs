@@ -386,7 +386,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             handshakes_in_progress: self.handshakes.len() as u64,
             overload: OverloadStats {
                 load: self.load(),
-                queue_delay: Duration::from_secs_f64(self.governor.delay()),
+                queue_delay: Duration::from_secs_f64(self.governor.whole_delay()),
                 buffered_bytes: self.ledger.buffers as u64,
                 memory_budget: self.config.memory as u64,
                 evictions: self.ledger.evictions,

@@ -93,6 +93,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.governor.on_delay(now, lane, delay);
     }
 
+    /// Reports how long packets queue in the worker's own socket because it is short of CPU, and
+    /// whether it is so short that it turns away small packets.
+    pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {
+        self.governor.on_own_queue(now, queue, is_swamped);
+    }
+
     /// Whether the last delay reported was long enough that the next should come soon.
     pub fn wants_delay_reports(&self) -> bool {
         self.governor.wants_samples()
@@ -109,7 +115,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Grants or queues the turns that a session has come to want.
     #[inline]
     pub(super) fn take_requests(&mut self, now: Time, key: u32) {
-        while let Some(stream) = self.slots[key as usize].session.streams.poll_turn_wanted() {
+        let is_busy = self.load() > Load::Normal;
+        while let Some(stream) =
+            (self.slots[key as usize].session.streams).poll_turn_wanted(is_busy)
+        {
             let slot = &self.slots[key as usize];
             let upload = Upload {
                 key,
@@ -119,7 +128,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             if !self.is_arriving(upload) {
                 continue;
             }
-            if self.load() == Load::Normal {
+            if !is_busy {
                 self.grant(now, upload, u32::MAX);
                 continue;
             }

@@ -13,6 +13,11 @@ pub(super) const OPENING: u64 = 1000;
 /// then leave without waiting for credit, however long the path.
 pub(crate) const HEAD_START: u32 = 512 << 10;
 
+/// An upload's turn is due when this part of its head start has come, so that slow start, which
+/// doubles what is sent in each round trip, never waits for it.
+#[cfg(feature = "server")]
+const EARLY_DIVISOR: u32 = 4;
+
 /// Where a stream stands in taking turns. A client's upload needs only its first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Turn {
@@ -87,8 +92,8 @@ impl Streams {
 impl Streams {
     /// An upload that wants a turn and is not yet in the listener's queue.
     #[inline]
-    pub fn poll_turn_wanted(&mut self) -> Option<StreamId> {
-        if !self.turns_wanted {
+    pub fn poll_turn_wanted(&mut self, is_busy: bool) -> Option<StreamId> {
+        if !self.turns_wanted || (!is_busy && self.runs_on_head_start()) {
             return None;
         }
         let wanting = self.table.iter_mut().find(|it| it.turn == Turn::Wanted);
@@ -97,6 +102,20 @@ impl Streams {
             stream.turn = Turn::Queued;
             stream.id
         })
+    }
+
+    /// Whether the session's only upload is early in its head start. It is left without a turn for
+    /// so long, because a turn cannot be taken back. If many uploads begin at once, news of the
+    /// load then stops them, and those that go on have the worker to themselves.
+    fn runs_on_head_start(&self) -> bool {
+        let mut uploads = self.table.iter().filter(|it| it.turn != Turn::NotAnUpload);
+        let (Some(upload), None) = (uploads.next(), uploads.next()) else {
+            return false;
+        };
+        let sent = upload.receive.credit.used();
+        // A client that stops at either of these is waiting for its turn.
+        let may_be_held = [OPENING, self.windows.reserve.into()].contains(&sent);
+        sent < u64::from(self.head_start / EARLY_DIVISOR) && !may_be_held
     }
 
     /// Says whether bulk data needs turns. Returns true if the session must join the queue for one.

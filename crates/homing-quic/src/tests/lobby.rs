@@ -53,7 +53,7 @@ fn a_worker_that_never_catches_up_still_admits_a_few() {
         let now = world.now.after(millis * 1000);
         assert!(world.server.listener.admit_waiting(now, false));
     }
-    assert_eq!(handshakes(&world), 20);
+    assert_eq!(handshakes(&world), 5);
 }
 
 #[test]

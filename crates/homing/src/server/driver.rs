@@ -16,7 +16,6 @@ use super::intake::Intake;
 use super::nap::Nap;
 use super::shedder::Shedder;
 use super::sockets::Sockets;
-use super::strain::Strain;
 use super::{WorkerFailed, Workers};
 use crate::Session;
 use crate::clock::Alarm;
@@ -42,7 +41,6 @@ pub(super) struct Driver {
     alarm: Alarm,
     nap: Nap,
     shedder: Shedder,
-    strain: Strain,
     deadline: Time,
     state: State,
     /// What `dispatch` found under the lock, to be acted on outside it.
@@ -74,7 +72,6 @@ impl Driver {
             alarm: Alarm::new(hub.clock),
             nap,
             shedder: Shedder::new(framing),
-            strain: Strain::default(),
             deadline: Time::ZERO,
             state: State::Starting,
             woken: Vec::new(),
@@ -127,7 +124,6 @@ impl Driver {
                 // `sleep` would return at once, and the runtime would never look at the socket.
                 tokio::task::yield_now().await;
             } else {
-                self.strain.on_rest();
                 self.sleep().await;
             }
         }
@@ -151,15 +147,16 @@ impl Driver {
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
         state.core.engine.look_ahead(&turn);
+        self.shedder.begin_turn(now, backlog);
         let batch = turn.into_iter_mut().filter(|(_, bytes)| {
             self.nap.count(bytes.len());
-            self.shedder.takes(bytes, backlog)
+            self.shedder.takes(bytes)
         });
-        let queue = self.strain.on_turn(now, wait);
-        state.core.engine.set_own_wait(wait, queue);
-        let served = state.core.engine.receive_batch(now, batch);
+        let served = state.core.engine.receive_batch(now, batch, wait);
         let sessions = state.core.engine.listener().touched().take(served);
-        self.nap.note(now, sessions.map(|id| id.0));
+        // A worker that is behind takes no naps, and all its datagrams must meet the sieve.
+        let crowd = sessions.filter(|_| !self.shedder.is_strained());
+        self.nap.note(now, crowd.map(|id| id.0));
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }
@@ -176,13 +173,7 @@ impl Driver {
         let caught_up = !(self.intake.is_mid_batch() || self.intake.is_readable());
         let waiting = engine.listener_mut().admit_waiting(now, caught_up);
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
-        let is_lobby_backed_up = engine.listener().is_lobby_backed_up(now);
-        (self.shedder).review(
-            now,
-            &self.sockets.main(),
-            self.intake.backlog() * u32::from(self.strain.is_strained()),
-            is_lobby_backed_up,
-        );
+        (self.shedder).review(now, &self.sockets.main(), engine.listener_mut());
         let next = engine.next_timeout().min(self.shedder.deadline());
         self.deadline = if more { now } else { next };
         self.intake.is_sieved = self.shedder.is_sieving();

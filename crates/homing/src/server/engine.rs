@@ -42,21 +42,17 @@ impl Engine {
         self.listener().look_ahead(packets);
     }
 
-    pub fn set_own_wait(&mut self, wait: Duration, queue: Duration) {
-        if let Self::Member(worker) = self {
-            worker.set_own_wait(wait, queue);
-        }
-    }
-
     /// Returns how many runs the datagrams made.
     pub fn receive_batch<'a>(
         &mut self,
         now: Time,
         batch: impl Iterator<Item = (&'a Passage, &'a mut [u8])>,
+        wait: Duration,
     ) -> usize {
         match self {
             Self::Alone(alone) => alone.receive_batch(now, batch),
             Self::Member(worker) => {
+                worker.set_own_wait(wait);
                 worker.receive_batch(now, batch.map(|(passage, bytes)| (passage.from, bytes)))
             }
         }

@@ -6,17 +6,20 @@
 
 use std::time::Duration;
 
-use homing_quic::Time;
-use homing_udp::{Class, Framing, Shedding, Sieve, Socket};
+use homing_quic::{IdIssuer, Listener, Time};
+use homing_udp::{Class, Framing, Shedding, Socket};
+
+use super::strain::Strain;
 
 /// The wait in the socket that it aims at. The governor has stopped uploads by then.
 const TARGET: Duration = Duration::from_millis(40);
-/// Past its capacity, a worker drops what has waited this long. Its sender has repeated it already.
-const STALE: Duration = Duration::from_millis(150);
+/// Past its capacity, a worker drops a queue that has grown this long, down to the second figure.
+/// The senders have repeated it already.
+const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(20));
 const PERIOD: Duration = Duration::from_millis(50);
-/// What the share of newcomers is multiplied by in each period: while the lobby is backed up, and
+/// What the share of newcomers is multiplied by in each period: while the lobby is overrun, and
 /// while it is not.
-const NARROWING: f32 = 0.8;
+const NARROWING: f32 = 0.85;
 const WIDENING: f32 = 1.15;
 /// The share must fall by this factor before it counts, so that a short rush changes nothing.
 const SLACK: f32 = 2.0;
@@ -25,6 +28,14 @@ const LEAST_NEWCOMERS: f32 = 1.0 / 512.0;
 pub(super) struct Shedder {
     shedding: Shedding,
     framing: Framing,
+    /// Holding uploads back costs little and must come early, so it needs less proof than shedding.
+    early_strain: Strain,
+    strain: Strain,
+    /// How long the datagrams of the last turn had waited.
+    backlog: Duration,
+    /// The sieve has been needed since the worker became strained.
+    has_sieved: bool,
+    is_discarding: bool,
     newcomers: f32,
     next_period: Time,
 }
@@ -34,15 +45,33 @@ impl Shedder {
         Self {
             shedding: Shedding::new(TARGET),
             framing,
+            early_strain: Strain::after(2, Duration::from_millis(20)),
+            strain: Strain::after(4, Duration::from_millis(40)),
+            backlog: Duration::ZERO,
+            has_sieved: false,
+            is_discarding: false,
             newcomers: 1.0,
             next_period: Time::ZERO,
         }
     }
 
-    /// Whether to serve a datagram that has waited as long as `backlog`.
+    /// The next datagrams have waited as long as `backlog`, which is zero if they were the last.
+    pub fn begin_turn(&mut self, now: Time, backlog: Duration) {
+        self.strain.on_turn(now, backlog);
+        self.early_strain.on_turn(now, backlog);
+        self.backlog = backlog;
+        self.has_sieved = self.is_strained() && (self.has_sieved || self.is_sieving());
+        if self.is_discarding && backlog < STALE.1 {
+            self.is_discarding = false;
+            self.shedding.resume(now - Time::ZERO, backlog);
+        }
+        self.is_discarding |= self.has_sieved && backlog > STALE.0;
+    }
+
+    /// Whether to serve a datagram of this turn.
     #[inline]
-    pub fn takes(&mut self, datagram: &[u8], backlog: Duration) -> bool {
-        if self.is_stale(backlog) {
+    pub fn takes(&mut self, datagram: &[u8]) -> bool {
+        if self.is_discarding {
             return self.framing.is_between_nodes(datagram);
         }
         let packet = datagram.get(self.framing.packet_at()..);
@@ -50,9 +79,8 @@ impl Shedder {
         true
     }
 
-    #[inline]
-    fn is_stale(&self, backlog: Duration) -> bool {
-        backlog > STALE && self.is_sieving()
+    pub fn is_strained(&self) -> bool {
+        self.strain.is_strained()
     }
 
     /// The least share of senders that the socket takes, of any class.
@@ -71,27 +99,21 @@ impl Shedder {
             .map_or(Time::NEVER, |_| self.next_period)
     }
 
-    pub fn review(
-        &mut self,
-        now: Time,
-        socket: &Socket,
-        backlog: Duration,
-        is_lobby_backed_up: bool,
-    ) {
+    /// Sets the sieve, and tells the listener how far behind the worker is.
+    pub fn review(&mut self, now: Time, socket: &Socket, listener: &mut Listener<dyn IdIssuer>) {
         if now >= self.next_period {
             self.next_period = now + PERIOD;
-            let factor = if is_lobby_backed_up {
-                NARROWING
-            } else {
-                WIDENING
+            let factor = match listener.take_lobby_overrun() {
+                true => NARROWING,
+                false => WIDENING,
             };
             self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
-            self.shedding
-                .limit_newcomers((self.newcomers * SLACK).min(1.0));
+            (self.shedding).limit_newcomers((self.newcomers * SLACK).min(1.0));
         }
-        if !self.is_stale(backlog) && self.shedding.review(now - Time::ZERO, || backlog) {
+        let queue = self.strain.queue(self.backlog);
+        if !self.is_discarding && self.shedding.review(now - Time::ZERO, || queue) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
-            let sieve = self.shedding.sieve().map(let_backlogs_in);
+            let sieve = self.shedding.sieve();
             // Without its sieve the worker still serves, from a longer queue.
             let _ = socket.set_joining(sieve.is_none());
             let _ = match sieve {
@@ -99,16 +121,10 @@ impl Shedder {
                 None => socket.remove_sieve(),
             };
         }
+        let sieve = self.shedding.sieve();
+        let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
+        listener.on_own_queue(now, self.early_strain.queue(self.backlog), is_swamped);
     }
-}
-
-/// Uploads have stopped, so most full packets hold small messages that have piled up. Shutting
-/// those out would leave their senders probing for ever.
-fn let_backlogs_in(mut sieve: Sieve) -> Sieve {
-    let small = sieve.shares[Class::Small as usize];
-    let bulk = &mut sieve.shares[Class::Bulk as usize];
-    *bulk = bulk.max(small / 2.0);
-    sieve
 }
 
 #[cfg(test)]
@@ -117,7 +133,7 @@ mod tests {
 
     use homing_quic::SERVER_ID_LEN;
     use homing_route::tunnel::{Header, Kind, TunnelKey};
-    use homing_udp::Options;
+    use homing_udp::{Options, Sieve};
 
     use super::*;
 

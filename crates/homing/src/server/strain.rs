@@ -7,52 +7,59 @@ use std::time::Duration;
 
 use homing_quic::Time;
 
-/// A stall of any length falls within one period, since a period ends only when the worker runs.
-const PERIOD: Duration = Duration::from_millis(40);
-/// After this many periods in a row with no rest and no gain, the worker is past its capacity.
-const LOSING_PERIODS: u8 = 4;
-/// After this many in a row with a rest in each, it no longer is.
+/// After this many periods in a row with a rest in each, the worker is no longer past its capacity.
 const RESTFUL_PERIODS: u8 = 12;
 /// A queue that shrinks by this part of the time that passes will clear by itself.
 const GAIN_DIVISOR: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Strain {
+    period: Duration,
+    losing_periods: u8,
     period_began: Time,
     first_wait: Duration,
-    /// When the present stretch of work began. It is `None` during a rest.
-    working_since: Option<Time>,
+    /// The socket has been emptied in this period.
+    has_rested: bool,
     losing: u8,
     restful: u8,
     is_strained: bool,
 }
 
 impl Strain {
+    /// After so many periods in a row with no rest and no gain, the worker is past its capacity. A
+    /// stall of any length falls within one period, since a period ends only when the worker runs.
+    pub fn after(losing_periods: u8, period: Duration) -> Self {
+        Self {
+            period,
+            losing_periods,
+            ..Self::default()
+        }
+    }
+
     /// Whether the worker has lately had more to do than it could.
     pub fn is_strained(&self) -> bool {
         self.is_strained
     }
 
-    /// The worker has found nothing to do.
-    pub fn on_rest(&mut self) {
-        self.working_since = None;
+    /// How much of a wait is a queue: what the worker's load has caused, and less load would mend.
+    pub fn queue(&self, wait: Duration) -> Duration {
+        wait * u32::from(self.is_strained)
     }
 
-    /// The worker begins a turn whose datagrams have waited for `wait`. It returns the part of that
-    /// which is a queue: what the worker's load has caused, and less load would mend.
-    pub fn on_turn(&mut self, now: Time, wait: Duration) -> Duration {
-        let working_since = *self.working_since.get_or_insert(now);
+    /// The worker begins a turn whose datagrams have waited for `wait`, or zero if they were the last.
+    /// That counts as a rest, since what the worker then does in its spare time can wait.
+    pub fn on_turn(&mut self, now: Time, wait: Duration) {
+        self.has_rested |= wait.is_zero();
         let lasted = now - self.period_began;
-        if lasted >= PERIOD {
-            let has_rested = working_since > self.period_began;
+        if lasted >= self.period {
+            let has_rested = std::mem::take(&mut self.has_rested);
             let is_losing = !has_rested && wait + lasted / GAIN_DIVISOR > self.first_wait;
             self.losing = self.losing.saturating_add(1) * u8::from(is_losing);
             self.restful = self.restful.saturating_add(1) * u8::from(has_rested);
-            self.is_strained |= self.losing >= LOSING_PERIODS;
+            self.is_strained |= self.losing >= self.losing_periods;
             self.is_strained &= self.restful < RESTFUL_PERIODS;
             (self.period_began, self.first_wait) = (now, wait);
         }
-        wait.min(now - working_since) * u32::from(self.is_strained)
     }
 }
 
@@ -67,7 +74,7 @@ mod tests {
     /// The queue that a worker reports in each millisecond. It can serve 100 datagrams in one, in
     /// those in which it `runs`.
     fn queues(offered: impl Fn(u32) -> usize, runs: impl Fn(u32) -> bool) -> Vec<Duration> {
-        let (mut strain, mut socket) = (Strain::default(), VecDeque::new());
+        let (mut strain, mut socket) = (Strain::after(4, 40 * MS), VecDeque::new());
         let step = |ms| {
             let now = Time::ZERO + MS * ms;
             socket.extend(std::iter::repeat_n(now, offered(ms)));
@@ -75,11 +82,9 @@ mod tests {
                 return Duration::ZERO;
             }
             let first = socket.drain(..socket.len().min(100)).next();
-            let queue = strain.on_turn(now, now - first.unwrap_or(now));
-            if socket.is_empty() {
-                strain.on_rest();
-            }
-            queue
+            let wait = now - first.filter(|_| !socket.is_empty()).unwrap_or(now);
+            strain.on_turn(now, wait);
+            strain.queue(wait)
         };
         (0..10_000).map(step).collect()
     }
