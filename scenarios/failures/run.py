@@ -27,6 +27,8 @@ GOALS: dict[str, dict[str, float | None]] = {
     "one-of-four": {STALL: 700, f"{PING}.p999": 700},
     "slow-balancer": {STALL: 800, f"{PING}.p999": 800},
     "lossy-balancer": {STALL: 800, f"{PING}.p999": 800},
+    "told-full": {f"{PING}.p99": 500},
+    "stalling-balancers": {"handover.every_ms.p99": 200, STALL: 700},
     "silent-backends": {
         f"{PING}.p99": 1600,
         f"{PING}.p999": 2500,

@@ -6,7 +6,7 @@ use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::Fate;
 use crate::time::micros;
-use crate::{CloseReason, Path, Space, Time};
+use crate::{CloseReason, Load, Path, Space, Time};
 
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
@@ -56,7 +56,7 @@ impl Connection {
         now: Time,
         call: impl FnOnce(&mut Paths, &mut Context<'_>) -> T,
     ) -> T {
-        let crowded = self.is_crowded(now);
+        let load = self.fleet_load(now);
         let mut context = Context {
             now,
             key: self.key,
@@ -65,7 +65,8 @@ impl Connection {
             rtt: Duration::from_micros(self.recovery.rtt()),
             ack_wait: Duration::from_micros(self.recovery.ack_wait()),
             in_flight: !self.data.sent.packets.is_empty(),
-            crowded,
+            busy: load > Load::Normal,
+            crowded: load == Load::Full,
             homing: self.homing,
         };
         call(&mut self.paths, &mut context)

@@ -170,6 +170,8 @@ pub(crate) struct Context<'a> {
     pub ack_wait: Duration,
     /// Packets on the active path await acknowledgement.
     pub in_flight: bool,
+    /// The fleet is holding work back, or is full.
+    pub busy: bool,
     /// The fleet is full, so a late answer probably waits in a queue.
     pub crowded: bool,
     /// The peer follows Homing's extensions.

@@ -205,8 +205,8 @@ fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
         fleet.run(3000);
         (fleet.sent - before, fleet.dialer.connections().count())
     };
-    // The message, one probe, and the padding that follows the probe up (P2).
-    assert_eq!(sent_in_three_seconds(Load::Full), (3, 1));
+    // The message, two further ports, one probe, and the padding that follows the probe up (P2).
+    assert_eq!(sent_in_three_seconds(Load::Full), (5, 1));
     assert!(sent_in_three_seconds(Load::Busy).0 > 10);
 }
 
@@ -317,4 +317,37 @@ fn a_backend_that_vanishes_during_a_quiet_soft_move_is_replaced() {
     fleet.dialer.migrate(fleet.now, path(CELL));
     let replaced = fleet.run_until(2000, |it| it.dialer.current() > FIRST);
     assert!(replaced.is_some());
+}
+
+#[test]
+fn a_phone_that_was_told_the_fleet_is_full_still_leaves_a_dead_balancer_by_one_port() {
+    let mut fleet = Fleet::connect();
+    let now = fleet.now;
+    fleet.first().set_fleet_load(now, Load::Full);
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(250, finished).is_some());
+    assert_eq!(fleet.first().stats().ports_tried, 1);
+}
+
+#[test]
+fn a_hard_move_onto_a_stalled_balancer_sends_its_last_chance_by_another_port() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| port == CELL);
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    assert!(fleet.run_until(105, |it| runs_on(it, CELL)).is_some());
+    assert_eq!(fleet.first().stats().ports_tried, 1);
+}
+
+#[test]
+fn a_further_port_wins_even_if_its_answer_comes_with_news_of_a_full_fleet() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    fleet.write(200);
+    fleet.run(185);
+    let now = fleet.now;
+    fleet.first().set_fleet_load(now, Load::Full);
+    fleet.run(10);
+    assert_ne!(fleet.first().active_port().unwrap().1, WIFI);
 }

@@ -243,6 +243,16 @@ impl Leg {
         }
     }
 
+    /// If the active leg's last chance is due, goes on as if it had been sent, and returns true.
+    pub fn give_up_last_chance(&mut self, now: Time) -> bool {
+        let is_due = self.tries == 1 && self.rtt.is_none() && self.challenge_at <= now;
+        if is_due {
+            self.challenge_at = now + self.retry_wait(true, false);
+            self.tries += 1;
+        }
+        is_due
+    }
+
     /// The data of a challenge that is about to leave.
     pub fn ask(&mut self, purpose: Purpose, context: &Context<'_>) -> u64 {
         self.open_challenge = Some(context.now);

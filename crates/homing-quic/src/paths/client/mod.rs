@@ -266,7 +266,9 @@ impl ClientPaths {
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
-        if context.crowded {
+        // A balancer that sheds load drops whole ports, so a further one that is answered must win.
+        let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
+        if context.crowded && (arrival.responses.is_empty() || !is_by_trial) {
             self.yield_to_crowd(context);
         }
         if arrival.challenges.is_empty() && arrival.responses.is_empty() {
@@ -321,6 +323,7 @@ impl ClientPaths {
         if let Some(leg) = winner {
             return self.switch(leg, context);
         }
+        self.divert_last_chance(context);
         self.search(context);
         if let Some(leg) = self.take_relief(context) {
             return self.switch(leg, context);

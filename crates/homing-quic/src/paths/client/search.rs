@@ -3,6 +3,7 @@
 //! A search runs in rounds. Each challenges from further ports of the same path, which lead to
 //! other balancers, and the session moves to the first that answers, unless its own port answers
 //! sooner. The standby path is challenged too, and takes over if the first round fails.
+//! While the fleet is full a search is patient: it tries one port at a time, ever more seldom.
 //! See `journal/another-port.md`.
 
 use std::time::Duration;
@@ -16,7 +17,10 @@ use crate::{Event, Time};
 const UNTIMED_WAIT: Duration = Duration::from_millis(130);
 /// A quick path waits this long too. Its probe timeout mends a single loss sooner and for less.
 const SHORTEST_WAIT: Duration = Duration::from_millis(150);
-/// The wait while the fleet says that it is full.
+/// Each gap between a patient search's rounds is this many times the one before. A needless search
+/// counts as many times over.
+const PATIENCE: u32 = 4;
+/// A patient search's first round comes after this long at most, and silence counts in such waits.
 const CROWDED_WAIT: Duration = Duration::from_secs(4);
 /// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
 const QUICK_ROUNDS: u8 = 3;
@@ -53,10 +57,30 @@ pub(super) struct Caution {
     until: Time,
 }
 
+/// What further ports take over from the leg whose answer is overdue.
+#[derive(Clone, Copy)]
+struct Origin {
+    path: Path,
+    since: Time,
+    full_losses: (u8, Time),
+}
+
 impl Search {
     /// How long it takes to conclude that nothing answers.
     fn silence(&self) -> Duration {
-        SILENCE.max(self.wait * SILENT_WAITS)
+        match self.is_patient {
+            true => self.wait.max(CROWDED_WAIT) * SILENT_WAITS,
+            false => SILENCE.max(self.wait * SILENT_WAITS),
+        }
+    }
+
+    /// How long after the latest round the next one comes.
+    fn gap(&self) -> Duration {
+        let waits = match self.is_patient {
+            true => PATIENCE.pow(self.rounds.min(4).into()),
+            false => 1 << (self.rounds + 1).saturating_sub(QUICK_ROUNDS).min(8),
+        };
+        (self.wait * waits).min(LONGEST_GAP)
     }
 
     fn is_young(&self) -> bool {
@@ -65,6 +89,14 @@ impl Search {
 }
 
 impl Leg {
+    fn origin(&self) -> Origin {
+        Origin {
+            path: self.path,
+            since: self.since,
+            full_losses: self.full_losses,
+        }
+    }
+
     /// Starts the wait for an answer, unless one is running.
     pub(super) fn await_answer(&mut self, caution: Caution, context: &Context<'_>) {
         if self.search.is_some() {
@@ -77,10 +109,8 @@ impl Leg {
             None => UNTIMED_WAIT.max(self.former_rtt * 5 / 4),
         };
         if now < caution.until {
-            wait = wait.max(caution.wait);
-        }
-        if context.crowded {
-            wait = wait.max(CROWDED_WAIT);
+            let times = if context.crowded { PATIENCE } else { 1 };
+            wait = wait.max((caution.wait * times).min(CROWDED_WAIT));
         }
         self.search = Some(Search {
             since: now,
@@ -168,8 +198,9 @@ impl ClientPaths {
             return false;
         };
         let is_tried = |trial: &Leg| trial.path == active.path && !trial.is_called_off;
-        let is_young = |search: Search| search.rounds > 0 && search.is_young();
-        active.search.is_some_and(is_young) && self.trials.iter().any(is_tried)
+        // A full backend may ignore further ports, so a patient search replaces nothing.
+        let replaces = |it: Search| it.rounds > 0 && it.is_young() && !it.is_patient;
+        active.search.is_some_and(replaces) && self.trials.iter().any(is_tried)
     }
 
     /// When the latest unanswered challenge was sent, of the active leg or of a search that has ended.
@@ -198,12 +229,12 @@ impl ClientPaths {
         let (path, ended) = (active.path, active.end_search());
         if let Some(search) = ended {
             let enough = (context.now - search.since) * 5 / 4;
+            call_off(&mut self.trials, path);
             if search.rounds > 0 {
                 self.caution = Caution {
                     wait: enough.min(LONGEST_CAUTION),
                     until: context.now + CAUTION_LASTS,
                 };
-                call_off(&mut self.trials, path);
             } else if enough < self.caution.wait / 2 {
                 // Prompt answers show that the slowness has passed.
                 self.caution.wait /= 2;
@@ -295,9 +326,8 @@ impl ClientPaths {
         let Some(search) = &mut leg.search else {
             return;
         };
-        search.rounds = search.rounds.checked_add(1).unwrap_or(u8::MAX / 2);
-        let doublings = (search.rounds + 1).saturating_sub(QUICK_ROUNDS).min(8);
-        search.next_round = now + (search.wait * (1 << doublings)).min(LONGEST_GAP);
+        search.rounds = (search.rounds + 1).min(u8::MAX / 2);
+        search.next_round = now + search.gap();
         let search = *search;
         if leg.rtt.is_some() && now >= search.since + search.silence() {
             leg.report_unresponsive(context);
@@ -305,7 +335,7 @@ impl ClientPaths {
         if leg.may_be_narrow() && !leg.awaits_response() {
             leg.challenge_by(now);
         }
-        let (path, since, full_losses) = (leg.path, leg.since, leg.full_losses);
+        let origin = leg.origin();
         if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
             && search.is_young()
             && !context.crowded
@@ -320,11 +350,30 @@ impl ClientPaths {
         {
             active.challenge_by(now);
         }
+        let is_quick = search.is_young() && !context.crowded;
+        self.try_ports(if is_quick { QUICK_PORTS } else { 1 }, origin, context);
+    }
+
+    /// Sends the last chance of a hard move's first flight by another port, if it is due. That
+    /// mends a loss just as well, and also gets round a balancer that has stalled.
+    pub(super) fn divert_last_chance(&mut self, context: &mut Context<'_>) {
+        let can_divert = context.homing && !context.busy && self.may_move;
+        if let Some(active) = self.active.as_mut().filter(|_| can_divert)
+            && active.path.has_ports
+            && context.ids.spare() > IDS_KEPT_FOR_MOVES
+            && active.give_up_last_chance(context.now)
+        {
+            let origin = active.origin();
+            self.try_ports(1, origin, context);
+        }
+    }
+
+    fn try_ports(&mut self, count: usize, origin: Origin, context: &mut Context<'_>) {
+        let (now, path) = (context.now, origin.path);
         if !(path.has_ports && self.may_move) {
             return;
         }
-        let is_quick = search.is_young() && !context.crowded;
-        for _ in 0..if is_quick { QUICK_PORTS } else { 1 } {
+        for _ in 0..count {
             // A port that was called off is as good as a new one, and has its ID already.
             let is_fresh = |trial: &Leg| trial.path == path && trial.is_called_off;
             if !self.trials.iter().any(is_fresh)
@@ -339,8 +388,8 @@ impl ClientPaths {
             let place = (self.trials.iter().position(is_fresh))
                 .or_else(|| self.trials.iter().position(|trial| trial.path == path));
             if let Some(mut trial) = place.map(|place| self.trials.remove(place)) {
-                trial.restart(since, now);
-                trial.full_losses = full_losses;
+                trial.restart(origin.since, now);
+                trial.full_losses = origin.full_losses;
                 self.trials.push(trial);
             }
         }
