@@ -42,6 +42,8 @@ pub(super) struct Driver {
     nap: Nap,
     shedder: Shedder,
     deadline: Time,
+    /// How long it last took from a read to a flush. A heartbeat may have waited as long to leave.
+    last_round: Duration,
     state: State,
     /// What `dispatch` found under the lock, to be acted on outside it.
     woken: Vec<Waker>,
@@ -73,6 +75,7 @@ impl Driver {
             nap,
             shedder: Shedder::new(framing),
             deadline: Time::ZERO,
+            last_round: Duration::ZERO,
             state: State::Starting,
             woken: Vec::new(),
             admitted: Vec::new(),
@@ -96,7 +99,7 @@ impl Driver {
             if self.was_paused() {
                 self.keep_in_touch();
             }
-            let mut runs = 0;
+            let (began, mut runs) = (self.hub.clock.now(), 0);
             for _ in 0..TURNS_PER_SEND {
                 runs += self.receive();
                 // Handlers answer first, so that their data and the acknowledgements share packets.
@@ -113,6 +116,7 @@ impl Driver {
                 continue;
             }
             let unsent = self.send();
+            self.last_round = self.hub.clock.now() - began;
             self.wake_handlers();
             if unsent || self.intake.is_mid_batch() || self.intake.is_readable() {
                 // The runtime polls the application's own sockets and timers meanwhile.
@@ -124,6 +128,7 @@ impl Driver {
                 // `sleep` would return at once, and the runtime would never look at the socket.
                 tokio::task::yield_now().await;
             } else {
+                self.shedder.on_sleep();
                 self.sleep().await;
             }
         }
@@ -147,12 +152,15 @@ impl Driver {
         let (mut state, now) = (hub.state.lock(), hub.clock.now());
         state.driver = None;
         state.core.engine.look_ahead(&turn);
-        self.shedder.begin_turn(now, backlog);
+        self.shedder.begin_turn(now, wait, backlog);
         let batch = turn.into_iter_mut().filter(|(_, bytes)| {
             self.nap.count(bytes.len());
             self.shedder.takes(bytes)
         });
-        let served = state.core.engine.receive_batch(now, batch, wait);
+        let served = state
+            .core
+            .engine
+            .receive_batch(now, batch, wait + self.last_round);
         let sessions = state.core.engine.listener().touched().take(served);
         // A worker that is behind takes no naps, and all its datagrams must meet the sieve.
         let crowd = sessions.filter(|_| !self.shedder.is_strained());

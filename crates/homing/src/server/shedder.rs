@@ -31,7 +31,8 @@ pub(super) struct Shedder {
     /// Holding uploads back costs little and must come early, so it needs less proof than shedding.
     early_strain: Strain,
     strain: Strain,
-    /// How long the datagrams of the last turn had waited.
+    /// What `begin_turn` was last told.
+    wait: Duration,
     backlog: Duration,
     /// The sieve has been needed since the worker became strained.
     has_sieved: bool,
@@ -47,6 +48,7 @@ impl Shedder {
             framing,
             early_strain: Strain::after(2, Duration::from_millis(20)),
             strain: Strain::after(4, Duration::from_millis(40)),
+            wait: Duration::ZERO,
             backlog: Duration::ZERO,
             has_sieved: false,
             is_discarding: false,
@@ -55,11 +57,21 @@ impl Shedder {
         }
     }
 
-    /// The next datagrams have waited as long as `backlog`, which is zero if they were the last.
-    pub fn begin_turn(&mut self, now: Time, backlog: Duration) {
+    /// The worker has nothing at all to do.
+    pub fn on_sleep(&mut self) {
+        self.early_strain.on_rest();
+    }
+
+    /// The next datagrams have waited for `wait` at most, and the last of them for `backlog` if it
+    /// left others behind.
+    pub fn begin_turn(&mut self, now: Time, wait: Duration, backlog: Duration) {
+        // What the worker does once its socket is empty can wait, and is no reason to shed.
+        if backlog.is_zero() {
+            self.strain.on_rest();
+        }
         self.strain.on_turn(now, backlog);
-        self.early_strain.on_turn(now, backlog);
-        self.backlog = backlog;
+        self.early_strain.on_turn(now, wait);
+        (self.wait, self.backlog) = (wait, backlog);
         self.has_sieved = self.is_strained() && (self.has_sieved || self.is_sieving());
         if self.is_discarding && backlog < STALE.1 {
             self.is_discarding = false;
@@ -123,7 +135,7 @@ impl Shedder {
         }
         let sieve = self.shedding.sieve();
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
-        listener.on_own_queue(now, self.early_strain.queue(self.backlog), is_swamped);
+        listener.on_own_queue(now, self.early_strain.queue(self.wait), is_swamped);
     }
 }
 

@@ -18,7 +18,6 @@ pub(super) struct Strain {
     losing_periods: u8,
     period_began: Time,
     first_wait: Duration,
-    /// The socket has been emptied in this period.
     has_rested: bool,
     losing: u8,
     restful: u8,
@@ -46,10 +45,13 @@ impl Strain {
         wait * u32::from(self.is_strained)
     }
 
-    /// The worker begins a turn whose datagrams have waited for `wait`, or zero if they were the last.
-    /// That counts as a rest, since what the worker then does in its spare time can wait.
+    /// The worker has had time to spare.
+    pub fn on_rest(&mut self) {
+        self.has_rested = true;
+    }
+
+    /// The worker begins a turn whose datagrams have waited for `wait`.
     pub fn on_turn(&mut self, now: Time, wait: Duration) {
-        self.has_rested |= wait.is_zero();
         let lasted = now - self.period_began;
         if lasted >= self.period {
             let has_rested = std::mem::take(&mut self.has_rested);
@@ -82,7 +84,10 @@ mod tests {
                 return Duration::ZERO;
             }
             let first = socket.drain(..socket.len().min(100)).next();
-            let wait = now - first.filter(|_| !socket.is_empty()).unwrap_or(now);
+            let wait = now - first.unwrap_or(now);
+            if socket.is_empty() {
+                strain.on_rest();
+            }
             strain.on_turn(now, wait);
             strain.queue(wait)
         };
