@@ -3,6 +3,7 @@
 use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Fate, SentFrame, Settled};
+use crate::wire::retry::RETRY_REQUEST;
 use crate::{Load, Path, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
@@ -46,6 +47,14 @@ impl Connection {
     pub(crate) fn supersede(&mut self) {
         if let Some(paths) = self.paths.client() {
             paths.supersede();
+        }
+    }
+
+    /// Client: a handshake that has not begun asks for a Retry, so that it costs the server no
+    /// state and no signature unless it goes on.
+    pub(crate) fn ask_for_retry(&mut self) {
+        if let Some(handshake) = &mut self.handshake {
+            handshake.token = RETRY_REQUEST.to_vec();
         }
     }
 

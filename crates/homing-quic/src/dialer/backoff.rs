@@ -17,6 +17,12 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
 /// How long a handshake goes unanswered before another joins it, in the first race and the second.
 /// Later ones have a single handshake.
 const STAGGERS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(800)];
+/// The same before any handshake has been timed. It leaves room for the Retry that such a one asks for.
+const BLIND_STAGGER: Duration = Duration::from_millis(450);
+/// A longer round trip was probably a stall, and says little of the next handshake.
+const LONGEST_RTT: Duration = Duration::from_secs(1);
+/// An answered handshake is given this many round trips for each step, which covers one loss.
+const PATIENT_RTTS: u32 = 6;
 /// A session that ends sooner counts as a failure, so that a server that turns the application
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);
@@ -30,6 +36,8 @@ pub(super) struct Backoff {
     /// The generator's next key. A whole generator would be ten times the size.
     seed: [u8; 32],
     connected_at: Time,
+    /// The round trip of the last handshake that succeeded.
+    rtt: Option<Duration>,
     last_sent: Time,
     /// When it last sent after being quiet.
     woke: Time,
@@ -46,6 +54,7 @@ impl Backoff {
         Self {
             seed,
             connected_at: Time::ZERO,
+            rtt: None,
             last_sent: Time::ZERO,
             woke: Time::ZERO,
             ended_alone: false,
@@ -78,13 +87,27 @@ impl Backoff {
         FIRST_PATIENCE * (1 << self.timeouts.min(2))
     }
 
-    /// How long after one handshake of a race the next starts, if any does.
-    pub fn stagger(&self) -> Option<Duration> {
-        STAGGERS.get(usize::from(self.timeouts)).copied()
+    /// The same for a handshake that has been answered, and has found this round trip.
+    pub fn patience_at(&self, rtt: Duration) -> Duration {
+        self.patience().max(rtt.min(LONGEST_RTT) * PATIENT_RTTS)
     }
 
-    pub fn connected(&mut self, now: Time) {
-        self.connected_at = now;
+    /// Whether this is the first race of all, so that a slow path cannot be told from a dead node.
+    pub fn is_blind(&self) -> bool {
+        self.rtt.is_none() && self.timeouts == 0
+    }
+
+    /// How long after one handshake of a race the next starts, if any does.
+    pub fn stagger(&self) -> Option<Duration> {
+        if self.is_blind() {
+            return Some(BLIND_STAGGER);
+        }
+        let least = self.rtt.unwrap_or_default() * 5 / 4;
+        Some(least.max(*STAGGERS.get(usize::from(self.timeouts))?))
+    }
+
+    pub fn connected(&mut self, now: Time, rtt: Duration) {
+        (self.connected_at, self.rtt) = (now, Some(rtt.min(LONGEST_RTT)));
         (self.timeouts, self.has_failed) = (0, false);
     }
 

@@ -58,7 +58,7 @@ impl Dialer {
             if let Some(reason) = leader.connection.close_reason() {
                 self.fail(now, reason.clone());
             } else if leader.connection.is_confirmed() {
-                self.promote(now);
+                self.promote(now, leader.connection.stats().rtt);
             } else if race.give_up_at <= now {
                 self.fail(now, CloseReason::HandshakeTimeout);
             } else if race.next_racer_at <= now {
@@ -77,10 +77,12 @@ impl Dialer {
     }
 
     pub(super) fn on_handshake_answered(&mut self, now: Time, number: SessionNumber) {
+        let rtt = self.session(number).map(|it| it.stats().rtt);
         let Goal::Racing(race) = &mut self.goal else {
             return;
         };
-        (race.give_up_at, race.next_racer_at) = (now + self.backoff.patience(), Time::NEVER);
+        let patience = self.backoff.patience_at(rtt.unwrap_or_default());
+        (race.give_up_at, race.next_racer_at) = (now + patience, Time::NEVER);
         if !std::mem::replace(&mut race.answered, true) {
             self.end_race(now, Some(number));
             // This port reaches the fleet, so it may reach the silent session's backend too.
@@ -142,7 +144,7 @@ impl Dialer {
         self.next_number = self.next_number.wrapping_add(1);
         // A session that is open and not silent is draining, and may have little time left.
         let urgent = self.current().is_some() && self.silent_since.is_none();
-        let connection =
+        let mut connection =
             match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
                 Ok(connection) => Box::new(connection),
                 Err(error) => {
@@ -150,6 +152,10 @@ impl Dialer {
                     return self.fail(now, CloseReason::Transport(error));
                 }
             };
+        // On a slow path the first handshake is about to be answered, and this one will be dropped.
+        if race.racers > 0 && self.backoff.is_blind() {
+            connection.ask_for_retry();
+        }
         for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
             slot.role = Role::Listening;
         }
@@ -205,9 +211,9 @@ impl Dialer {
         }
     }
 
-    fn promote(&mut self, now: Time) {
+    fn promote(&mut self, now: Time, rtt: Duration) {
         (self.goal, self.silent_since) = (Goal::Satisfied, None);
-        self.backoff.connected(now);
+        self.backoff.connected(now, rtt);
         for slot in &self.slots {
             self.networks.merge(&slot.connection.networks());
         }

@@ -11,6 +11,7 @@ use crate::handshake::HandshakeIds;
 use crate::ids::IdSource;
 use crate::protection::{initial_keys, open};
 use crate::wire::header::{LongHeader, MIN_DATAGRAM};
+use crate::wire::retry::RETRY_REQUEST;
 use crate::{
     Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Route, Serial, Time,
 };
@@ -43,7 +44,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if let Some(&key) = self.handshakes.get(&name) {
             return Ok(Some(key));
         }
-        if header.token.is_empty()
+        let wants_retry = datagram[header.token.clone()] == *RETRY_REQUEST;
+        if (header.token.is_empty() || wants_retry)
             && let Some(lobby) = self.lobby.as_mut().filter(|it| it.is_backed_up(now))
         {
             return Err(lobby.turn_away());
@@ -68,7 +70,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Token::Invalid => Some((ErrorCode::INVALID_TOKEN, DropReason::Unauthentic)),
             // Before any cryptography, so that a flood stays cheap.
             Token::Absent
-                if unproven >= self.config.retry_above.min(self.config.max_handshakes)
+                if wants_retry
+                    || unproven >= self.config.retry_above.min(self.config.max_handshakes)
                     || self.lobby.as_ref().is_some_and(|it| it.is_in_famine(now)) =>
             {
                 let is_flooded = self.unproven >= FLOOD;

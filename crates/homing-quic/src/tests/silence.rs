@@ -351,3 +351,35 @@ fn a_further_port_wins_even_if_its_answer_comes_with_news_of_a_full_fleet() {
     fleet.run(10);
     assert_ne!(fleet.first().active_port().unwrap().1, WIFI);
 }
+
+fn dial_slowly() -> Fleet {
+    let mut fleet = Fleet::dial();
+    fleet.one_way = Duration::from_millis(300);
+    fleet
+}
+
+#[test]
+fn a_slow_path_costs_the_backend_one_handshake_for_each_session() {
+    let mut fleet = dial_slowly();
+    fleet.run(3000);
+    assert_eq!(fleet.dialer.current(), FIRST);
+    assert_eq!(fleet.backends[0].stats().handshakes_in_progress, 0);
+    fleet.dialer.release(fleet.now, SessionNumber(0));
+    fleet.dialer.dial(fleet.now);
+    fleet.run(3000);
+    // Number 1 asked for a Retry. The second race knew the round trip, and had one handshake.
+    assert_eq!(fleet.dialer.current(), Some(SessionNumber(2)));
+    let stats = fleet.backends[0].stats();
+    assert_eq!((stats.handshakes_in_progress, stats.retries_sent), (0, 1));
+}
+
+#[test]
+fn an_answered_handshake_on_a_slow_path_outlasts_a_loss() {
+    let mut fleet = dial_slowly();
+    fleet.run(590);
+    fleet.loses = Box::new(|_, _| true);
+    fleet.run(500);
+    fleet.loses = Box::new(|_, _| false);
+    fleet.run(4000);
+    assert_eq!(fleet.dialer.current(), FIRST);
+}

@@ -24,3 +24,6 @@ pub(crate) fn integrity_tag(original_id: &[u8], packet: &[u8]) -> [u8; TAG_LEN] 
         .expect("an empty message is not too long");
     tag.as_ref().try_into().expect("GCM tags have 16 bytes")
 }
+
+/// With this as its token, Homing's client asks for a Retry. Other servers ignore it (RFC 9000 §8.1.3).
+pub(crate) const RETRY_REQUEST: &[u8] = b"?";

@@ -8,7 +8,6 @@ use super::{PUBLIC, Setup};
 use crate::dialer::{DialerEvent, SessionNumber};
 use crate::*;
 
-const ONE_WAY: Duration = Duration::from_millis(20);
 pub const WIFI: u32 = 0;
 pub const CELL: u32 = 1;
 
@@ -25,6 +24,8 @@ pub struct Fleet {
     /// It sends, and receives nothing.
     pub deaf: [bool; 2],
     pub loses: Fault,
+    /// The delay each way. It must not shrink while datagrams are on their way.
+    pub one_way: Duration,
     pub events: Vec<DialerEvent>,
     /// The datagrams that the phone has sent.
     pub sent: u32,
@@ -61,6 +62,7 @@ impl Fleet {
             cut_off: [false; 2],
             deaf: [false; 2],
             loses: Box::new(|_, _| false),
+            one_way: Duration::from_millis(20),
             events: Vec::new(),
             sent: 0,
             wire: VecDeque::new(),
@@ -145,7 +147,7 @@ impl Fleet {
             }
             if !(self.loses)(port, sent.len) {
                 let bytes = [&[number.0 as u8], datagram].concat();
-                self.wire.push_back((now + ONE_WAY, port, true, bytes));
+                self.wire.push_back((now + self.one_way, port, true, bytes));
             }
         }
         for (backend, cut_off) in self.backends.iter_mut().zip(self.cut_off) {
@@ -154,7 +156,7 @@ impl Fleet {
             while let Some(Transmit { route, len }) = backend.poll_transmit(now, &mut buffer) {
                 if !cut_off && !(self.loses)(route.local, len) {
                     let bytes = buffer[..len].to_vec();
-                    (self.wire).push_back((now + ONE_WAY, route.local, false, bytes));
+                    (self.wire).push_back((now + self.one_way, route.local, false, bytes));
                 }
             }
         }
