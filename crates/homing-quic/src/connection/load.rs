@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Connection;
 use crate::Time;
+use crate::paths::ClientPaths;
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
 
@@ -14,6 +15,9 @@ const LASTS: u64 = 30_000_000;
 /// While the fleet is full, a client sends its small messages at once this many times in a row. After
 /// that it gathers them, and sends them together at this interval.
 const GATHERING: (u32, Duration) = (2, Duration::from_secs(1));
+
+/// A message that is written this soon after a move is what the move waits on (P8), and is never held.
+const MOMENT: Duration = Duration::from_millis(2);
 
 /// What a server is holding back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +82,8 @@ impl Connection {
     /// Whether small messages must wait for more to join them. A packet costs a full fleet several
     /// times what a message does. A client that says little is never held.
     pub(super) fn gathers_messages(&mut self, now: Time) -> bool {
-        if self.paths.is_server() || !self.is_crowded(now) {
+        let is_exempt = |paths: &ClientPaths| now <= paths.may_have_moved + MOMENT;
+        if !self.is_crowded(now) || self.paths.as_client().is_none_or(is_exempt) {
             return false;
         }
         let wait = (self.load.debt(now)).saturating_sub(GATHERING.1 * (GATHERING.0 - 1));
@@ -86,6 +91,13 @@ impl Connection {
             self.recovery.paced_until = self.recovery.paced_until.min(now + wait);
         }
         !wait.is_zero()
+    }
+
+    /// Client: the phone has sent a datagram, of any session. It may be the first from a new address.
+    pub(crate) fn on_phone_sent(&mut self, now: Time) {
+        if let Some(paths) = self.paths.client() {
+            paths.may_have_moved = now;
+        }
     }
 
     /// Small messages have been written to a packet.

@@ -237,7 +237,10 @@ impl Dialer {
             Some((slot.number, transmit))
         });
         match transmit {
-            Some(_) => self.backoff.on_sent(now),
+            Some(_) => {
+                self.backoff.on_sent(now);
+                (self.slots.iter_mut()).for_each(|slot| slot.connection.on_phone_sent(now));
+            }
             None => self.drop_drained(),
         }
         transmit

@@ -70,6 +70,8 @@ pub(crate) struct ClientPaths {
     /// The numbers and frames of the latest packets that took copies of small messages by other legs.
     pub copies: Vec<(u64, SentFrames)>,
     pub challenges: Questions,
+    /// When it was last told of a path, or the phone last sent what a NAT may have rebound.
+    pub may_have_moved: Time,
     pub id_waits: u32,
     pub ports_tried: u32,
 }
@@ -111,6 +113,7 @@ impl ClientPaths {
             first_port: first_port.into(),
             copies: Vec::new(),
             challenges: Questions::default(),
+            may_have_moved: now,
             id_waits: 0,
             ports_tried: 0,
         }
@@ -126,6 +129,7 @@ impl ClientPaths {
 
     /// Moves towards what the application now wants.
     pub fn follow(&mut self, choice: Choice, context: &mut Context<'_>) {
+        self.may_have_moved = context.now;
         let before = std::mem::replace(&mut self.choice, choice);
         if let Some(path) = choice.chosen.filter(|&path| before.chosen != Some(path)) {
             self.begin_move(path, context);
