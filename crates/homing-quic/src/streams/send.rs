@@ -81,10 +81,12 @@ impl SendHalf {
     /// Whether it has a frame to send, given the session's credit.
     pub fn is_ready(&self, session_credit: u64) -> bool {
         let unsent = self.buffer.unsent();
-        self.buffer.has_lost()
+        // A waiting upload's losses wait too, since they may be a full balancer's doing.
+        let may_resend = !self.held || self.buffer.next_offset() < OPENING;
+        (self.buffer.has_lost() && may_resend)
             || self.announce
             || unsent.min(self.credit()).min(session_credit) > 0
-            || (unsent == 0 && self.state == SendState::Finishing(Delivery::Unsent))
+            || (unsent == 0 && may_resend && self.state == SendState::Finishing(Delivery::Unsent))
     }
 
     /// Writes one STREAM frame if there is room, and charges new bytes to `session_credit`.
@@ -183,4 +185,23 @@ fn payload_room(id: StreamId, offset: u64, out: &Writer<'_>) -> Option<u64> {
         .checked_sub(header)
         .filter(|&room| room > 0)
         .map(|room| room as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upload_that_waits_for_its_turn_resends_only_its_opening() {
+        let mut send = SendHalf::new(Some(u64::MAX));
+        send.buffer.push(&[7; 20_000]);
+        send.buffer.take(12_000, u64::MAX);
+        send.held = true;
+        send.settle(0..12_000, false, Fate::Lost);
+        assert!(send.is_ready(u64::MAX));
+        assert_eq!(send.buffer.take(1200, 0), 0..1200);
+        assert!(!send.is_ready(u64::MAX));
+        send.held = false;
+        assert!(send.is_ready(0));
+    }
 }
