@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use homing_fleet::{Event, Secrets, Sightings};
+use homing_fleet::{Event, Secrets, Shed, Sightings};
 use homing_udp::{Class, Envelope, SendBatch, Socket};
 
 use crate::pinning::{self, Pinning};
-use crate::shared::{Lane, Shared};
+use crate::shared::Shared;
 use crate::state_file::StateFile;
 
 /// Inputs to take before the timers get a turn.
@@ -67,8 +67,11 @@ impl Control {
             let next_look = self.pinning.iter().map(Pinning::next_look);
             let due = next_look.fold(self.core.next_timeout(), Ord::min);
             let first = queue.recv_timeout(due - self.shared.now());
-            let sheds = |lane: &Lane| lane.tally.shed(Class::Bulk) > 0.0;
-            self.core.set_shedding(self.shared.lanes.iter().any(sheds));
+            let lanes = || self.shared.lanes.iter();
+            let let_in =
+                |class| lanes().fold(1.0, |least, it| (1.0 - it.tally.shed(class)).min(least));
+            let [small, handshake, bulk] = Class::ALL.map(let_in);
+            (self.core).set_shedding(Shed::of_shares(small, handshake.min(bulk)));
             for input in first
                 .into_iter()
                 .chain(queue.try_iter().take(INPUTS_PER_TURN))

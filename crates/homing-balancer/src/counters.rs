@@ -128,9 +128,12 @@ impl Tally {
     }
 
     pub fn set_sieve(&self, sieve: Option<Sieve>) {
-        for (class, shed) in self.shed.iter().enumerate() {
-            let share = sieve.map_or(0.0, |sieve| 1.0 - sieve.shares[class]);
-            shed.store(share.to_bits(), Relaxed);
+        let shares = sieve.map_or([1.0; 3], |it| {
+            let [small, handshake, bulk] = it.shares;
+            [small, handshake * it.newcomers, bulk]
+        });
+        for (shed, share) in self.shed.iter().zip(shares) {
+            shed.store((1.0 - share).to_bits(), Relaxed);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// The most datagrams or runs that are taken from one socket. More would outgrow the processor's cache.
 pub(crate) const MAX_BURST: usize = 8192;
-const LONGEST_TURN: Duration = Duration::from_millis(10);
+const LONGEST_TURN: Duration = Duration::from_millis(5);
 
 pub(crate) struct Stride {
     slots: usize,
@@ -44,11 +44,11 @@ mod tests {
 
     #[test]
     fn a_turn_comes_to_last_its_limit_at_any_speed() {
-        for (micros_each, slots) in [(100, 100), (4, 2500), (1, MAX_BURST)] {
+        for (nanos_each, slots) in [(100_000, 50), (4000, 1250), (500, MAX_BURST)] {
             let mut stride = Stride::default();
             for _ in 0..20 {
                 stride.took(stride.slots());
-                stride.end_turn(Duration::from_micros(micros_each * stride.slots() as u64));
+                stride.end_turn(Duration::from_nanos(nanos_each * stride.slots() as u64));
             }
             assert!(stride.slots().abs_diff(slots) <= 1, "{}", stride.slots());
         }

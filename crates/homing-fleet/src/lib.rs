@@ -17,6 +17,7 @@ mod note;
 mod probe;
 mod report;
 mod secret;
+mod shed;
 mod stored;
 mod ticket;
 mod timing;
@@ -29,6 +30,7 @@ pub use homing_route::BackendRange;
 pub use note::{Neighbours, Note};
 pub use report::{Report, Role, SecretUse, State, Wait};
 pub use secret::{Fingerprint, SecretError, Secrets};
+pub use shed::Shed;
 pub use stored::StoredError;
 pub use worker::{Transmit, Worker, WorkerConfig};
 

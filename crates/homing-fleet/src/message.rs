@@ -78,8 +78,8 @@ pub(crate) struct Extras {
     pub note: Option<Note>,
     /// From a ready balancer to a worker, the rest of the fleet.
     pub outlook: Option<Outlook>,
-    /// From a balancer: it is past its capacity, and is turning phones' packets away.
-    pub shedding: bool,
+    /// From a balancer: what it is turning away for want of CPU.
+    pub shedding: crate::Shed,
     /// From a balancer to a worker, some public addresses that it can send from.
     pub publics: Option<Vec<SocketAddr>>,
 }

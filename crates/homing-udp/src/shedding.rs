@@ -9,11 +9,11 @@ use std::time::Duration;
 use crate::sieve::is_newcomers;
 use crate::{Class, Sieve};
 
-/// How long the thread measures before it decides.
-const PERIOD: Duration = Duration::from_millis(20);
-/// The time in which it corrects a small difference from its target. A move's later packets come a
-/// round trip after its first, so a quicker correction would swing.
-const CALM: Duration = Duration::from_millis(160);
+/// The thread measures for as long as its target before it decides, up to this.
+const LONGEST_PERIOD: Duration = Duration::from_millis(20);
+/// The periods in which it corrects a small difference from its target. A move's later packets come
+/// a round trip after its first, so a quicker correction would swing.
+const CALM_PERIODS: u32 = 8;
 /// The time over which it averages capacity and demand. A share that jumps about cuts exchanges off.
 const MEMORY: Duration = Duration::from_millis(200);
 /// How long a sender that is let in stays in, before others have their turn.
@@ -21,10 +21,15 @@ const TURN: Duration = Duration::from_secs(2);
 /// Workers stop uploads within this time. Large datagrams that still come then are mostly messages
 /// that have piled up and padded challenges, whose senders' small packets are no use without them.
 const UPLOADS_STOP: Duration = Duration::from_millis(500);
-/// From then on they have the same arc as small ones, within this part of the room.
+/// From then on they have the same arc as small ones, within this part of the room. They
+/// take room from small ones only as far as those are being turned away already.
 const MOST_FOR_BULK: f32 = 0.5;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
+/// Senders of small packets are turned away only to hold the wait to this, or to the target.
+const WAIT_FOR_SMALL: Duration = Duration::from_millis(30);
+/// Nor are they while they need less than this part of the capacity.
+const BEARABLE: f32 = 0.9;
 /// A wait of this many times the target shows that the load has changed, and the past is no guide.
 const FAR_OFF: u32 = 4;
 /// No rank is shut out wholly, so that its demand can still be measured.
@@ -126,7 +131,7 @@ impl Shedding {
 
     /// For a balancer's packet thread.
     pub fn of_balancer() -> Self {
-        Self::new(Duration::from_millis(20))
+        Self::new(Duration::from_millis(10))
     }
 
     /// The sieve that the socket should have, if any.
@@ -159,7 +164,7 @@ impl Shedding {
     /// Call it after each turn, with how long the last datagram taken had been in the balancer.
     /// It says whether the sieve has changed.
     pub fn review(&mut self, now: Duration, wait: impl FnOnce() -> Duration) -> bool {
-        if now - self.period.began < PERIOD {
+        if now - self.period.began < self.period_len() {
             return false;
         }
         let is_idle = self.period.taken == [0; RANKS];
@@ -174,17 +179,21 @@ impl Shedding {
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
 
-        let is_news = now - self.changed >= wait + PERIOD / 2;
+        let is_news = now - self.changed >= wait + self.period_len() / 2;
         let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
         if !is_news || !(is_needed || self.newcomers != (1.0, 1.0)) {
             return false;
         }
         if is_needed {
-            let room = self.measure_demand(&period);
-            self.share_out(now, room);
+            let backlog = self.measure_demand(&period);
+            self.share_out(now, backlog);
         }
         self.newcomers.1 = self.newcomers.0;
-        let arcs = self.arcs().into_iter().filter(|it| *it > LEAST_SHARE);
+        let arcs = self
+            .arcs()
+            .into_iter()
+            .take(Rank::Bulk as usize)
+            .filter(|it| *it > LEAST_SHARE);
         let turns = (now - self.changed).div_duration_f32(TURN);
         self.start = (self.start + arcs.fold(1.0, f32::min) * turns).fract();
         self.changed = now;
@@ -200,12 +209,16 @@ impl Shedding {
         };
     }
 
+    fn period_len(&self) -> Duration {
+        self.target.min(LONGEST_PERIOD)
+    }
+
     /// `last` is the period that has just ended.
     fn measure_capacity(&mut self, last: &Period) {
         let lasted = self.period.began - last.began;
         let rate = last.taken.iter().sum::<u32>() as f32 / lasted.as_secs_f32();
         // A stall counts for no more than two periods.
-        let weight = lasted.min(2 * PERIOD);
+        let weight = lasted.min(2 * self.period_len());
         let (kept, seconds) = (kept_after(weight), weight.as_secs_f32());
         if self.period.first_wait.min(last.first_wait) > self.target / 2 {
             self.capacity.add(kept, rate * seconds, seconds);
@@ -217,8 +230,8 @@ impl Shedding {
         }
     }
 
-    /// Returns the datagrams a second that would bring the queue to its target.
-    fn measure_demand(&mut self, last: &Period) -> f32 {
+    /// Returns how long the queue will take to serve.
+    fn measure_demand(&mut self, last: &Period) -> Duration {
         let (now, wait) = (self.period.began, self.period.first_wait);
         let lasted = now - last.began;
         // What it took in this period had arrived over a shorter time, if the queue grew.
@@ -229,23 +242,36 @@ impl Shedding {
         for (rank, arc) in self.arcs().into_iter().enumerate() {
             self.demand[rank].add(kept, last.taken[rank] as f32, arc * arrived_over);
         }
-        // The next decision comes when the queue has been served, so it should be short by then.
+        // More has come in behind the last datagram than it had met.
         let growth = lasted.as_secs_f32() / arrived_over;
-        let backlog = wait.as_secs_f32() * if is_afresh { growth.max(1.0) } else { 1.0 };
-        let calm = CALM.as_secs_f32();
-        self.capacity.get() * (self.target.as_secs_f32() + calm) / (backlog + calm)
+        wait.mul_f32(if is_afresh { growth.max(1.0) } else { 1.0 })
     }
 
-    /// Sets the shares so that `room` datagrams a second come in, the most urgent first.
-    fn share_out(&mut self, now: Duration, room: f32) {
+    /// The datagrams a second that would bring this backlog to `target`.
+    fn room(&self, backlog: Duration, target: Duration) -> f32 {
+        let calm = CALM_PERIODS * self.period_len();
+        self.capacity.get() * (target + calm).div_duration_f32(backlog + calm)
+    }
+
+    /// Sets the shares so that the queue comes to its target, with the most urgent let in first.
+    fn share_out(&mut self, now: Duration, backlog: Duration) {
         let [small, handshake, newcomer, bulk] = self.demand.map(|it| it.get().max(1.0));
+        let most = self.room(backlog, self.target.max(WAIT_FOR_SMALL));
+        let mut room = self
+            .room(backlog, self.target)
+            .max(most.min(small + handshake));
+        // If small packets alone leave the thread some time, the backlog will go without cutting them.
+        if small < BEARABLE * self.capacity.get() {
+            room = room.max(small);
+        }
         if self.shares == OPEN {
             self.last_open = now;
         }
         let kept_for_bulk = match now - self.last_open > UPLOADS_STOP {
             true => (room * bulk / (small + bulk))
+                .min(bulk)
                 .min(room * MOST_FOR_BULK)
-                .min(bulk),
+                .min((room - small).abs()),
             false => 0.0,
         };
         let mut left = room - kept_for_bulk;
@@ -256,7 +282,9 @@ impl Shedding {
             (bulk, kept_for_bulk),
         ];
         for (share, (demand, kept)) in self.shares.iter_mut().zip(claims) {
-            *share = ((left + kept) / demand).clamp(LEAST_SHARE, (MOST_GROWTH * *share).min(1.0));
+            // Rounding must not turn anyone away.
+            *share = ((left + kept) / demand * 1.001)
+                .clamp(LEAST_SHARE, (MOST_GROWTH * *share).min(1.0));
             left = (left - demand).max(0.0);
         }
     }
@@ -337,6 +365,7 @@ mod tests {
             assert!(outcome.longest_wait <= 3 * TARGET, "{case}");
             let [small, handshakes, bulk] = offered;
             let kept = (CAPACITY * bulk / (small + bulk).max(CAPACITY)).min(CAPACITY / 2);
+            let kept = kept.min(CAPACITY.abs_diff(small));
             let small = small.min(CAPACITY - kept);
             let handshakes = handshakes.min(CAPACITY - kept - small);
             let dues = [small, handshakes, CAPACITY - small - handshakes];

@@ -8,7 +8,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
-    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF,
+    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_AD_OFF,
+    SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
@@ -60,12 +61,15 @@ pub(crate) fn is_newcomers(datagram: &[u8]) -> bool {
 
 /// Which senders' datagrams a socket takes.
 ///
-/// Each source address and port has a place on a circle. For each class, the senders on an arc of
-/// that circle are let in, and they lose nothing. An exchange of several datagrams then finishes,
-/// where random loss would waste most of them.
+/// Each source address and port has a place on a circle. The senders on an arc of that circle are
+/// let in, and they lose nothing. An exchange of several datagrams then finishes, where random loss
+/// would waste most of them.
+///
+/// Bulk datagrams have no arc of their own, but are thinned at random within the small ones'. An
+/// upload mends some loss cheaply, and one that loses all searches for another way with small packets.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sieve {
-    /// By class, the length of the arc, from 0 to 1.
+    /// By class, the share that is let in, from 0 to 1. That of bulk counts as no more than the first.
     pub shares: [f32; 3],
     /// Where the arcs begin, from 0 to 1.
     pub start: f32,
@@ -103,8 +107,9 @@ impl Sieve {
         small.min(handshake * self.newcomers).min(bulk)
     }
 
-    /// What the kernel decides about a bare datagram, for a simulation that has none.
-    pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8]) -> bool {
+    /// What the kernel decides about a bare datagram, for a simulation that has none. It draws `random`
+    /// anew for each.
+    pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
         let ip = match sender.ip() {
             IpAddr::V4(v4) => v4.to_bits(),
             IpAddr::V6(v6) => (v6.to_bits() >> 64) as u32,
@@ -115,15 +120,22 @@ impl Sieve {
             Class::Small => small,
             Class::Handshake if is_newcomers(datagram) => newcomer,
             Class::Handshake => handshake,
-            Class::Bulk => bulk,
+            Class::Bulk if u32::from(random) < bulk => small,
+            Class::Bulk => 0,
         };
         place.wrapping_sub(start) >> 16 < arc
     }
 
-    /// Where the arcs begin on a circle of 2^32 places, and their lengths on one of 2^16.
+    /// Where the arcs begin on a circle of 2^32 places, and their lengths on one of 2^16. The
+    /// last is no arc, but the chance in 2^16 that a bulk datagram passes.
     fn arcs(&self) -> (u32, [u32; 4]) {
         let [small, handshake, bulk] = self.shares;
-        let shares = [small, handshake, handshake * self.newcomers, bulk];
+        let shares = [
+            small,
+            handshake,
+            handshake * self.newcomers,
+            (bulk / small.max(f32::MIN_POSITIVE)).min(1.0),
+        ];
         let places = |share: f32| (share * 65_536.0) as u32;
         (places(self.start) << 16, shares.map(places))
     }
@@ -161,16 +173,22 @@ impl Sieve {
             op(BPF_LD | BPF_W | BPF_LEN, 0),
             branch(BPF_JGE, packet + LARGE as u32, 2, 0),
             op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, small, 11, 10),
+            branch(BPF_JGE, small, 14, 13),
             op(BPF_LD | BPF_B | BPF_ABS, packet),
             branch(BPF_JSET, LONG_HEADER.into(), 0, 6),
             op(BPF_LD | BPF_B | BPF_ABS, packet + ID_LEN_AT),
             branch(BPF_JEQ, ISSUED_ID_LEN, 2, 0),
             op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, newcomer, 5, 4),
+            branch(BPF_JGE, newcomer, 8, 7),
             op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, handshake, 3, 2),
+            branch(BPF_JGE, handshake, 6, 5),
             op(BPF_MISC | BPF_TXA, 0),
+            branch(BPF_JGE, small, 4, 0),
+            op(
+                BPF_LD | BPF_W | BPF_ABS,
+                (SKF_AD_OFF + SKF_AD_RANDOM) as u32,
+            ),
+            op(BPF_ALU | BPF_RSH, 16),
             branch(BPF_JGE, bulk, 1, 0),
             op(BPF_RET, u32::MAX),
             op(BPF_RET, 0),

@@ -256,7 +256,7 @@ fn a_sieve_lets_in_whole_senders_by_class() {
                 let whole = HashSet::<_>::from_iter(heard.iter().copied());
                 assert_eq!(heard.len(), 2 * whole.len());
                 for sender in senders.iter().map(|it| it.local_addr().unwrap()) {
-                    assert_eq!(whole.contains(&sender), sieve.lets_in(sender, datagram));
+                    assert_eq!(whole.contains(&sender), sieve.lets_in(sender, datagram, 0));
                 }
                 whole
             })
@@ -264,8 +264,9 @@ fn a_sieve_lets_in_whole_senders_by_class() {
         let [small, first_half, bulk] = let_in([1.0, 0.5, 0.0], 0.0);
         assert_eq!((small.len(), bulk.len()), (200, 0));
         assert!(!first_half.is_empty() && first_half.len() < 200);
-        let [small, handshakes, second_half] = let_in([0.0, 1.0, 0.5], 0.5);
-        assert_eq!((small.len(), handshakes.len()), (0, 200));
+        let [small, handshakes, second_half] = let_in([0.5, 1.0, 0.5], 0.5);
+        assert_eq!((&small, handshakes.len()), (&second_half, 200));
+        assert_eq!(let_in([0.0, 1.0, 0.5], 0.5).map(|it| it.len()), [0, 200, 0]);
         assert_eq!(first_half.symmetric_difference(&second_half).count(), 200);
 
         receiver.remove_sieve().unwrap();
@@ -294,4 +295,24 @@ fn a_socket_tells_how_long_its_last_datagram_has_waited() {
         assert!(wait <= sent.elapsed() + pause);
         (wait >= pause).then_some(())
     });
+}
+
+#[test]
+fn a_sieve_thins_one_senders_bulk_at_random() {
+    let receiver = bind("127.0.0.1:0", Options::default());
+    let sieve = Sieve {
+        shares: [1.0, 1.0, 0.75],
+        start: 0.0,
+        newcomers: 1.0,
+    };
+    receiver.set_sieve(&sieve, Framing::Bare).unwrap();
+    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut batch = RecvBatch::new(64);
+    for _ in 0..2000 {
+        sender
+            .send_to(&[0x40; 1200], receiver.local_addr())
+            .unwrap();
+        _ = receiver.recv(&mut batch);
+    }
+    assert!((350..650).contains(&receiver.kernel_drops().unwrap()));
 }

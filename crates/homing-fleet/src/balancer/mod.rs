@@ -31,7 +31,7 @@ pub use self::view::View;
 use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
 use crate::node::Node;
 use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING, before};
-use crate::{AddressError, Event, Report, Role, Secrets, State};
+use crate::{AddressError, Event, Report, Role, Secrets, Shed, State};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -100,7 +100,7 @@ pub struct Balancer {
     /// From the members, as of the last tick.
     census: members::Census,
     directory: directory::Directory,
-    shedding: bool,
+    shedding: Shed,
     rotation_overdue: bool,
     stop_at: Time,
 }
@@ -148,7 +148,7 @@ impl Balancer {
             loads_changed: false,
             census: members::Census::default(),
             directory: directory::Directory::default(),
-            shedding: false,
+            shedding: Shed::Nothing,
             rotation_overdue: false,
             stop_at: Time::NEVER,
         })
@@ -223,8 +223,8 @@ impl Balancer {
         self.node.set_secrets(secrets);
     }
 
-    /// Says whether the packet loop is past its capacity. Workers are told, and hold photos back.
-    pub fn set_shedding(&mut self, shedding: bool) {
+    /// Says what the packet loop is turning away. Workers are told, and hold work back.
+    pub fn set_shedding(&mut self, shedding: Shed) {
         self.shedding = shedding;
     }
 

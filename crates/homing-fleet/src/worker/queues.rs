@@ -9,6 +9,7 @@ use std::time::Duration;
 use homing_quic::{Load, Time};
 
 use super::Worker;
+use crate::Shed;
 
 /// The least round trip is that of the last one or two such periods. It must outlast an overload.
 const PERIOD: Duration = Duration::from_secs(60);
@@ -16,8 +17,6 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// It is more often while the listener limits work, or is about to.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
-/// A balancer that sheds packets keeps its queue short, so it counts as having this one.
-const SHEDDING_DELAY: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -71,17 +70,20 @@ impl Worker {
     }
 
     /// A balancer has answered the heartbeat that was sent at `sent`.
-    pub(super) fn time_answer(&mut self, now: Time, link: u16, sent: Time, is_shedding: bool) {
+    pub(super) fn time_answer(&mut self, now: Time, link: u16, sent: Time, shed: Shed) {
         let bases = &mut self.queues.bases;
         bases.resize(bases.len().max(usize::from(link) + 1), Base::default());
         let base = &mut bases[usize::from(link)];
         // A balancer that speaks unasked echoes a heartbeat that it has answered already.
         if sent > base.last_timed {
             base.last_timed = sent;
-            let least = SHEDDING_DELAY * u32::from(is_shedding);
             let delay = base.excess(now, now - sent);
             let delay = delay.saturating_sub(self.queues.own_wait);
-            self.listener.on_queue_delay(now, link, delay.max(least));
+            if shed == Shed::Large {
+                self.listener.on_large_turned_away(now);
+            }
+            self.listener
+                .on_queue_delay(now, link, delay.max(shed.queue()));
         }
     }
 }

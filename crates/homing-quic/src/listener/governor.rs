@@ -191,6 +191,15 @@ impl Governor {
         }
     }
 
+    /// A balancer turns away large datagrams and no small ones. It has chosen the handshakes that it
+    /// passes, so only bulk work should wait, as if all those datagrams had come.
+    pub fn on_large_turned_away(&mut self, now: Time) {
+        self.large_share = 1.0;
+        if self.mean > BULK.threshold {
+            self.bulk.begin(now);
+        }
+    }
+
     /// The worker knows why it is behind, so its own queue needs no inference. Uploads are held back
     /// for it at once, and all else only if the worker `is_swamped` by small packets.
     pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {

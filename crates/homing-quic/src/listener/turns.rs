@@ -99,6 +99,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.governor.on_own_queue(now, queue, is_swamped);
     }
 
+    /// Reports that a balancer is turning away uploads or handshakes, and nothing more urgent.
+    pub fn on_large_turned_away(&mut self, now: Time) {
+        self.governor.on_large_turned_away(now);
+    }
+
     /// Whether the last delay reported was long enough that the next should come soon.
     pub fn wants_delay_reports(&self) -> bool {
         self.governor.wants_samples()

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_fleet::balancer::Discard;
-use homing_fleet::{Action, State};
+use homing_fleet::{Action, Shed, State};
 use homing_quic::{IdIssuer, SERVER_ID_LEN};
 use homing_route::tunnel::HEADER_LEN;
 use rand::rngs::SmallRng;
@@ -188,7 +188,8 @@ impl Fleet {
             return machine.backlog.extend(arrival.filter(|_| has_room));
         }
         if let Process::Balancer(balancer) = process {
-            balancer.control.set_shedding(sieve.is_some());
+            let shed = sieve.map(|it| Shed::of_shares(it.shares[0], it.least_share()));
+            balancer.control.set_shedding(shed.unwrap_or_default());
         }
         let (mut outputs, mut decision) = (Vec::new(), None);
         match (arrival, &mut *process) {

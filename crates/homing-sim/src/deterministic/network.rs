@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use super::machine::Arrival;
-use super::thread::Thread;
+use super::thread::{TURN, Thread};
 use crate::check::Node;
 use crate::scenario::FleetLinks;
 
@@ -75,6 +75,9 @@ impl Network {
                 }
             }
             *busy_until = through;
+            if bottleneck.is_thread && !matches!(arrival, Arrival::FromPhone(..)) {
+                through = through.min(now + TURN);
+            }
         }
         self.hand_over(through + delay, to, arrival);
     }

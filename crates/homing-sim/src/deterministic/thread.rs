@@ -5,12 +5,18 @@ use std::time::Duration;
 
 use homing_route::tunnel::HEADER_LEN;
 use homing_udp::{Shedding, Sieve};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::machine::Arrival;
+
+/// What comes from other nodes has a socket of its own, which is read first in every turn.
+pub(super) const TURN: Duration = Duration::from_millis(10);
 
 pub(super) struct Thread {
     shedding: Shedding,
     queue: VecDeque<Queued>,
+    random: SmallRng,
 }
 
 /// A phone's datagram in the socket.
@@ -25,6 +31,7 @@ impl Default for Thread {
         Self {
             shedding: Shedding::of_balancer(),
             queue: VecDeque::new(),
+            random: SmallRng::seed_from_u64(0),
         }
     }
 }
@@ -47,7 +54,10 @@ impl Thread {
             return true;
         };
         let bytes = &buffer[HEADER_LEN..];
-        let is_let_in = self.sieve().is_none_or(|it| it.lets_in(*sender, bytes));
+        let random = self.random.random();
+        let is_let_in = self
+            .sieve()
+            .is_none_or(|it| it.lets_in(*sender, bytes, random));
         if is_let_in {
             let (came, bytes) = (now, bytes.to_vec());
             self.queue.push_back(Queued {

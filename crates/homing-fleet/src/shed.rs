@@ -1,0 +1,37 @@
+//! What a balancer that is short of CPU tells its workers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The most urgent kind of phones' packets that a balancer is turning away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shed {
+    #[default]
+    Nothing,
+    /// Those of uploads or handshakes.
+    Large,
+    /// Moves and small messages too.
+    Small,
+}
+
+impl Shed {
+    /// From the shares of senders that it lets in: for small packets, and the least for any kind.
+    pub fn of_shares(small: f32, least: f32) -> Self {
+        match () {
+            () if small < 1.0 => Self::Small,
+            () if least < 1.0 => Self::Large,
+            () => Self::Nothing,
+        }
+    }
+
+    /// Heartbeats pass the queue of phones' packets, which shedding keeps short anyway. So the
+    /// balancer counts as having this one, which makes a worker busy or full.
+    pub(crate) fn queue(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Nothing => 0,
+            Self::Large => 8,
+            Self::Small => 30,
+        })
+    }
+}
