@@ -154,9 +154,11 @@ impl Forwarder {
         let settled = (self.held).release(now, |worker| self.view.closed.contains(&worker));
         let decide = |mut it: held::Packet| {
             let action = self.forward(now, it.header, false, &mut it.buffer);
-            (action, it.buffer)
+            // Nothing may follow this packet, so its reset goes twice. P6 allows three.
+            let copies = 1 + usize::from(matches!(action, Action::ToPhone { .. }));
+            std::iter::repeat_n((action, it.buffer), copies)
         };
-        settled.into_iter().map(decide).collect()
+        settled.into_iter().flat_map(decide).collect()
     }
 
     /// For [`Balancer::absorb`](super::Balancer::absorb). `None` if there is nothing to tell.

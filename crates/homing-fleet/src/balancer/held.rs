@@ -1,7 +1,7 @@
 //! Phones' packets that wait for the verdict on a worker whose port is reported closed.
 //!
 //! A reset can only answer a packet, and a phone whose last was a bare acknowledgement sends no other
-//! for many seconds. A held packet has not been sent on, so it draws only one answer (P6).
+//! for many seconds. A held packet has not been sent on, so its worker has spent none of its credit (P6).
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

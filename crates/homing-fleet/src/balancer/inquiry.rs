@@ -47,7 +47,11 @@ impl Balancer {
         if workers.is_empty() {
             return;
         }
-        let heard = self.members.heard();
+        let mut heard = self.members.heard();
+        if heard.is_empty() {
+            // One that was declared dead may have woken since, and not know of this balancer.
+            heard.extend(self.members.deaths.keys().map(|it| it.worker));
+        }
         for &worker in &workers {
             self.probe(now, worker, &heard);
         }
@@ -69,8 +73,8 @@ impl Balancer {
     pub(super) fn prod(&mut self, now: Time, worker: SocketAddrV4) {
         if let Some(member) = self.members.by_address.get_mut(&worker) {
             member.prodded = now;
-            self.beat_worker(now, worker, |beat| beat.urgent = true);
         }
+        self.beat_worker(now, worker, |beat| beat.urgent = true);
     }
 
     pub(super) fn testify(&mut self, now: Time, asker: SocketAddr, suspects: &[Suspect]) {

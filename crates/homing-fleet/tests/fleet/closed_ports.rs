@@ -172,3 +172,21 @@ fn a_packet_that_was_held_for_a_false_report_reaches_its_worker() {
         .filter(|it| it.to == worker(0) && it.bytes.ends_with(&packet));
     assert_eq!((copies.count(), rig.deaths().len()), (1, 0));
 }
+
+#[test]
+fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
+    let mut rig = Rig::new(2, 2);
+    rig.cut_off([worker(1)]);
+    rig.run(secs(2));
+    rig.start_balancer(2, Disk::Empty);
+    rig.run(secs(12));
+    assert_eq!(rig.deaths(), [worker(1)].into());
+    (0..2).for_each(|index| rig.balancers[index].life = Life::Paused);
+    rig.run(secs(5));
+    rig.heal();
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[2].core.port_closed(rig.now, worker(0));
+    rig.until(ms(350), "the verdict", |rig| {
+        rig.deaths().contains(&worker(0))
+    });
+}
