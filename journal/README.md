@@ -23,7 +23,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [membership](membership.md) | Our own heartbeats, and not a gossip library |
 | [placement](placement.md) | Where new sessions go |
 | [verdict-of-death](verdict-of-death.md) | How release 0.1 found a dead backend |
-| [a-slow-plain-verdict](a-slow-plain-verdict.md) | The simpler verdict that replaced it |
+| [a-slow-plain-verdict](a-slow-plain-verdict.md) | The slower verdict that replaced it |
+| [one-verdict](one-verdict.md) | One wait for silence, packets that wait for a verdict, and fleets that have lost their disks |
 | [second-fleets](second-fleets.md) | Nodes with a retired secret, or on the small side of a partition |
 | [waking-from-a-pause](waking-from-a-pause.md) | What a paused worker does with its backlog |
 | [planned-stops](planned-stops.md) | Drains, and rotations in a hurry |

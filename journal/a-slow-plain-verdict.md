@@ -1,5 +1,7 @@
 # A slow, plain verdict
 
+[One verdict for silence](one-verdict.md) has since replaced the three waits below, and brought back probes about silence.
+
 ## The problem
 
 In 0.1 a phone had no service until the fleet declared its backend dead, so the verdict had to come in 10 s. A verdict that quick kills living

@@ -147,13 +147,13 @@ Four checks demanded more than the promises' words.
 The last could also be cured in the product. A worker would start a new incarnation every 11 s that it goes unanswered, report the first, and end only the older sessions
 when condemned. But a long loss of heartbeats would then renew every ID five times a minute, to save sessions that are a few seconds old. We did not build it.
 
-One kind is left, and the checkers still report it: every node loses its disk, and the key is rotated seven times while an old session's phone is quiet (3044359).
+One kind was left: every node loses its disk, and the key is rotated seven times while an old session's phone is quiet (3044359).
 Holding every new fleet's keys for 200 s would cure it, but then no seed would drop a key under traffic. A balancer could also reset IDs under keys that have been dropped, but
 sessions that began while the epoch was lost hold such IDs and are alive.
 
 ## What is left
 
-The last two sweeps ran 1,540,000 seeds that had not been run before, and ten failed.
+The last two sweeps ran 1,540,000 seeds that had not been run before, and ten failed. [One verdict for silence](one-verdict.md) mends those on P2, P3 and P4, and 3044359.
 
 | Seed | Promise | What is known |
 |---|---|---|
