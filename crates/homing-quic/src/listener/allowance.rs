@@ -11,6 +11,9 @@ use crate::Time;
 
 /// The limit is lifted when it has not been needed for this long, or sooner if the queue was in doubt.
 const LINGER: Duration = Duration::from_secs(2);
+/// It is needed only if work has found no room for this long. Work that comes at random always
+/// waits a little, so any wait at all would keep the limit for ever.
+const HARDSHIP: Duration = Duration::from_millis(100);
 /// The part of itself by which the limit drifts in a second, at the largest error.
 const DRIFT: f64 = 0.5;
 /// The same when there may be much more room: there has been no queue for a while, or the limit has
@@ -41,7 +44,9 @@ pub(super) struct Allowance {
     /// When the present row of samples that met a queue began, and how many it has.
     row: (Time, u32),
     last_queued: Time,
-    /// When work last waited, or the delay was over the target.
+    /// When no work last waited for room.
+    last_easy: Time,
+    /// When work last waited long, or the delay was over the target.
     last_needed: Time,
     doubt: Doubt,
     /// Under this limit the delay has passed the target while work waited.
@@ -61,6 +66,7 @@ impl Allowance {
             policy,
             row: (Time::ZERO, 0),
             last_queued: Time::ZERO,
+            last_easy: Time::ZERO,
             last_needed: Time::ZERO,
             doubt: Doubt::default(),
             has_overshot: false,
@@ -146,7 +152,10 @@ impl Allowance {
             let drift = if is_far_off { FAR_OFF.0 } else { DRIFT };
             *limit *= 1.0 + drift * error * seconds;
         }
-        if is_work_waiting || (error < 0.0 && is_believed) {
+        if !is_work_waiting || self.balance >= 0.0 {
+            self.last_easy = now;
+        }
+        if now - self.last_easy >= HARDSHIP || (error < 0.0 && is_believed) {
             self.last_needed = now;
         }
         *limit = limit.max(LEAST);

@@ -205,7 +205,8 @@ impl Governor {
     pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {
         self.own = OWN_WEIGHT * queue.as_secs_f64();
         self.served.update(now);
-        if self.own > BULK.target || is_swamped {
+        let has_uploads = f64::from(self.large_share) > LARGE_SHARE_THAT_HALVES;
+        if (has_uploads && self.own > BULK.target) || is_swamped {
             // What a worker serves while it has a queue is its capacity.
             self.bulk.begin_at(now, self.served.rate);
         }
@@ -339,6 +340,27 @@ mod tests {
             governor.on_delay(now, 0, backlog);
             governor.step(now, None, false);
             assert_eq!(governor.load(), Load::Normal);
+        }
+    }
+
+    #[test]
+    fn a_steady_trickle_of_uploads_keeps_no_limit_once_the_queue_has_gone() {
+        for uploads_a_second in [1.0, 3.0, 20.0, 300.0] {
+            let (mut governor, mut random) = (Governor::new(), StdRng::seed_from_u64(1));
+            let mut waiting = 0;
+            governor.bulk.begin(Time::ZERO);
+            for step in 0..4000 {
+                let now = Time::ZERO + 5 * MS * step;
+                waiting += (0..5)
+                    .filter(|_| random.random_bool(uploads_a_second / 1000.0))
+                    .count();
+                governor.step(now, (waiting > 0).then_some(MS), false);
+                while waiting > 0 && governor.bulk.has_room() {
+                    governor.bulk.spend(now, 200);
+                    waiting -= 1;
+                }
+            }
+            assert_eq!(governor.load(), Load::Normal, "{uploads_a_second}");
         }
     }
 

@@ -31,9 +31,6 @@ pub(super) struct Shedder {
     /// Holding uploads back costs little and must come early, so it needs less proof than shedding.
     early_strain: Strain,
     strain: Strain,
-    /// What `begin_turn` was last told.
-    wait: Duration,
-    backlog: Duration,
     /// The sieve has been needed since the worker became strained.
     has_sieved: bool,
     is_discarding: bool,
@@ -46,10 +43,8 @@ impl Shedder {
         Self {
             shedding: Shedding::new(TARGET),
             framing,
-            early_strain: Strain::after(2, Duration::from_millis(20)),
+            early_strain: Strain::after(3, Duration::from_millis(20)),
             strain: Strain::after(4, Duration::from_millis(40)),
-            wait: Duration::ZERO,
-            backlog: Duration::ZERO,
             has_sieved: false,
             is_discarding: false,
             newcomers: 1.0,
@@ -71,7 +66,6 @@ impl Shedder {
         }
         self.strain.on_turn(now, backlog);
         self.early_strain.on_turn(now, wait);
-        (self.wait, self.backlog) = (wait, backlog);
         self.has_sieved = self.is_strained() && (self.has_sieved || self.is_sieving());
         if self.is_discarding && backlog < STALE.1 {
             self.is_discarding = false;
@@ -122,7 +116,7 @@ impl Shedder {
             self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
             (self.shedding).limit_newcomers((self.newcomers * SLACK).min(1.0));
         }
-        let queue = self.strain.queue(self.backlog);
+        let queue = self.strain.queue();
         if !self.is_discarding && self.shedding.review(now - Time::ZERO, || queue) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
             let sieve = self.shedding.sieve();
@@ -135,7 +129,7 @@ impl Shedder {
         }
         let sieve = self.shedding.sieve();
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
-        listener.on_own_queue(now, self.early_strain.queue(self.wait), is_swamped);
+        listener.on_own_queue(now, self.early_strain.queue(), is_swamped);
     }
 }
 

@@ -18,7 +18,9 @@ pub(super) struct Strain {
     losing_periods: u8,
     period_began: Time,
     first_wait: Duration,
-    has_rested: bool,
+    /// When the present stretch of work began. It is `None` during a rest.
+    working_since: Option<Time>,
+    queue: Duration,
     losing: u8,
     restful: u8,
     is_strained: bool,
@@ -40,21 +42,23 @@ impl Strain {
         self.is_strained
     }
 
-    /// How much of a wait is a queue: what the worker's load has caused, and less load would mend.
-    pub fn queue(&self, wait: Duration) -> Duration {
-        wait * u32::from(self.is_strained)
+    /// How much of the last wait was a queue: what the worker's load has caused, and less load would mend.
+    pub fn queue(&self) -> Duration {
+        self.queue * u32::from(self.is_strained)
     }
 
     /// The worker has had time to spare.
     pub fn on_rest(&mut self) {
-        self.has_rested = true;
+        self.working_since = None;
     }
 
     /// The worker begins a turn whose datagrams have waited for `wait`.
     pub fn on_turn(&mut self, now: Time, wait: Duration) {
+        let working_since = *self.working_since.get_or_insert(now);
+        self.queue = wait.min(now - working_since);
         let lasted = now - self.period_began;
         if lasted >= self.period {
-            let has_rested = std::mem::take(&mut self.has_rested);
+            let has_rested = working_since > self.period_began;
             let is_losing = !has_rested && wait + lasted / GAIN_DIVISOR > self.first_wait;
             self.losing = self.losing.saturating_add(1) * u8::from(is_losing);
             self.restful = self.restful.saturating_add(1) * u8::from(has_rested);
@@ -89,7 +93,7 @@ mod tests {
                 strain.on_rest();
             }
             strain.on_turn(now, wait);
-            strain.queue(wait)
+            strain.queue()
         };
         (0..10_000).map(step).collect()
     }
