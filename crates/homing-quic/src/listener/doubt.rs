@@ -12,9 +12,9 @@ const SAMPLES: f64 = 64.0;
 /// No fall counts for more than this, in seconds.
 const LARGEST_FALL: f64 = 0.04;
 /// A queue that stays near its target falls by this much in the mean, in seconds.
-const ORDINARY_FALL: f64 = 0.001;
+const ORDINARY_FALL: f64 = 0.0008;
 /// The patience is this many times what the mean fall is over the ordinary one.
-const PATIENCE: f64 = 100.0;
+const PATIENCE: f64 = 300.0;
 const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
 /// At this patience, restraints linger half as long.
 const HALVING: Duration = Duration::from_millis(40);
