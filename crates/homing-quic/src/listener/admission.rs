@@ -50,6 +50,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         {
             return Err(lobby.turn_away());
         }
+        // Phones that return from an outage are dialling too, and stop once their sessions answer.
+        let is_rush = header.token.is_empty() && self.deferred.is_rush_waiting(now);
+        if is_rush && !self.knocks.is_repeat(&name) {
+            return Err(DropReason::Overloaded);
+        }
         let token = self.retry_key.check(
             now,
             route.remote,

@@ -336,25 +336,47 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
     assert_eq!((updated(&crowd), crowd.stats().load), (39, Load::Normal));
 }
 
+/// Sixty phones, each of which has lost an update and has not been heard for 25 s.
+fn crowd_after_an_outage(delay_ms: u64) -> Crowd {
+    let mut crowd = Crowd::new();
+    for _ in 0..60 {
+        crowd.join(Account::Own);
+    }
+    queue_for(&mut crowd, 0, 100);
+    for phone in 0..60 {
+        let id = crowd.served(phone).open(Dir::Uni).unwrap();
+        crowd.served(phone).write(id, b"update").unwrap();
+    }
+    let buffer = &mut [0; MAX_DATAGRAM];
+    while crowd.listener.poll_transmit(crowd.now, buffer).is_some() {}
+    crowd.now += Duration::from_secs(25);
+    let delay = Duration::from_millis(delay_ms);
+    crowd.listener.on_queue_delay(crowd.now, 0, delay);
+    crowd
+}
+
+#[test]
+fn a_newcomer_must_ask_twice_while_returning_phones_wait() {
+    for (delay_ms, first_try) in [(0, 1), (12, 0)] {
+        let mut crowd = crowd_after_an_outage(delay_ms);
+        queue_for(&mut crowd, delay_ms, 50);
+        let config = Setup::new(0).client_config();
+        let mut newcomer = Connection::connect(crowd.now, &config, 0, [9; 32]).unwrap();
+        let mut first = [0; MAX_DATAGRAM];
+        let len = newcomer.poll_transmit(crowd.now, &mut first).unwrap().len;
+        let remote = SocketAddr::from(([10, 0, 0, 2], 1));
+        for handshakes in [first_try, 1] {
+            let (route, first) = (Route { remote, local: 0 }, &mut first[..len].to_vec());
+            (crowd.listener).receive(crowd.now, route, Ecn::NotEct, first);
+            assert_eq!(crowd.listener.stats().handshakes_in_progress, handshakes);
+        }
+    }
+}
+
 #[test]
 fn phones_that_return_together_are_answered_at_once_unless_there_is_a_queue() {
     for (delay_ms, answered_at_once) in [(0, 60..=60), (12, 0..=20)] {
-        let mut crowd = Crowd::new();
-        for _ in 0..60 {
-            crowd.join(Account::Own);
-        }
-        queue_for(&mut crowd, 0, 100);
-        // An update for each phone is lost, and nothing comes from them for 25 s.
-        for phone in 0..60 {
-            let id = crowd.served(phone).open(Dir::Uni).unwrap();
-            crowd.served(phone).write(id, b"update").unwrap();
-        }
-        let buffer = &mut [0; MAX_DATAGRAM];
-        while crowd.listener.poll_transmit(crowd.now, buffer).is_some() {}
-        crowd.now += Duration::from_secs(25);
-        let delay = Duration::from_millis(delay_ms);
-        crowd.listener.on_queue_delay(crowd.now, 0, delay);
-
+        let mut crowd = crowd_after_an_outage(delay_ms);
         let updated = |crowd: &Crowd| {
             crowd
                 .phones
