@@ -33,4 +33,12 @@ impl Results {
             format!("phone {driver} has a receipt for {delivery}, and the store has {held}")
         });
     }
+
+    /// The store would not say what it holds, so the photo is as good as lost.
+    pub fn note_unreadable(&mut self, at: Duration, receipt: &Receipt, error: &str) {
+        let (driver, delivery) = receipt.key();
+        self.violate(Promise::P10, at, || {
+            format!("phone {driver} has a receipt for {delivery}, which cannot be read: {error:?}")
+        });
+    }
 }
