@@ -114,6 +114,21 @@ def calm_events_arrive(record: Record, verdict: Verdict) -> None:
                 verdict.require(event.text in pings, f"ping {event.text} unheard")
 
 
+def roll_call_is_whole(record: Record, verdict: Verdict) -> None:
+    """Dispatch: while nothing fails, every backend answers `homing.online`, and every driver is listed"""
+    trouble = troubled(record)
+    backends = len(record["survivor"]) - len(record.public)
+    drivers = {p.driver for p in record.phones.values() if p.driver and not p.revoked}
+    for call in record["roll_call"]:
+        if not overlaps(trouble, call.since, call.t):
+            counts = [page["backends"] for page in call.pages]
+            listed = {s["driver"] for page in call.pages for s in page["sessions"]}
+            verdict.require(
+                counts == [backends] * backends and drivers <= listed,
+                f"the roll {record.at(call.since)} counted {counts}, and lacked {drivers - listed}",
+            )
+
+
 def revocation_holds(record: Record, verdict: Verdict) -> None:
     """Dispatch: a revoked driver gets nothing through, whatever restarts, until that is lifted"""
     for revoked, lifted in zip(record["revoked"], record["reinstated"], strict=True):

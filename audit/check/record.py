@@ -150,7 +150,7 @@ class Record:
                 silent_since = fault.since
             silent_until = fault.t
             too_slow = silent_until - silent_since > SLOW_LIMIT
-            if too_slow or fault.what in ("kill", "vanish", "drain"):
+            if too_slow or fault.what in ("kill", "vanish", "drain", "impair"):
                 found = fault
         return found
 
@@ -171,13 +171,15 @@ class Record:
         return {event.node: event.public for event in self["started"] if event.public}
 
     def outages(self, session: Session) -> list[tuple[float, float]]:
-        """When a failed node, or darkness, could delay a session."""
+        """When a failed or stalled node, or darkness, could delay a session."""
         spans = [(fault.since, fault.t) for fault in self.faults(session)]
         if self.phones[session.phone].dark:
             spans += [(event.since, event.t) for event in self["dark"]]
         for fault in self["fault"]:
             if fault.node in self.public and fault.what != "drain":
                 withdrawn = self.next_status(fault.node, fault.since, ready=False)
+                if self["router_never_fails_over"]:
+                    withdrawn = NEVER
                 until = min(withdrawn, fault.t + 1)
                 if any(
                     p.event.kind == "up"
@@ -188,7 +190,8 @@ class Record:
                     spans.append((fault.since, until))
         # A stock client's back-off has no cap, so it may wait as long again as the outage.
         stock = not self.phones[session.phone].own
-        return [(a, b + RECOVERY + stock * (b - a)) for a, b in spans]
+        stalls = [(e.since, e.t) for e in self["stall"] if e.node == session.owner.host]
+        return stalls + [(a, b + RECOVERY + stock * (b - a)) for a, b in spans]
 
     def paths(self, phone: int) -> list[Event]:
         return [event for event in self["path"] if event.phone == phone]

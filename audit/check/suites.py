@@ -5,7 +5,7 @@ No story covers:
 - scale, speed, XDP, or overload of a processor or a balancer;
 - power cuts, since the audit sees the order of a folder's syncs and not the disk;
 - any S3 service but Garage, a bucket restored from a backup, or a disk cloned block by block;
-- JetStream, `homing.online`, `homing.via`, `Homing-Sender`, NATS's TLS, or the order of arrivals and departures;
+- JetStream, `Homing-Sender`, NATS's TLS, or the order of arrivals and departures;
 - that moves wait last in an overload, or that a phone syncs its record of an update before it answers;
 - Kotlin, Swift, real phones, or the library's plain streams and server;
 - forged heartbeats.
@@ -14,6 +14,7 @@ No story covers:
 from . import (
     addresses,
     admission,
+    brownouts,
     delivery,
     detours,
     dispatch,
@@ -27,6 +28,7 @@ from . import (
     overload,
     photos,
     routing,
+    stalls,
     store,
     trials,
     uploads,
@@ -53,6 +55,8 @@ TRANSPORT = [
     endings.no_live_token,
     photos.receipts,
 ]
+# For the stories in which no backend dies, so that no reset is sent.
+NO_DEATHS = [check for check in TRANSPORT if check is not endings.no_live_token]
 # For the stories whose store is a sound folder, and whose backends are traced.
 ALWAYS = [
     *TRANSPORT,
@@ -65,6 +69,14 @@ RIVALS = [
     store.conflicts_are_true,
     store.only_whole_photos,
     store.photos_flow_again,
+]
+DISPATCHED = [
+    dispatch.updates_once_and_in_order,
+    dispatch.results_are_true,
+    dispatch.offline_is_true,
+    dispatch.calm_updates_are_read,
+    dispatch.events_are_true,
+    dispatch.calm_events_arrive,
 ]
 FLOWING = [
     routing.any_balancer_routes,
@@ -185,12 +197,7 @@ SUITES: dict[str, list[Check]] = {
         operations.bounded_memory,
         store.wrong_store_gives_no_receipt,
         store.queue_outlives_the_app,
-        dispatch.updates_once_and_in_order,
-        dispatch.results_are_true,
-        dispatch.offline_is_true,
-        dispatch.calm_updates_are_read,
-        dispatch.events_are_true,
-        dispatch.calm_events_arrive,
+        *DISPATCHED,
         dispatch.revocation_holds,
         dispatch.sessions_end_with_their_tokens,
     ],
@@ -202,14 +209,32 @@ SUITES: dict[str, list[Check]] = {
         detours.round_a_backend,
     ],
     "overload": [
-        # No node dies in this story, so no reset is sent.
-        *(check for check in TRANSPORT if check is not endings.no_live_token),
+        *NO_DEATHS,
         store.only_whole_photos,
         overload.work_stays_near_its_peak,
         overload.photos_wait_first,
         overload.sessions_pass_photos,
         overload.overload_ends,
         overload.memory_is_budgeted,
+    ],
+    "brownouts": [
+        *NO_DEATHS,
+        *RIVALS,
+        *DISPATCHED,
+        operations.bounded_memory,
+        dispatch.roll_call_is_whole,
+        brownouts.sessions_outlive_shared_outages,
+        brownouts.pings_outlive_shared_outages,
+        brownouts.lone_outage_hands_phones_over,
+    ],
+    "stalls": [
+        *NO_DEATHS,
+        handover.uplink,
+        handover.downlink,
+        handover.uplink_tail,
+        handover.downlink_tail,
+        detours.round_a_balancer,
+        stalls.stalls_leave_no_load,
     ],
     "trials": [
         trials.web_gateway,

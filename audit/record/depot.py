@@ -100,7 +100,8 @@ class Store:
 class Nats:
     """A cluster with the settings that the manual demands."""
 
-    def __init__(self) -> None:
+    def __init__(self, *options: str) -> None:
+        self.options = options
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def join(self, fleet: Fleet) -> None:
@@ -111,7 +112,7 @@ class Nats:
 
     def start(self, server: int) -> None:
         routes = [f"nats://127.0.0.5:{6222 + n}" for n in range(NODES)]
-        argv = ["nats-server", "-c", str(ROOT / "deploy/nats.conf")]
+        argv = ["nats-server", "-c", str(ROOT / "deploy/nats.conf"), *self.options]
         argv += ["-a", "127.0.0.5", "-p", plan.NATS[server].rpartition(":")[2]]
         argv += ["--cluster_name", "audit", "--cluster", routes[server]]
         argv += ["--routes", ",".join(routes), "-l", f"logs/nats-{server}"]

@@ -17,23 +17,31 @@ from .notes import note, note_lateness, until_input_closes
 PATIENCE = 10
 # Updates to one driver go this many at once, so that they can change places.
 BURST = 2
+# By phone, the backend that gave the last answer, if that was `read`.
+VIA: dict[int, str | None] = {}
 
 
-async def ask(client: Client, subject: str, body: str, **headers: str) -> str:
+async def ask(
+    client: Client, subject: str, body: str, **headers: str
+) -> dict[str, str]:
     with suppress(nats.errors.Error):
         answer = await client.request(subject, body.encode(), PATIENCE, headers=headers)
-        return str(json.loads(answer.data)["result"])
-    return "unknown"
+        return dict(json.loads(answer.data))
+    return {"result": "unknown"}
 
 
 async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
     """Retries under one sequence, as the manual says to."""
-    subject = f"homing.update.{plan.escape(phone.driver)}"
     text, headers = f"{phone.number}/{sequence}", {"Homing-Sequence": str(sequence)}
     while True:
         since = time.time()
         note("pushing", phone=phone.number, text=text)
-        result = await ask(client, subject, text, **headers)
+        via = phone.via and VIA.get(phone.number)
+        way = f"via.{via}" if via else "update"
+        subject = f"homing.{way}.{plan.escape(phone.driver)}"
+        answer = await ask(client, subject, text, **headers)
+        result = answer["result"]
+        VIA[phone.number] = answer.get("via") if result == "read" else None
         note("pushed", phone=phone.number, text=text, since=since, result=result)
         if result not in ("unknown", "backed-up"):
             return
@@ -56,9 +64,21 @@ async def revoke(client: Client, phone: plan.Phone) -> None:
         while Path("revoked").exists() != exists:
             await asyncio.sleep(0.1)
         since = time.time()
-        while await ask(client, subject, body) != "revoked":
+        while (await ask(client, subject, body))["result"] != "revoked":
             await asyncio.sleep(0.5)
         note(kind, phone=phone.number, since=since)
+
+
+async def call_the_roll(client: Client) -> None:
+    while True:
+        since, inbox = time.time(), client.new_inbox()
+        answers = await client.subscribe(inbox)
+        await client.publish("homing.online", reply=inbox)
+        await asyncio.sleep(2)
+        waiting = range(answers.pending_msgs)
+        pages = [json.loads((await answers.next_msg()).data) for _ in waiting]
+        note("roll_call", since=since, pages=pages)
+        await answers.unsubscribe()
 
 
 async def heard(message: Msg) -> None:
@@ -83,6 +103,7 @@ async def main() -> None:
     phones = plan.load().values()
     jobs = [update(client, phone) for phone in phones if phone.dispatched]
     jobs += [revoke(client, phone) for phone in phones if phone.revoked]
+    jobs.append(call_the_roll(client))
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(job) for job in (*jobs, note_lateness("dispatch"))]
         await until_input_closes()

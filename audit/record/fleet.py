@@ -10,7 +10,7 @@ from . import plan
 from .layout import PREFIX, Layout, as_ipv6
 from .node import CONFIG, Node
 from .notes import note
-from .shell import http_get, must, run
+from .shell import must, run
 
 SETTINGS = f"""
 [fleet]
@@ -104,13 +104,7 @@ class Fleet:
 
     async def by_sessions(self) -> list[Node]:
         """The backends, busiest first."""
-
-        async def sessions(node: Node) -> float:
-            _, metrics = await http_get(node.admin, "/metrics")
-            rows = (line.split() for line in metrics.splitlines())
-            return sum(float(row[1]) for row in rows if row[:1] == ["homing_sessions"])
-
-        counts = {node: await sessions(node) for node in self.backends}
+        counts = {node: await node.metric("homing_sessions") for node in self.backends}
         return sorted(counts, key=counts.__getitem__, reverse=True)
 
     async def busiest_backend(self) -> Node:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .layout import Layout, public_name, text
 from .notes import note
-from .shell import IS_MESSAGE, firewall
+from .shell import IS_MESSAGE, firewall, http_get
 
 CONFIG = "fleet/homing.toml"
 # Each sync is held back, so that a receipt sent without waiting for it would arrive first.
@@ -100,6 +100,11 @@ class Node:
             while self.status != "ready":
                 await asyncio.sleep(0.05)
 
+    async def metric(self, name: str) -> float:
+        _, metrics = await http_get(self.admin, "/metrics")
+        rows = (line.split() for line in metrics.splitlines())
+        return sum(float(row[1]) for row in rows if row[:1] == [name])
+
     @asynccontextmanager
     async def fault(self, what: str, *drops: str, **facts: str) -> AsyncIterator[None]:
         """The firewall `drops` packets from some time between `since` and `began`."""
@@ -118,11 +123,17 @@ class Node:
             await asyncio.sleep(seconds)
             self.process.send_signal(signal.SIGCONT)
 
-    async def stutter(self) -> None:
+    async def stutter(self, seconds: float = 0.02) -> None:
         """Too short to be a fault, but packets pile up and are read in one batch."""
         self.process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.02)
+        await asyncio.sleep(seconds)
         self.process.send_signal(signal.SIGCONT)
+
+    async def stall(self, seconds: float) -> None:
+        """As on a machine that is short of processors. The node has not failed."""
+        since = time.time()
+        await self.stutter(seconds)
+        note("stall", node=self.name, since=since)
 
     async def cut(self, seconds: float) -> None:
         async with self.fault("cut", *self.isolated()):

@@ -49,6 +49,7 @@ class Phone:
     interval: float = 0.1  # seconds between messages, for Homing's client
     driver: str = ""  # the name under which the login service signs its tokens
     dispatched: bool = False  # dispatch pushes updates to it
+    via: bool = False  # by way of the backend that last answered for it
     revoked: bool = False  # dispatch voids its tokens for a while
     copies: int = 0  # it is this many clients, which work while the file `cue` exists
     cue: str = ""

@@ -1,6 +1,16 @@
 """Faults to plant in a record: each edits it to show what a broken Homing would have done."""
 
-from . import courier, delays, network, nodes, races, requests, secrets, sessions
+from . import (
+    courier,
+    delays,
+    network,
+    nodes,
+    outages,
+    races,
+    requests,
+    secrets,
+    sessions,
+)
 from .tools import PLANTS
 
 __all__ = [
@@ -9,6 +19,7 @@ __all__ = [
     "delays",
     "network",
     "nodes",
+    "outages",
     "races",
     "requests",
     "secrets",

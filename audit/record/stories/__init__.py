@@ -2,6 +2,7 @@
 
 from . import (
     amnesia,
+    brownouts,
     crowd,
     deaths,
     depot,
@@ -12,6 +13,7 @@ from . import (
     partitions,
     races,
     recoveries,
+    stalls,
     stores,
     upgrade,
     uploads,
@@ -34,4 +36,6 @@ STORIES = {
     "stores": stores.STORY,
     "detours": detours.STORY,
     "overload": overload.STORY,
+    "brownouts": brownouts.STORY,
+    "stalls": stalls.STORY,
 }

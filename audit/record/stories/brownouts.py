@@ -1,0 +1,123 @@
+"""The store and NATS grow slow or flap for every backend, and at last fail for one backend each."""
+
+import asyncio
+import json
+import sys
+from urllib.parse import urlsplit
+
+from .. import plan
+from ..depot import NODES, Nats, Store, outage
+from ..fleet import Fleet
+from ..links import HOST
+from ..node import Node
+from ..notes import note
+from ..plan import Phone
+from ..recorder import Recorder
+from .story import Stage, Story, rivals
+
+BACKENDS = 4
+FIRST_PORT = {"store": 9300, "nats": 9400}
+# The manual gives no time in which a silent store is noticed, so the audit allows this.
+CUT = 25
+
+
+def cast(full: bool) -> list[Phone]:
+    return [
+        *(
+            Phone(
+                True,
+                "driver",
+                driver=f"driver-{n}",
+                dispatched=True,
+                via=n % 2 == 0,
+                interval=0.5,
+                round_trip=0.04,
+            )
+            for n in range(20)
+        ),
+        *rivals(2),
+        *[Phone(False, "photos")] * 2,
+        Phone(True, moves="migrate", attacked=True, interval=0.3),
+    ]
+
+
+class Brownouts:
+    async def prepare(self, fleet: Fleet) -> None:
+        # A server that named the others would lead backends round their links.
+        self.store, nats = Store(), Nats("--no_advertise")
+        for server in range(NODES):
+            nats.start(server)
+        await self.store.start(fleet)
+        services: dict[int, object] = {}
+        for number, node in enumerate(fleet.backends):
+            to_store, to_nats = (first + number for first in FIRST_PORT.values())
+            url = urlsplit(plan.NATS[number % NODES])
+            services[to_store] = (HOST, self.store.garage.ports[number % NODES])
+            services[to_nats] = (url.hostname, url.port)
+            node.argv += [f"--set=courier.s3.endpoint=http://{HOST}:{to_store}"]
+            node.argv += ["--nats", f"nats://{HOST}:{to_nats}"]
+        program = (sys.executable, "-m", "audit.record.links")
+        self.links = Recorder("links", *program, json.dumps(services))
+        await asyncio.sleep(1)
+
+    async def spell(
+        self, ports: list[int], state: str, seconds: float, longest: float = 0
+    ) -> None:
+        self.links.order(ports=ports, state=state, longest=longest)
+        await asyncio.sleep(seconds)
+        self.links.order(ports=ports, state="sound", longest=0)
+
+    async def for_all(
+        self, service: str, state: str, times: int, seconds: float, longest: float = 0
+    ) -> None:
+        """The service works for a second between one spell and the next."""
+        ports = [FIRST_PORT[service] + number for number in range(BACKENDS)]
+        async with outage(service, f"{state} for all, {times} x {seconds} s"):
+            for _ in range(times):
+                await self.spell(ports, state, seconds, longest)
+                await asyncio.sleep(1)
+        await asyncio.sleep(3)
+
+    async def for_one(self, fleet: Fleet, node: Node, service: str, state: str) -> None:
+        port = FIRST_PORT[service] + fleet.backends.index(node)
+        async with node.fault("impair", service=service):
+            await self.spell([port], state, CUT)
+
+    async def play(self, stage: Stage) -> None:
+        fleet, dispatcher = stage.fleet, Recorder("dispatcher")
+        stage.tell_router(attack=True)
+        await asyncio.sleep(6)
+        for longest in (2, 6, 15) if stage.full else (6,):
+            await self.for_all("store", "slow", 1, 25, longest)
+            await self.for_all("store", "silent", 2, 7)
+            await self.for_all("store", "broken", 4, 2)
+            await self.for_all("nats", "broken", 2, 7)
+        if stage.full:
+            await self.for_all("nats", "silent", 2, 10)
+            await self.for_all("nats", "slow", 1, 20, 3)
+        await asyncio.sleep(6)
+        for state in ("silent", "broken") if stage.full else ("silent",):
+            first, second, *_ = await fleet.by_sessions()
+            await asyncio.gather(
+                self.for_one(fleet, first, "store", state),
+                self.for_one(fleet, second, "nats", "broken"),
+            )
+            await asyncio.sleep(12)
+        note("winding_down")
+        await dispatcher.stop()
+
+    async def read_back(self, fleet: Fleet) -> None:
+        await self.links.stop()
+        await self.store.read_back(fleet.binary)
+
+
+BROWNOUTS = Brownouts()
+STORY = Story(
+    cast,
+    BROWNOUTS.play,
+    balancers=2,
+    backends=BACKENDS,
+    traced=False,
+    prepare=BROWNOUTS.prepare,
+    conclude=BROWNOUTS.read_back,
+)
