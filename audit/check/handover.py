@@ -19,7 +19,7 @@ class Move:
     session: Session
     t: float
     path: Event
-    outers: set[str]  # the path's address, and those of further ports on its network
+    outers: set[str]  # the path's address, and those of the other ports on its network
     wrote: float  # when the phone next wrote
     served: float  # when the service had read that
 
@@ -70,6 +70,14 @@ def active_socket(session: Session, t: float) -> str | None:
     return next((packet.event.inner for packet in data), None)
 
 
+def ports(record: Record, path: Event, end: float) -> set[str]:
+    """The addresses of a path's network until `end`, but for those that its NAT had already replaced."""
+    known = [p for p in record.paths(path.phone) if p.network == path.network]
+    standing = {p.inner: p.outer for p in known if p.t <= path.t}
+    later = (p.outer for p in known if path.t <= p.t < end)
+    return {path.outer, *standing.values(), *later}
+
+
 def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
     for session, unclear in clear_sessions(record, lossy):
         events = record.streams[session.stream]
@@ -85,13 +93,11 @@ def clear_moves(record: Record, lossy: bool = False) -> Iterator[Move]:
                 index = bisect_left(events["wrote"], since, key=lambda event: event.t)
                 if events["wrote"][index].t > t + SLACK:
                     continue
-                later = (p for p in record.paths(session.phone) if path.t <= p.t < end)
-                outers = {p.outer for p in later if p.network == path.network}
                 yield Move(
                     session,
                     t,
                     path,
-                    outers | {path.outer},
+                    ports(record, path, end),
                     events["wrote"][index].t,
                     served[index],
                 )
@@ -116,8 +122,12 @@ def heard_on_new_path(move: Move) -> Iterator[Packet]:
 
 def downlink_span(record: Record, move: Move) -> tuple[float, float]:
     """When the backend could first have sent data on the new path, and when it did."""
-    heard = next((p.event.t for p in heard_on_new_path(move)), NEVER)
-    there = (p for p in move.session.down if p.event.outer in move.outers)
+    # Data counts at a port only once the phone has been heard there since the move.
+    heard_at = {p.event.outer: p.event.t for p in [*heard_on_new_path(move)][::-1]}
+    heard = min(heard_at.values(), default=NEVER)
+    there = (
+        p for p in move.session.down if p.event.t > heard_at.get(p.event.outer, NEVER)
+    )
     sent = next((p.event.t for p in there if p.has("STREAM")), NEVER)
     # The backend has nothing to send until the service has echoed something.
     pending = move.t if record.phones[move.session.phone].heavy else move.served
