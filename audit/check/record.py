@@ -190,7 +190,8 @@ class Record:
                     spans.append((fault.since, until))
         # A stock client's back-off has no cap, so it may wait as long again as the outage.
         stock = not self.phones[session.phone].own
-        stalls = [(e.since, e.t) for e in self["stall"] if e.node == session.owner.host]
+        on_its_way = (session.owner.host, *self.public)
+        stalls = [(e.since, e.t) for e in self["stall"] if e.node in on_its_way]
         return stalls + [(a, b + RECOVERY + stock * (b - a)) for a, b in spans]
 
     def paths(self, phone: int) -> list[Event]:

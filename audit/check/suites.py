@@ -235,6 +235,7 @@ SUITES: dict[str, list[Check]] = {
         handover.downlink_tail,
         detours.round_a_balancer,
         stalls.stalls_leave_no_load,
+        stalls.starved_is_not_loaded,
     ],
     "trials": [
         trials.web_gateway,

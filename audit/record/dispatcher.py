@@ -75,8 +75,9 @@ async def call_the_roll(client: Client) -> None:
         answers = await client.subscribe(inbox)
         await client.publish("homing.online", reply=inbox)
         await asyncio.sleep(2)
-        waiting = range(answers.pending_msgs)
-        pages = [json.loads((await answers.next_msg()).data) for _ in waiting]
+        messages = [await answers.next_msg() for _ in range(answers.pending_msgs)]
+        # NATS itself answers, with an empty message, if no backend is subscribed.
+        pages = [json.loads(message.data) for message in messages if message.data]
         note("roll_call", since=since, pages=pages)
         await answers.unsubscribe()
 

@@ -104,7 +104,7 @@ class Fleet:
 
     async def by_sessions(self) -> list[Node]:
         """The backends, busiest first."""
-        counts = {node: await node.metric("homing_sessions") for node in self.backends}
+        counts = {n: await n.metric("homing_sessions") or 0 for n in self.backends}
         return sorted(counts, key=counts.__getitem__, reverse=True)
 
     async def busiest_backend(self) -> Node:

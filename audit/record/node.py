@@ -100,10 +100,10 @@ class Node:
             while self.status != "ready":
                 await asyncio.sleep(0.05)
 
-    async def metric(self, name: str) -> float:
+    async def metric(self, name: str) -> float | None:
         _, metrics = await http_get(self.admin, "/metrics")
         rows = (line.split() for line in metrics.splitlines())
-        return sum(float(row[1]) for row in rows if row[:1] == [name])
+        return next((float(row[1]) for row in rows if row[:1] == [name]), None)
 
     @asynccontextmanager
     async def fault(self, what: str, *drops: str, **facts: str) -> AsyncIterator[None]:

@@ -15,7 +15,8 @@ def tell(session: Session, t: float, frame: Frame) -> None:
 
 @caught_by(brownouts.sessions_outlive_shared_outages)
 def slow_store_drains_a_backend(record: Record) -> None:
-    tell(record.sessions[0], record["outage"][0].since + 0.1, Frame("DRAIN"))
+    first = min(record.sessions, key=lambda session: session.up[0].event.t)
+    tell(first, record["outage"][0].since + 0.1, Frame("DRAIN"))
 
 
 @caught_by(brownouts.pings_outlive_shared_outages)
@@ -56,3 +57,9 @@ def phones_are_still_told_of_a_load(record: Record) -> None:
     for stall, until in stalls.lulls(record):
         session = next(s for s in record.sessions if s.owner.host == stall.node)
         tell(session, until - 0.001, Frame("LOAD", [1]))
+
+
+@caught_by(stalls.starved_is_not_loaded)
+def stalls_are_taken_for_a_queue(record: Record) -> None:
+    for event in record["load"][::3]:
+        event.level = 1

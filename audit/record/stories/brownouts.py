@@ -41,6 +41,10 @@ def cast(full: bool) -> list[Phone]:
     ]
 
 
+def port_of(fleet: Fleet, node: Node, service: str) -> int:
+    return FIRST_PORT[service] + fleet.backends.index(node)
+
+
 class Brownouts:
     async def prepare(self, fleet: Fleet) -> None:
         # A server that named the others would lead backends round their links.
@@ -79,9 +83,8 @@ class Brownouts:
         await asyncio.sleep(3)
 
     async def for_one(self, fleet: Fleet, node: Node, service: str, state: str) -> None:
-        port = FIRST_PORT[service] + fleet.backends.index(node)
         async with node.fault("impair", service=service):
-            await self.spell([port], state, CUT)
+            await self.spell([port_of(fleet, node, service)], state, CUT)
 
     async def play(self, stage: Stage) -> None:
         fleet, dispatcher = stage.fleet, Recorder("dispatcher")
@@ -96,11 +99,14 @@ class Brownouts:
             await self.for_all("nats", "silent", 2, 10)
             await self.for_all("nats", "slow", 1, 20, 3)
         await asyncio.sleep(6)
-        for state in ("silent", "broken") if stage.full else ("silent",):
-            first, second, *_ = await fleet.by_sessions()
+        # The second time, the store fails for all, and comes back for all but one.
+        for state, shared in (("silent", 0), ("broken", 4))[: 1 + stage.full]:
+            first, second, *rest = await fleet.by_sessions()
+            others = [port_of(fleet, node, "store") for node in (second, *rest)]
             await asyncio.gather(
                 self.for_one(fleet, first, "store", state),
                 self.for_one(fleet, second, "nats", "broken"),
+                self.spell(others if shared else [], state, shared),
             )
             await asyncio.sleep(12)
         note("winding_down")

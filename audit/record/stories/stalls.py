@@ -1,4 +1,4 @@
-"""A lightly loaded fleet whose backends stall now and then, and which then loses a balancer."""
+"""A lightly loaded fleet whose nodes stall now and then, and which then loses a balancer."""
 
 import asyncio
 import random
@@ -29,7 +29,7 @@ def cast(full: bool) -> list[Phone]:
 async def watch_load(node: Node) -> None:
     while True:
         note("load", node=node.name, level=await node.metric("homing_load"))
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(0.05)
 
 
 async def stall_for(node: Node, seconds: float, apart: tuple[float, float]) -> None:
@@ -46,10 +46,11 @@ async def play(stage: Stage) -> None:
     watchers = [asyncio.create_task(watch_load(node)) for node in fleet.backends]
     await asyncio.sleep(4)
     for _ in range(12 if stage.full else 3):
-        for seconds, apart in ((10, (1.5, 3)), (3, (0.05, 0.4))):
-            await asyncio.gather(
-                *(stall_for(n, seconds, apart) for n in fleet.backends)
-            )
+        await asyncio.gather(*(stall_for(n, 10, (1.5, 3)) for n in fleet.backends))
+        since = time.time()
+        await asyncio.gather(*(stall_for(n, 3, (0.05, 0.4)) for n in fleet.nodes))
+        await asyncio.gather(*(stall_for(n, 4, (0.02, 0.08)) for n in fleet.backends))
+        note("phase", name="starved", since=since)
         await asyncio.sleep(2)
         await random.choice(fleet.balancers).kill(2, "same")
         await asyncio.sleep(2)
