@@ -8,8 +8,8 @@ from .store import conflicts
 from .verdict import Verdict
 
 PING = 0.5
-# A backend without NATS waits 5 s. It must then hear that the others have it, and ask each phone.
-WITHOUT_NATS = 5 + 3
+# A backend without NATS waits 10 s. It must then hear that the others have it, and ask each phone.
+WITHOUT_NATS = 10 + 3
 
 
 def sent_away(session: Session) -> float:
