@@ -81,15 +81,13 @@ impl PacketThread {
             sockets.tunnel.sockets[index].clone(),
         );
         drop(sockets);
-        let mut tunnel = Outlet::new(tunnel, TO_FLEET);
-        tunnel.batch.keep_brief_apart(Framing::Tunnel);
         Self {
             index,
             generation: 0,
             pinned: false,
             shared,
             public: Outlet::new(public, TO_PHONES),
-            tunnel,
+            tunnel: Outlet::new(tunnel, TO_FLEET),
             forwarder,
             control,
             crowd: Crowd::default(),

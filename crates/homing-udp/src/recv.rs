@@ -1,7 +1,6 @@
 //! Receiving many datagrams at once.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
@@ -31,25 +30,19 @@ pub struct Passage {
     pub ecn: u8,
 }
 
-/// Buffers for one call of [`Socket::recv`], and perhaps one of [`Socket::recv_after`].
+/// Buffers for one call of [`Socket::recv`].
 pub struct RecvBatch {
     bytes: Box<[u8]>,
     slots: Box<[Slot]>,
     /// These point into `bytes` and `slots`.
     messages: Box<[libc::mmsghdr]>,
-    /// The slots of `recv`, and those of `recv_after`.
-    parts: [Part; 2],
+    filled: usize,
+    /// How many of the messages must be set up again. The kernel changes only those that it fills.
+    spent: usize,
     runs: Vec<Run>,
     /// Where `take` goes on.
     next_run: usize,
     next_offset: usize,
-}
-
-struct Part {
-    slots: Range<usize>,
-    filled: usize,
-    /// How many of its messages must be set up again. The kernel changes only those that it fills.
-    spent: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -65,12 +58,6 @@ unsafe impl Send for RecvBatch {}
 impl RecvBatch {
     /// Room for `slots` datagrams or runs. Each takes 64 kB of address space, but memory only as it fills.
     pub fn new(slots: usize) -> Self {
-        Self::with_more(slots, 0)
-    }
-
-    /// The same, with `more` slots for [`Socket::recv_after`].
-    pub fn with_more(first: usize, more: usize) -> Self {
-        let slots = first + more;
         let part = [libc::iovec {
             iov_base: ptr::null_mut(),
             iov_len: 0,
@@ -85,11 +72,8 @@ impl RecvBatch {
             bytes: vec![0; slots * SLOT_LEN].into(),
             slots: vec![slot; slots].into(),
             messages: vec![message; slots].into(),
-            parts: [0..first, first..slots].map(|slots| Part {
-                filled: 0,
-                spent: slots.len(),
-                slots,
-            }),
+            filled: 0,
+            spent: slots,
             runs: Vec::new(),
             next_run: 0,
             next_offset: 0,
@@ -103,9 +87,9 @@ impl RecvBatch {
         batch
     }
 
-    /// Whether the last `recv` used every slot. If not, it emptied the socket.
+    /// Whether the last call used every slot. If not, it emptied the socket.
     pub fn is_full(&self) -> bool {
-        self.parts[0].filled == self.parts[0].slots.len()
+        self.filled == self.slots.len()
     }
 
     /// What the last call received, in order. Empty datagrams are skipped.
@@ -161,12 +145,6 @@ impl RecvBatch {
     /// Whether `take` would give any.
     pub fn has_untaken(&self) -> bool {
         self.next_run < self.runs.len()
-    }
-
-    fn clear(&mut self) {
-        (self.next_run, self.next_offset) = (0, 0);
-        self.parts.iter_mut().for_each(|part| part.filled = 0);
-        self.runs.clear();
     }
 
     /// How many bytes a slot of the last call got, on average.
@@ -262,31 +240,10 @@ impl Socket {
     /// `WouldBlock` if nothing is queued. With [`Options::closed_ports`](crate::Options::closed_ports),
     /// any ICMP error fails one call, and the next works again.
     pub fn recv(&self, batch: &mut RecvBatch) -> io::Result<usize> {
-        batch.clear();
-        self.recv_part(batch, 0)
-    }
-
-    /// Like `recv`, but into the batch's further slots, and after what has not been taken from it.
-    /// It takes nothing while those slots are in use.
-    pub fn recv_after(&self, batch: &mut RecvBatch) -> io::Result<usize> {
-        if !batch.has_untaken() {
-            batch.clear();
-        }
-        match batch.parts[1].filled {
-            0 => self.recv_part(batch, 1),
-            _ => Ok(0),
-        }
-    }
-
-    fn recv_part(&self, batch: &mut RecvBatch, part: usize) -> io::Result<usize> {
-        let part = &mut batch.parts[part];
-        let first = part.slots.start;
-        let (messages, slots) = (
-            &mut batch.messages[part.slots.clone()],
-            &mut batch.slots[first..],
-        );
-        let buffers = (slots.iter_mut()).zip(batch.bytes[first * SLOT_LEN..].chunks_mut(SLOT_LEN));
-        let spent = &mut messages[..std::mem::take(&mut part.spent)];
+        (batch.filled, batch.next_run, batch.next_offset) = (0, 0, 0);
+        batch.runs.clear();
+        let buffers = batch.slots.iter_mut().zip(batch.bytes.chunks_mut(SLOT_LEN));
+        let spent = &mut batch.messages[..std::mem::take(&mut batch.spent)];
         for (message, (slot, bytes)) in spent.iter_mut().zip(buffers) {
             slot.part = [libc::iovec {
                 iov_base: bytes.as_mut_ptr().cast(),
@@ -294,16 +251,19 @@ impl Socket {
             }];
             *message = sys::message(&mut slot.name, &mut slot.part, &mut slot.control.0);
         }
-        let (start, count) = (messages.as_mut_ptr(), messages.len() as _);
+        let (messages, count) = (batch.messages.as_mut_ptr(), batch.messages.len() as _);
         // SAFETY: each message points at buffers that the batch owns, and that never move.
-        let filled = unsafe { libc::recvmmsg(self.as_raw_fd(), start, count, 0, ptr::null_mut()) };
-        part.filled = check(filled as isize)?;
-        part.spent = part.filled;
-        let filled = messages[..part.filled].iter().zip(&*slots);
-        let runs = filled.zip(first..).map(|((message, slot), index)| {
+        batch.filled =
+            check(
+                unsafe { libc::recvmmsg(self.as_raw_fd(), messages, count, 0, ptr::null_mut()) }
+                    as isize,
+            )?;
+        batch.spent = batch.filled;
+        let filled = batch.messages[..batch.filled].iter().zip(&batch.slots);
+        let runs = filled.enumerate().map(|(index, (message, slot))| {
             Run::read(message, slot, index * SLOT_LEN, self.local_addr())
         });
         batch.runs.extend(runs.filter(|run| run.len > 0));
-        Ok(part.filled)
+        Ok(batch.filled)
     }
 }

@@ -7,8 +7,8 @@ use std::{io, ptr};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
+use crate::Socket;
 use crate::sys::{self, Control, Name, check, in_addr};
-use crate::{Framing, Socket};
 
 /// What every kernel with GSO accepts in one run.
 const MAX_RUN_DATAGRAMS: usize = 64;
@@ -64,8 +64,6 @@ impl AddAssign for Sent {
 /// The batch grows as needed, so the caller bounds it by sending.
 pub struct SendBatch {
     room: Room,
-    /// See [`Self::keep_brief_apart`].
-    brief: Option<Framing>,
     bytes: Vec<u8>,
     used: usize,
     datagrams: Vec<Queued>,
@@ -115,7 +113,6 @@ impl Default for SendBatch {
                 datagrams: usize::MAX,
                 runs: usize::MAX,
             },
-            brief: None,
             bytes: Vec::new(),
             used: 0,
             datagrams: Vec::new(),
@@ -154,12 +151,6 @@ impl SendBatch {
             messages: resident(sys::message(&mut name, &mut [], &mut []), room.runs),
             ..Self::default()
         }
-    }
-
-    /// Joins [brief](Framing::is_brief) datagrams only to others of their own length, since a
-    /// receiver on the same machine sees only the length of a whole run until it has read it.
-    pub fn keep_brief_apart(&mut self, framing: Framing) {
-        self.brief = Some(framing);
     }
 
     /// Whether one more datagram might not fit in its [`Room`].
@@ -221,14 +212,8 @@ impl SendBatch {
         self.used += len;
 
         let open = &mut self.open_runs[bucket(envelope.to)];
-        let is_brief = |len| self.brief.is_some_and(|framing| framing.is_brief(len));
-        let may_mix = |other| other == len || !(is_brief(len) || is_brief(other));
         match self.runs.get_mut(*open as usize) {
-            Some(run)
-                if run.envelope == envelope
-                    && run.has_room_for(len)
-                    && may_mix(run.segment_len) =>
-            {
+            Some(run) if run.envelope == envelope && run.has_room_for(len) => {
                 self.datagrams[run.last].next = index;
                 run.last = index;
                 run.count += 1;

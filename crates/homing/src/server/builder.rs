@@ -103,8 +103,7 @@ impl ServerBuilder {
 
     /// A worker that hears from more than one session in each such span lets datagrams gather for
     /// up to this long, which saves much of its CPU. The default is 3 ms. A worker that gets over
-    /// 21,000 datagrams a second waits less, down to 1 ms. Any other wakes at once for a move's
-    /// packets, and while those are frequent it lets the rest gather for two thirds longer.
+    /// 21,000 datagrams a second waits less, down to 1 ms.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
         self

@@ -61,15 +61,15 @@ impl Driver {
     ) -> io::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let hub = workers.hubs[index].clone();
-        let framing = hub.state.lock().core.engine.framing();
-        let nap = Nap::install(&mut runtime, hub.clock, beat, (sockets.express(), framing));
+        let nap = Nap::install(&mut runtime, hub.clock, beat);
         let runtime = runtime.enable_io().enable_time().build()?;
+        let framing = hub.state.lock().core.engine.framing();
         let entered = runtime.enter();
         let driver = Self {
             workers: workers.clone(),
             index,
             handler,
-            intake: Intake::new(sockets.main(), sockets.express())?,
+            intake: Intake::new(sockets.main())?,
             sockets,
             alarm: Alarm::new(hub.clock),
             nap,
@@ -153,8 +153,9 @@ impl Driver {
         state.driver = None;
         state.core.engine.look_ahead(&turn);
         self.shedder.begin_turn(now, wait, backlog);
+        let mut datagrams = 0;
         let batch = turn.into_iter_mut().filter(|(_, bytes)| {
-            self.nap.count(bytes.len());
+            datagrams += 1;
             self.shedder.takes(bytes)
         });
         let served = state
@@ -162,9 +163,9 @@ impl Driver {
             .engine
             .receive_batch(now, batch, wait + self.last_round);
         let sessions = state.core.engine.listener().touched().take(served);
-        // A worker that is behind takes no naps, and all its datagrams must meet the sieve.
+        // A worker that is behind takes no naps.
         let crowd = sessions.filter(|_| !self.shedder.is_strained());
-        self.nap.note(now, crowd.map(|id| id.0));
+        self.nap.note(now, datagrams, crowd.map(|id| id.0));
         if self.deadline <= now {
             state.core.engine.handle_timeout(now);
         }

@@ -18,8 +18,6 @@ const TURN_BYTES: usize = 88 << 10;
 /// first would have left the cache by the time that it is decrypted.
 const SLOTS: [usize; 2] = [64, 4];
 const LONG_RUN: usize = 6 << 10;
-/// The express socket gets few datagrams, and only brief ones.
-const EXPRESS_SLOTS: usize = 8;
 
 /// A flood may keep the socket from ever emptying.
 const LONGEST_HUSH: Duration = Duration::from_secs(1);
@@ -28,9 +26,6 @@ pub(super) struct Intake {
     socket: AsyncFd<Arc<Socket>>,
     headroom: Headroom,
     readable: bool,
-    /// It is read after the main socket, so that its datagrams seldom overtake any.
-    express: AsyncFd<Arc<Socket>>,
-    is_express_readable: bool,
     /// Indexed by `long_runs`.
     batches: [RecvBatch; 2],
     long_runs: bool,
@@ -45,16 +40,13 @@ pub(super) struct Intake {
 
 impl Intake {
     /// Call it inside the worker's runtime.
-    pub fn new(socket: Arc<Socket>, express: Arc<Socket>) -> io::Result<Self> {
-        // SAFETY: a `Socket` keeps its one descriptor open until it is dropped.
-        let register = |it| unsafe { AsyncFd::register_with_interest(it, Interest::READABLE) };
+    pub fn new(socket: Arc<Socket>) -> io::Result<Self> {
         Ok(Self {
             headroom: Headroom::new(&socket)?,
-            socket: register(socket)?,
+            // SAFETY: a `Socket` keeps its one descriptor open until it is dropped.
+            socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             readable: true,
-            express: register(express)?,
-            is_express_readable: false,
-            batches: SLOTS.map(|slots| RecvBatch::with_more(slots, EXPRESS_SLOTS)),
+            batches: SLOTS.map(RecvBatch::new),
             long_runs: false,
             is_sieved: false,
             last_read: Instant::now(),
@@ -72,7 +64,6 @@ impl Intake {
                 self.long_runs = run_len >= LONG_RUN;
             }
             self.read();
-            self.read_express();
         }
         let wait = self.backlog + self.read_gap + self.last_read.elapsed();
         let backlog = self.backlog();
@@ -90,7 +81,7 @@ impl Intake {
 
     /// The last read may have left more in the socket.
     pub fn is_readable(&self) -> bool {
-        self.readable || self.is_express_readable
+        self.readable
     }
 
     /// It is reading what came during a pause. That is mostly repeats, so answers should wait:
@@ -105,19 +96,7 @@ impl Intake {
     }
 
     pub fn poll_readable(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        match self.socket.poll_read_ready(cx) {
-            Poll::Pending => self.express.poll_read_ready(cx).map(drop),
-            Poll::Ready(_) => Poll::Ready(()),
-        }
-    }
-
-    fn read_express(&mut self) {
-        let batch = &mut self.batches[usize::from(self.long_runs)];
-        let read = |socket: &Arc<Socket>| match socket.recv_after(batch)? {
-            EXPRESS_SLOTS => Ok(()),
-            _ => Err(io::ErrorKind::WouldBlock.into()),
-        };
-        self.is_express_readable = self.express.try_io(Interest::READABLE, read).is_ok();
+        self.socket.poll_read_ready(cx).map(drop)
     }
 
     fn read(&mut self) {
@@ -160,37 +139,11 @@ mod tests {
     use super::*;
     use crate::server::headroom::PAUSE;
 
-    fn intake_of(socket: &Arc<Socket>) -> Intake {
-        let express = socket.bind_express(Options::default()).unwrap();
-        Intake::new(socket.clone(), Arc::new(express)).unwrap()
-    }
-
-    #[tokio::test]
-    async fn all_that_comes_by_the_express_is_read() {
-        let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default());
-        let socket = Arc::new(socket.unwrap());
-        let mut intake = intake_of(&socket);
-        (socket.divert_brief(Some(homing_udp::Framing::Bare))).unwrap();
-        let (sender, mut unread) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
-        for len in [80, 1000].repeat(2 * EXPRESS_SLOTS + 1) {
-            sender.send_to(&vec![0; len], socket.local_addr()).unwrap();
-            unread += 1;
-        }
-        while unread > 0 {
-            let readable = std::future::poll_fn(|cx| intake.poll_readable(cx));
-            (tokio::time::timeout(Duration::from_secs(30), readable).await).unwrap();
-            unread -= intake.turn().0.iter().count();
-            while intake.is_mid_batch() || intake.is_readable() {
-                unread -= intake.turn().0.iter().count();
-            }
-        }
-    }
-
     /// An intake that has just woken to this many datagrams, of which the runtime knows nothing.
     fn woken_to(datagrams: usize) -> Intake {
         let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default());
         let socket = Arc::new(socket.unwrap());
-        let mut intake = intake_of(&socket);
+        let mut intake = Intake::new(socket.clone()).unwrap();
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         for _ in 0..datagrams {
             sender.send_to(&[0], socket.local_addr()).unwrap();
@@ -226,7 +179,7 @@ mod tests {
     async fn a_socket_that_filled_during_a_pause_has_room_from_the_first_turn() {
         let socket = Socket::bind(([127, 0, 0, 1], 0).into(), Options::default());
         let socket = Arc::new(socket.unwrap());
-        let mut intake = intake_of(&socket);
+        let mut intake = Intake::new(socket.clone()).unwrap();
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         let is_taken = || {
             let drops = socket.kernel_drops().unwrap();

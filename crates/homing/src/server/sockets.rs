@@ -10,8 +10,6 @@ use super::StartError;
 
 pub(super) struct Sockets {
     main: Arc<Socket>,
-    /// It shares the main socket's address, and takes the datagrams that end a nap.
-    express: Arc<Socket>,
     batch: SendBatch,
     /// For direct return. These take nothing in.
     direct: Vec<(Socket, SendBatch)>,
@@ -40,8 +38,6 @@ impl Sockets {
         };
         let main = Socket::bind(address, options);
         let main = main.map_err(|error| StartError::Bind(address, error))?;
-        let express = main.bind_express(options);
-        let express = express.map_err(|error| StartError::Bind(address, error))?;
         let shared = Options {
             reuse_port: true,
             ..Options::default()
@@ -54,7 +50,6 @@ impl Sockets {
         });
         Ok(Self {
             main: Arc::new(main),
-            express: Arc::new(express),
             batch: SendBatch::new(),
             direct: direct.collect::<Result<_, StartError>>()?,
             unsendable: 0,
@@ -63,10 +58,6 @@ impl Sockets {
 
     pub fn main(&self) -> Arc<Socket> {
         self.main.clone()
-    }
-
-    pub fn express(&self) -> Arc<Socket> {
-        self.express.clone()
     }
 
     pub fn local_addr(&self) -> SocketAddr {
