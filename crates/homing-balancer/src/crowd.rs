@@ -15,7 +15,7 @@ const CROWD: u32 = 16;
 
 /// A thread waits for about this many runs of datagrams, which share the cost of waking it, but no
 /// longer than this.
-const GATHER_RUNS: u32 = 28;
+const GATHER_RUNS: u32 = 64;
 const LONGEST_GATHER: Duration = Duration::from_micros(1200);
 
 #[derive(Default)]
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn the_busier_the_crowd_the_shorter_the_wait() {
         assert_eq!(gather_after(100, |packet| packet, PERIOD), LONGEST_GATHER);
-        assert_eq!(gather_after(2000, |packet| packet, PERIOD).as_micros(), 224);
+        assert_eq!(gather_after(2000, |packet| packet, PERIOD).as_micros(), 512);
         let uploads = gather_after(2000, |packet| packet / 20, PERIOD);
         assert_eq!(uploads, LONGEST_GATHER);
     }

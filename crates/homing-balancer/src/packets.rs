@@ -41,6 +41,11 @@ const TO_PHONES: Room = Room {
 /// Under a crowd, a turn that finds less than this much is followed by a sleep while more
 /// gathers. The limit keeps what gathers within the smallest socket buffer.
 const GATHER_BELOW_BYTES: usize = 96 << 10;
+/// The same where threads may be narrowed, whose buffers are known to be large.
+const NARROWED_GATHER_BELOW_BYTES: usize = 512 << 10;
+/// After such a sleep both sockets nearly always hold something, so they are read without asking.
+/// Errors and wake-ups are still asked for after this many turns.
+const TURNS_A_POLL: u32 = 8;
 
 const SIGHTINGS_EVERY: Duration = Duration::from_millis(50);
 
@@ -102,7 +107,11 @@ impl PacketThread {
         let shared = self.shared.clone();
         let lane = &shared.lanes[self.index];
         let timeout = Timespec::try_from(SIGHTINGS_EVERY).map_err(io::Error::other)?;
-        let mut sightings_due = None;
+        let (mut sightings_due, mut sleeps) = (None, 0);
+        let gather_below = match shared.narrowing {
+            Some(_) => NARROWED_GATHER_BELOW_BYTES,
+            None => GATHER_BELOW_BYTES,
+        };
         while !shared.is_stopped() {
             let mut waiting = [
                 PollFd::new(&*self.public.socket, PollFlags::IN),
@@ -110,11 +119,13 @@ impl PacketThread {
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
             let has_chores = sightings_due.is_some() || self.shedding.sieve().is_some();
-            match poll(&mut waiting, has_chores.then_some(&timeout)) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
-            }
-            let [public, tunnel, waker] = waiting.map(|fd| fd.revents());
+            let [public, tunnel, waker] = match sleeps {
+                0 => match poll(&mut waiting, has_chores.then_some(&timeout)) {
+                    Ok(_) | Err(Errno::INTR) => waiting.map(|fd| fd.revents()),
+                    Err(error) => return Err(error.into()),
+                },
+                _ => [PollFlags::IN, PollFlags::IN, PollFlags::empty()],
+            };
             if !waker.is_empty() {
                 rustix::io::read(&lane.waker, &mut [0; 8])?;
             }
@@ -145,10 +156,13 @@ impl PacketThread {
                     let _ = self.control.try_send(Input::Sightings(sightings.into()));
                 }
             }
-            let gather = self.crowd.gather(now);
-            if bytes < GATHER_BELOW_BYTES {
-                std::thread::sleep(now + gather - shared.now());
-            }
+            let rest = now + self.crowd.gather(now) - shared.now();
+            sleeps = if (1..gather_below).contains(&bytes) && !rest.is_zero() {
+                std::thread::sleep(rest);
+                (sleeps + 1) % TURNS_A_POLL
+            } else {
+                0
+            };
         }
         Ok(())
     }
