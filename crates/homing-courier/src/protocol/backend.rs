@@ -6,6 +6,7 @@ use bytes::Buf;
 #[cfg(feature = "server")]
 use homing::quic::Account;
 use homing::quic::{Connection, Dir, Event, StreamId};
+use thin_vec::ThinVec;
 
 use super::lease::Lease;
 use super::load::Schedule;
@@ -125,11 +126,11 @@ pub struct BackendSession {
     origin: Option<Origin>,
     next_ping: u64,
     unanswered: Unanswered,
-    reports: Vec<Report>,
+    reports: ThinVec<Report>,
     deframer: Deframer,
     outbox: Outbox,
     probe: Probe,
-    uploads: Vec<Upload>,
+    uploads: ThinVec<Upload>,
     test: Option<Box<Test>>,
 }
 
@@ -160,11 +161,11 @@ impl BackendSession {
             origin: None,
             next_ping: 0,
             unanswered: Unanswered::default(),
-            reports: Vec::new(),
+            reports: ThinVec::new(),
             deframer: Deframer::default(),
             outbox: Outbox::default(),
             probe: Probe::default(),
-            uploads: Vec::new(),
+            uploads: ThinVec::new(),
             test: None,
         }
     }
@@ -189,7 +190,7 @@ impl BackendSession {
     }
 
     /// Call this after every other call, even one that failed.
-    pub fn take_reports(&mut self) -> Vec<Report> {
+    pub fn take_reports(&mut self) -> impl IntoIterator<Item = Report> + use<> {
         std::mem::take(&mut self.reports)
     }
 

@@ -1,5 +1,7 @@
 //! The updates that a backend has sent on one session, and whose fate it does not know yet.
 
+use thin_vec::ThinVec;
+
 use super::UpdateError;
 
 const MAX_BYTES: usize = 256 * 1024;
@@ -9,7 +11,7 @@ const PATIENCE_US: u64 = 10_000_000;
 
 /// The oldest is first.
 #[derive(Debug, Default)]
-pub(super) struct Unanswered(Vec<Update>);
+pub(super) struct Unanswered(ThinVec<Update>);
 
 #[derive(Debug)]
 struct Update {

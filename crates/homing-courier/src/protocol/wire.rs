@@ -4,6 +4,7 @@ use aws_lc_rs::digest;
 use bytes::{Buf, BufMut};
 
 use homing::quic::{Connection, StreamId};
+use thin_vec::ThinVec;
 
 use super::LoadPlan;
 use crate::Name;
@@ -205,7 +206,7 @@ pub(super) struct Deframer {
     header: [u8; HEADER_BYTES],
     header_filled: u8,
     body_read: u32,
-    partial: Vec<u8>,
+    partial: ThinVec<u8>,
 }
 
 /// A whole message, or part of a test message: those may be of any size and are never buffered.

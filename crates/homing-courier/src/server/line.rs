@@ -1,13 +1,13 @@
 //! The part of a session that both its task and the operator's code reach.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use homing::quic::Connection;
 use homing::{CloseReason, Session};
 use parking_lot::Mutex;
+use thin_vec::ThinVec;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ pub(super) struct Line {
 pub(super) struct State {
     pub protocol: BackendSession,
     /// Those who wait for the phone's answers, in the order of their updates.
-    waiting: VecDeque<oneshot::Sender<UpdateOutcome>>,
+    waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
     /// Why this end closed the session.
     closed_for: Option<Box<Departure>>,
 }
@@ -65,7 +65,7 @@ impl Line {
         let clock = Clock::start();
         let state = Mutex::new(State {
             protocol: BackendSession::new(clock.now_us()),
-            waiting: VecDeque::new(),
+            waiting: ThinVec::new(),
             closed_for: None,
         });
         Self {
@@ -99,8 +99,8 @@ impl Line {
 
     pub fn answer(&self, outcome: UpdateOutcome) {
         let waiting = &mut self.state.lock().waiting;
-        if let Some(answer) = waiting.pop_front() {
-            _ = answer.send(outcome);
+        if !waiting.is_empty() {
+            _ = waiting.remove(0).send(outcome);
         }
         if waiting.is_empty() {
             waiting.shrink_to_fit();
@@ -140,19 +140,19 @@ impl Line {
 
 /// Unix time, read once for each session, so that a step of the wall clock moves no deadline.
 pub(super) struct Clock {
-    unix: Duration,
+    unix_us: u64,
     started: Instant,
 }
 
 impl Clock {
     pub fn start() -> Self {
         Self {
-            unix: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            unix_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
             started: Instant::now(),
         }
     }
 
     pub fn now_us(&self) -> u64 {
-        (self.unix + self.started.elapsed()).as_micros() as u64
+        self.unix_us + self.started.elapsed().as_micros() as u64
     }
 }

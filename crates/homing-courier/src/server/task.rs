@@ -119,7 +119,7 @@ impl SessionTask {
         Ok(())
     }
 
-    fn pass_on(&self, reports: Vec<Report>) {
+    fn pass_on(&self, reports: impl IntoIterator<Item = Report>) {
         for report in reports {
             match report {
                 Report::Answer(outcome) => self.line.answer(outcome),

@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
+use smallvec::SmallVec;
 
 use self::closing::Closing;
 use self::drain::Drain;
@@ -89,7 +90,7 @@ pub struct Connection {
 struct Identity {
     first_id: ConnectionId,
     resumed: bool,
-    alpn: Box<[u8]>,
+    alpn: SmallVec<[u8; 16]>,
     client_certificate: Option<Box<CertificateDer<'static>>>,
 }
 

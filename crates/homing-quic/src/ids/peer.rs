@@ -3,7 +3,7 @@
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use smallvec::SmallVec;
 
-use crate::range_set::RangeSet;
+use crate::range_set::{RangeSet, RareRanges};
 use crate::recovery::{Fate, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
@@ -31,7 +31,7 @@ pub(crate) struct PeerIds {
     oldest: Option<(u64, ConnectionId)>,
     /// So that a late copy of a frame cannot bring a spent ID back.
     retired: RangeSet,
-    to_retire: RangeSet,
+    to_retire: RareRanges,
     retire_prior_to: u64,
     /// Retirements that are unsent or in flight.
     unacked: u32,
@@ -52,7 +52,7 @@ impl PeerIds {
             .into(),
             oldest: Some((0, first)),
             retired: RangeSet::default(),
-            to_retire: RangeSet::default(),
+            to_retire: RareRanges::default(),
             retire_prior_to: 0,
             unacked: 0,
             by_moves: 0,

@@ -102,7 +102,6 @@ pub type Observers = Box<dyn FnMut(ConnectionId) -> Option<Box<dyn Observer>> + 
 /// The ID that a client chose, and its address.
 type HandshakeName = (ConnectionId, SocketAddr);
 
-#[repr(align(64))]
 struct Slot {
     session: Connection,
     /// `None` once the session has drained and left the directory.

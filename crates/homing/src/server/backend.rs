@@ -12,6 +12,9 @@ use crate::hub::Core;
 /// Spare IDs are counted on this many sessions of a worker, so that a scrape cannot stall it.
 const SAMPLE: usize = 256;
 
+/// A smaller part of the table of sessions would waste too large a share in its last huge page.
+const HUGE_PAGES_FROM: usize = 16 << 20;
+
 pub(super) struct Backend {
     pub engine: Engine,
     pub moves: MoveTimes,
@@ -27,7 +30,11 @@ pub(super) struct Backend {
 
 impl Backend {
     pub fn new(mut engine: Engine, socket: Arc<Socket>) -> Self {
-        (engine.listener_mut()).set_prepare_memory(homing_host::advise_huge_pages);
+        (engine.listener_mut()).set_prepare_memory(|memory| {
+            if memory.len() >= HUGE_PAGES_FROM {
+                homing_host::advise_huge_pages(memory);
+            }
+        });
         Self {
             engine,
             moves: MoveTimes::default(),
