@@ -3,7 +3,7 @@
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Destination, PathFrames, Paths, Repeat};
+use crate::paths::{Cargo, Outlet, PathFrames, Paths, Repeat};
 use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -60,9 +60,9 @@ impl Connection {
             return Some(transmit);
         }
         loop {
-            let (destination, probe) = self.with_paths(now, Paths::take_other_probe)?;
+            let (outlet, probe) = self.with_paths(now, Paths::take_other_probe)?;
             if let Some(transmit) =
-                self.transmit_probe(now, buffer, destination, &probe, source.as_deref())
+                self.transmit_probe(now, buffer, outlet, &probe, source.as_deref())
             {
                 return Some(transmit);
             }
@@ -317,7 +317,7 @@ impl Connection {
         &mut self,
         now: Time,
         buffer: &mut [u8],
-        to: Destination,
+        to: Outlet,
         probe: &PathFrames,
         source: Option<&dyn IdSource>,
     ) -> Option<Transmit> {

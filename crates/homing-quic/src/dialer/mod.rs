@@ -49,7 +49,7 @@ pub enum DialerEvent {
 pub struct Dialer {
     config: Arc<ClientConfig>,
     /// Oldest first.
-    slots: SmallVec<[Slot; 1]>,
+    slots: SmallVec<[Dialled; 1]>,
     choice: Choice,
     backoff: Backoff,
     goal: Goal,
@@ -62,7 +62,8 @@ pub struct Dialer {
     networks: Networks,
 }
 
-struct Slot {
+/// A session or a handshake that the dialer holds.
+struct Dialled {
     connection: Box<Connection>,
     number: SessionNumber,
     role: Role,
@@ -165,7 +166,7 @@ impl Dialer {
 
     /// False once the socket of this path, or of this further port, may be closed.
     pub fn uses_path(&self, local: u32) -> bool {
-        let uses = |slot: &Slot| slot.connection.uses_path(local);
+        let uses = |slot: &Dialled| slot.connection.uses_path(local);
         self.choice.find(local).is_some() || self.slots.iter().any(uses)
     }
 
@@ -388,7 +389,7 @@ impl Dialer {
     }
 
     fn drop_drained(&mut self) {
-        let is_spent = |slot: &Slot| slot.role == Role::Released && slot.connection.is_drained();
+        let is_spent = |slot: &Dialled| slot.role == Role::Released && slot.connection.is_drained();
         if self.slots.iter().any(is_spent) {
             for slot in self.slots.iter().filter(|slot| is_spent(slot)) {
                 self.networks.merge(&slot.connection.networks());
@@ -399,7 +400,7 @@ impl Dialer {
     }
 }
 
-impl Slot {
+impl Dialled {
     fn is_held(&self) -> bool {
         matches!(self.role, Role::Current | Role::Former)
     }

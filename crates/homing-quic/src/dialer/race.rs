@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{Dialer, Role, SessionNumber, Slot};
+use super::{Dialer, Dialled, Role, SessionNumber};
 use crate::{CloseReason, Connection, ErrorCode, Path, Time};
 
 /// After a move, a silent session has this long to answer on the new path before a second is dialled.
@@ -170,7 +170,7 @@ impl Dialer {
             true => Role::Listening,
             false => Role::Handshake,
         };
-        self.slots.push(Slot {
+        self.slots.push(Dialled {
             connection,
             number,
             role,

@@ -21,7 +21,7 @@ const PROOF_REFRESH: Duration = Duration::from_secs(1);
 
 /// A non-probing packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Claim {
+pub(super) struct PathClaim {
     pub number: u64,
     pub id: u64,
     pub fresh: bool,
@@ -44,7 +44,7 @@ pub(super) struct Candidate {
     /// The ID that it last used.
     pub id: u64,
     /// Its highest-numbered non-probing packet.
-    pub claim: Option<Claim>,
+    pub claim: Option<PathClaim>,
     pub proof: Option<Proof>,
     pub first_heard: Time,
     last_heard: Time,
@@ -110,7 +110,7 @@ impl Candidate {
             if self.claim.is_none() {
                 (self.first_heard, self.hurried) = (now, false);
             }
-            self.claim = Some(Claim {
+            self.claim = Some(PathClaim {
                 number: arrival.number,
                 id: arrival.id,
                 fresh: arrival.fresh,
@@ -144,7 +144,7 @@ impl Candidate {
     }
 
     /// The claim and its proof, if the session may move here.
-    pub fn standing(&self, now: Time) -> Option<(Claim, Proof)> {
+    pub fn standing(&self, now: Time) -> Option<(PathClaim, Proof)> {
         let (claim, proof) = self.claim.zip(self.proof)?;
         (claim.id == proof.id && now < proof.answered + PROOF_LIFETIME).then_some((claim, proof))
     }

@@ -54,7 +54,7 @@ pub(crate) struct Repeat {
 }
 
 #[derive(Debug)]
-struct Copy {
+struct WaitingCopy {
     of: Repeat,
     due: Time,
     route: Route,
@@ -64,7 +64,7 @@ struct Copy {
 
 #[derive(Debug, Default)]
 pub(crate) struct Gate {
-    waiting: Vec<Copy>,
+    waiting: Vec<WaitingCopy>,
     first_flight_until: Time,
     first_flight_left: u8,
     urgent_left: u8,
@@ -87,7 +87,7 @@ impl Gate {
         if let Some(wait) = repeat.schedule.wait()
             && self.waiting.len() < MAX_WAITING
         {
-            self.waiting.push(Copy {
+            self.waiting.push(WaitingCopy {
                 of: repeat,
                 due: now + wait,
                 route,

@@ -136,7 +136,7 @@ impl PathFrames {
 
 /// Where a datagram may go.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Destination {
+pub(crate) struct Outlet {
     pub route: Route,
     /// The sequence number of the peer's ID to use there.
     pub id: u64,
@@ -242,7 +242,7 @@ impl Paths {
     }
 
     /// `None` while a client has no path to send on.
-    pub fn active(&self) -> Option<Destination> {
+    pub fn active(&self) -> Option<Outlet> {
         either!(self, paths => paths.active())
     }
 
@@ -283,10 +283,7 @@ impl Paths {
     }
 
     /// The next probe that is due on any other path.
-    pub fn take_other_probe(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Option<(Destination, PathFrames)> {
+    pub fn take_other_probe(&mut self, context: &mut Context<'_>) -> Option<(Outlet, PathFrames)> {
         either!(self, paths => paths.take_other_probe(context))
     }
 

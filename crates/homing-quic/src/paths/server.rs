@@ -10,7 +10,7 @@ use super::challenge::Purpose;
 use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
-use super::{Arrival, Cargo, Change, Context, Destination, PathFrames, ProbeData};
+use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
@@ -101,9 +101,9 @@ impl ServerPaths {
         }
     }
 
-    pub(super) fn active(&self) -> Option<Destination> {
+    pub(super) fn active(&self) -> Option<Outlet> {
         let allowance = self.budget.map_or(usize::MAX, Budget::left);
-        Some(Destination {
+        Some(Outlet {
             route: self.route,
             id: self.reply_ids.active().1,
             allowance,
@@ -237,7 +237,7 @@ impl ServerPaths {
     pub(super) fn take_other_probe(
         &mut self,
         context: &mut Context<'_>,
-    ) -> Option<(Destination, PathFrames)> {
+    ) -> Option<(Outlet, PathFrames)> {
         let now = context.now;
         let Some(index) = self
             .candidates
@@ -277,7 +277,7 @@ impl ServerPaths {
         };
         let id = self.reply_ids.choose(candidate.id, context.ids);
         Some((
-            Destination {
+            Outlet {
                 route: candidate.route,
                 id,
                 allowance: candidate.budget.left(),

@@ -25,7 +25,7 @@ const RENEWAL_GAP: Duration = Duration::from_secs(1);
 pub(super) struct PathSockets {
     host: Host,
     port: u16,
-    paths: Vec<Path>,
+    paths: Vec<Attachment>,
     standby: Option<PathId>,
     /// The addresses last found to work. A new path tries them while its own lookup is under way.
     latest: Addresses,
@@ -35,7 +35,8 @@ pub(super) struct PathSockets {
     next_name: u32,
 }
 
-struct Path {
+/// One of the application's paths, with its sockets and the fleet's addresses there.
+struct Attachment {
     id: PathId,
     /// The dialer's name for it, which changes whenever the path starts afresh.
     name: u32,
@@ -104,7 +105,7 @@ impl PathSockets {
             Source::Socket(Some(given)) => network.socket(given.address).is_ok(),
             _ => true,
         };
-        self.paths.push(Path {
+        self.paths.push(Attachment {
             has_ports,
             id,
             name,
@@ -145,7 +146,7 @@ impl PathSockets {
 
     pub fn forget_unused(&mut self, dialer: &Dialer) {
         let is_needed =
-            |it: &Path| matches!(it.source, Source::Network) || dialer.uses_path(it.name);
+            |it: &Attachment| matches!(it.source, Source::Network) || dialer.uses_path(it.name);
         self.paths.retain(is_needed);
     }
 
@@ -324,7 +325,7 @@ impl PathSockets {
     }
 }
 
-impl Path {
+impl Attachment {
     fn description(&self) -> homing_quic::Path {
         homing_quic::Path {
             name: self.name,

@@ -15,7 +15,7 @@ use self::leg::Leg;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use super::challenge::Purpose;
-use super::{Arrival, Cargo, Change, Context, Destination, PathFrames};
+use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
 use crate::recovery::SentFrames;
 use crate::{Event, PathEvent, Route, Time};
 
@@ -248,8 +248,8 @@ impl ClientPaths {
         active.map_or(u64::MAX, |leg| leg.path.network.into())
     }
 
-    pub(super) fn active(&self) -> Option<Destination> {
-        self.destination(self.active.as_ref()?)
+    pub(super) fn active(&self) -> Option<Outlet> {
+        self.outlet(self.active.as_ref()?)
     }
 
     pub(super) fn is_answered(&self) -> bool {
@@ -359,7 +359,7 @@ impl ClientPaths {
     pub(super) fn take_other_probe(
         &mut self,
         context: &mut Context<'_>,
-    ) -> Option<(Destination, PathFrames)> {
+    ) -> Option<(Outlet, PathFrames)> {
         let now = context.now;
         // This ends every bout of sending, so the packets that have just left are counted.
         self.await_acknowledgement(context);
@@ -392,7 +392,7 @@ impl ClientPaths {
             let is_worth_it = with_copies && is_cut_off && probe.with_ids;
             (leg.local, leg.id, probe.with_copies(is_worth_it))
         };
-        Some((self.destination_of(local, id?), probe))
+        Some((self.outlet_of(local, id?), probe))
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -529,13 +529,13 @@ impl ClientPaths {
         })
     }
 
-    fn destination(&self, leg: &Leg) -> Option<Destination> {
-        Some(self.destination_of(leg.local, leg.id?))
+    fn outlet(&self, leg: &Leg) -> Option<Outlet> {
+        Some(self.outlet_of(leg.local, leg.id?))
     }
 
-    fn destination_of(&self, local: u32, id: u64) -> Destination {
+    fn outlet_of(&self, local: u32, id: u64) -> Outlet {
         let remote = self.server;
-        Destination {
+        Outlet {
             route: Route { remote, local },
             id,
             allowance: usize::MAX,

@@ -59,7 +59,7 @@ pub(super) struct Caution {
 
 /// What further ports take over from the leg whose answer is overdue.
 #[derive(Clone, Copy)]
-struct Origin {
+struct Overdue {
     path: Path,
     since: Time,
     full_losses: (u8, Time),
@@ -89,8 +89,8 @@ impl Search {
 }
 
 impl Leg {
-    fn origin(&self) -> Origin {
-        Origin {
+    fn overdue(&self) -> Overdue {
+        Overdue {
             path: self.path,
             since: self.since,
             full_losses: self.full_losses,
@@ -335,7 +335,7 @@ impl ClientPaths {
         if leg.may_be_narrow() && !leg.awaits_response() {
             leg.challenge_by(now);
         }
-        let origin = leg.origin();
+        let overdue = leg.overdue();
         if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
             && search.is_young()
             && !context.crowded
@@ -351,7 +351,7 @@ impl ClientPaths {
             active.challenge_by(now);
         }
         let is_quick = search.is_young() && !context.crowded;
-        self.try_ports(if is_quick { QUICK_PORTS } else { 1 }, origin, context);
+        self.try_ports(if is_quick { QUICK_PORTS } else { 1 }, overdue, context);
     }
 
     /// Sends the last chance of a hard move's first flight by another port, if it is due. That
@@ -363,13 +363,13 @@ impl ClientPaths {
             && context.ids.spare() > IDS_KEPT_FOR_MOVES
             && active.give_up_last_chance(context.now)
         {
-            let origin = active.origin();
-            self.try_ports(1, origin, context);
+            let overdue = active.overdue();
+            self.try_ports(1, overdue, context);
         }
     }
 
-    fn try_ports(&mut self, count: usize, origin: Origin, context: &mut Context<'_>) {
-        let (now, path) = (context.now, origin.path);
+    fn try_ports(&mut self, count: usize, overdue: Overdue, context: &mut Context<'_>) {
+        let (now, path) = (context.now, overdue.path);
         if !(path.has_ports && self.may_move) {
             return;
         }
@@ -388,8 +388,8 @@ impl ClientPaths {
             let place = (self.trials.iter().position(is_fresh))
                 .or_else(|| self.trials.iter().position(|trial| trial.path == path));
             if let Some(mut trial) = place.map(|place| self.trials.remove(place)) {
-                trial.restart(origin.since, now);
-                trial.full_losses = origin.full_losses;
+                trial.restart(overdue.since, now);
+                trial.full_losses = overdue.full_losses;
                 self.trials.push(trial);
             }
         }
