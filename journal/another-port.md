@@ -95,3 +95,61 @@ On `handover/slow-uplink.toml` a new path often takes over 130 ms, and needless 
 The audit saw pings behind a killed balancer take up to 1.1 s, on phones that had met a stall 10 to 17 s before. A needless search
 lengthened the wait for a fixed 20 s, whatever came meanwhile. Each prompt answer now halves it. A cap of 300 ms was the other
 option, and was not built, since a queue of a second would then draw new ports for as long as it stood.
+
+## News of a full fleet
+
+With 2,000,000 phones a ping behind a killed balancer took 4 s at p99. A phone that had once been told "full" believed it for 30 s, and
+waited 4 s before it tried a port. `scenarios/failures/told-full.toml` has the same cliff with 10,000 phones. Shorter fixed waits had
+[been tried](two-million-with-failures.md#a-phone-that-was-told-the-fleet-is-full), and they also bring forward the later rounds and the second session.
+
+So the first try is now as early as ever, and what follows it is slow. It is one port and not two. Each later gap is some times the last, and a
+needless try makes the next wait some times the delay that was seen. The second session still waits 12 s.
+
+The cost shows on the two saturated links, with the attack raised until they do fill: to 900 packets a second for the queue of 1 s, and 1,400 for that
+of 100 ms. Those figures are the mean seconds to clear over 10 seeds, and single runs differ by 4 and 2 s. The pings are of one seed.
+
+| Gaps grow; a needless try counts | Ping at the fault, p99 / p99.9, ms | Long queue | Short queue |
+|---|---|---|---|
+| A wait of 4 s, as before | 3,908 / 4,094 | 20.3 | 6.4 |
+| 4 times; once | 274 / 809 | 19.8 | 8.2 |
+| 3 times; twice | 274 / 670 | 19.8 | 9.8 |
+| 4 times; 4 times | 271 / 785 | 19.4 | 6.6 |
+| **The same, keeping the probe timeout,** and with the last chance below | 281 / 897 | 19.9 | 7.7 |
+
+In the first three designs a port went in place of the probe timeout, as it does in a healthy fleet. But a full backend ignores further ports
+while it hears the old one, so a lost response then cost 3 s. In all, the change costs 4 to 5% more datagrams in a saturated run.
+Over 16 seeds the old rule cleared in 20.6 and 6.9 s, and this one in 19.3 and 7.8. A least wait of 250 ms gave 19.2 and 7.6, and was left out.
+Following up every challenge, as a healthy fleet's phones do, gave 24.0 and 8.4.
+
+One phone in 16 draws the dead balancer again, which is the p99.9.
+
+## The last chance by another port
+
+A hard move's last chance leaves after 60 ms, so most moves to a cellular path send one. From another port it mends a loss just as well, and
+gets round a stalled balancer 70 ms before the first round would. These are from `scenarios/failures/stalling-balancers.toml`, where 2% of moves meet a stall.
+
+| Last chance | Every handover's excess, p99 / p99.9, ms | Datagrams in and out | IDs used |
+|---|---|---|---|
+| Same port | 170 / 285 | 814,000 | 55,700 |
+| **Another port, at 60 ms** | 141 / 282 | +0.2% | +10% |
+| At 80 ms | 154 / 273 | -0.8% | +6% |
+| At 100 ms | 145 / 284 | -1.5% | +2% |
+| At 60 ms, and a soft move's first retry too | 139 / 278 | The same | +12% |
+
+The later ones save datagrams by putting off the cure for a loss, which this scenario hardly shows. A busy fleet's phones keep to their port,
+since the short queue took 7.4 s to clear without that rule and 6.6 with it.
+
+The p99.9 did not move. Those are moves whose balancer stalls between the challenge and the response: they have spent one round trip, wait another,
+and need two more by the new port. Only validating two ports for every move would cure them, at about twice a move's datagrams. It was not built.
+
+## A second handshake on a slow path
+
+On `handover/slow-old-path.toml` every phone made two handshakes, since its round trip of 600 ms is longer than the 500 ms after which another joins.
+The loser held a backend's state for 10 s. Enough of them started Retry, which cost every phone another round trip. And one lost packet ended an answered
+handshake, because its probe timeout of 1.8 s was longer than the 1.5 s that it was given.
+
+Before its first answer, no phone can tell a slow path from a dead node. Waiting 750 ms would spare the packet, and add 250 ms to every start behind a dead balancer.
+Instead a first race's second handshake asks for a Retry, which costs the backend no state and no signature. It leaves at 450 ms, to make up for that round trip.
+Later races wait 1.25 times the last handshake's round trip, and an answered handshake is given six round trips.
+
+A phone on such a path still sends one spare first flight, once. In that scenario the bytes into the fleet fell from 111 to 88 MB, and a ping's p99 from 2,216 to 1,595 ms.

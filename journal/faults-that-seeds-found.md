@@ -151,6 +151,27 @@ One kind was left: every node loses its disk, and the key is rotated seven times
 Holding every new fleet's keys for 200 s would cure it, but then no seed would drop a key under traffic. A balancer could also reset IDs under keys that have been dropped, but
 sessions that began while the epoch was lost hold such IDs and are alive.
 
+## Moves just after an outage
+
+The late handovers and the empty pool that the last sweeps left were all the product's. No checker was changed for them.
+
+| Seeds | Promise | Fault | Fix |
+|---|---|---|---|
+| Plain 100196163; 101121133, 101146729 | P8 | The session was on its standby path, which had died unannounced. To save packets, new messages were then not copied to the chosen path. | They always are, within 100 ms. |
+| Plain 60512674 | P8 | A racer's copy of a size probe had made the path seem wider than it was. A response then left in a full packet, which was dropped. | A packet with a challenge or a response holds 1,200 bytes at most. |
+| 64622826 | P9 | A phone that was short of IDs was answered once on a path, for a small packet that had not asked for any. Sixteen silent paths followed. | Until a path answers, every packet with data asks. |
+| 101003917 | P2 | A backend paused during a soft move with nothing in flight. Only the active path's silence counted, so no second session was dialled. | A failing search on the next path challenges the active one. |
+
+Random scenarios seldom put a move in the second after an outage, which is where most of these were. So we also ran a biased generator. It took a seed's scenario, raised each
+kind of move to as much as 1.5 a second for each phone, mostly removed loss, and added standby paths, racing, rotations and a row of outages of 0.3 to 5 s.
+Some runs cut P8's 200 ms to 170, 140 or 105, to show near misses. Those were very few: a handover is either well in time or waits for a timer.
+
+| Found | Fault | Fix |
+|---|---|---|
+| At 140 and 105 ms | The first data after a move was a backlog of echoes, and rode in a size probe that the path dropped. | A new path's first eight packets are never probes. |
+| At 170 ms | After a backend's short cut, the first balancer to answer it was a slow one, and took all its replies for 500 ms. | It is the worker's choice of links, and not the transport's. |
+| 5 seeds in 1,000, and none in 3,000 dense ones | A new rule had a full fleet's phones gather their messages for up to 1 s. The news outlives the queue, so it held the bytes written at a rebinding. | What is written within 2 ms of any packet, or of a move, is never held. |
+
 ## What is left
 
 The last two sweeps ran 1,540,000 seeds that had not been run before, and ten failed. [One verdict for silence](one-verdict.md) mends those on P2, P3 and P4, and 3044359.
@@ -160,8 +181,5 @@ The last two sweeps ran 1,540,000 seeds that had not been run before, and ten fa
 | Dense 60403811 | P3 | One balancer is mute and every other backend drains, so the verdict on a cut-off backend comes after 13 s and not 21.5. Its phones have no other backend, and P2 asks for a close within 15 s. The cut went on for 40 s |
 | Dense 60626467 | P3 | For 25 s a backend's only witness is cut off, lossy or paused. Its heartbeats could have got through for under 2 s of that, so the checker does not excuse the verdict |
 | Dense 64004468 | P4 | The only balancer loses its disk and rotates ten times while the only old backend is paused |
-| Plain 60512674 | P8 | The backend was paused during the move. The checker may be wrong |
 | Plain 61922603 | P4 | Not traced. One of two balancers loses 30% |
-| Dense 64622826 | P9 | Not traced. A phone ran out of IDs after 16 silent paths, and the promise is 17 |
-| Plain 100196163; dense 101121133 and 101146729 | P8 | Not traced. Each is a rebinding |
 | Dense 101003917 | P2 | Not traced. A session was still open after 17.4 s |
