@@ -30,7 +30,7 @@ impl Shed {
     pub(crate) fn queue(self) -> Duration {
         Duration::from_millis(match self {
             Self::Nothing => 0,
-            Self::Large => 8,
+            Self::Large => 16,
             Self::Small => 30,
         })
     }

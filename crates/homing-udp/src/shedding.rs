@@ -32,6 +32,11 @@ const WAIT_FOR_SMALL: Duration = Duration::from_millis(30);
 const BEARABLE: f32 = 0.9;
 /// A wait of this many times the target shows that the load has changed, and the past is no guide.
 const FAR_OFF: u32 = 4;
+/// The kernel takes as long to compile a sieve as to forward thirty datagrams. So for this long a
+/// sieve stays, unless the next would change the intake by this part of the capacity.
+const WORTH_A_CHANGE: (Duration, f32) = (Duration::from_millis(60), 0.1);
+/// What a client sends in all for each first packet that is let in.
+const DATAGRAMS_A_HANDSHAKE: f32 = 4.0;
 /// No rank is shut out wholly, so that its demand can still be measured.
 const LEAST_SHARE: f32 = 1.0 / 256.0;
 /// A small share measures the demand badly, so it grows by this factor at most.
@@ -71,6 +76,8 @@ pub struct Shedding {
     start: f32,
     /// When the sieve last changed. Datagrams that came earlier say nothing of its effect.
     changed: Duration,
+    /// When the demand was last measured.
+    measured: Duration,
     period: Period,
     growth: u8,
     /// When it last had room for all.
@@ -121,6 +128,7 @@ impl Shedding {
             newcomers: (1.0, 1.0),
             start: 0.0,
             changed: Duration::ZERO,
+            measured: Duration::ZERO,
             period: Period::default(),
             growth: 0,
             last_open: Duration::ZERO,
@@ -186,7 +194,12 @@ impl Shedding {
         }
         if is_needed {
             let backlog = self.measure_demand(&period);
+            let before = self.shares;
             self.share_out(now, backlog);
+            if now - self.changed < WORTH_A_CHANGE.0 && self.is_close_to(before) {
+                self.shares = before;
+                return false;
+            }
         }
         self.newcomers.1 = self.newcomers.0;
         let arcs = self
@@ -207,6 +220,15 @@ impl Shedding {
             first_wait: wait,
             taken: [0; RANKS],
         };
+    }
+
+    fn is_close_to(&self, shares: [f32; RANKS]) -> bool {
+        let changes: [_; RANKS] = std::array::from_fn(|rank| {
+            (self.shares[rank] - shares[rank]).abs() * self.demand[rank].get()
+        });
+        let [small, handshake, newcomer, bulk] = changes;
+        small + handshake + newcomer * DATAGRAMS_A_HANDSHAKE + bulk
+            < WORTH_A_CHANGE.1 * self.capacity.get()
     }
 
     fn period_len(&self) -> Duration {
@@ -238,7 +260,8 @@ impl Shedding {
         let arrived_over = (lasted + last.first_wait).saturating_sub(wait);
         let arrived_over = arrived_over.max(lasted / 100).as_secs_f32();
         let is_afresh = self.shares == OPEN || wait > FAR_OFF * self.target;
-        let kept = f32::from(!is_afresh) * kept_after(now - self.changed);
+        let kept = f32::from(!is_afresh) * kept_after(now - self.measured);
+        self.measured = now;
         for (rank, arc) in self.arcs().into_iter().enumerate() {
             self.demand[rank].add(kept, last.taken[rank] as f32, arc * arrived_over);
         }

@@ -136,6 +136,11 @@ impl Allowance {
         }
     }
 
+    /// Lifts the limit, whether or not work waits.
+    pub fn end(&mut self) {
+        self.limit = None;
+    }
+
     /// Call it every few milliseconds while there is a limit.
     pub fn step(&mut self, now: Time, delay: f64, is_work_waiting: bool) {
         let seconds = self.age(now).min(0.1);

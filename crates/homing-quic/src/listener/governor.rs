@@ -172,6 +172,7 @@ impl Governor {
             measured: now,
         };
         self.mean = self.mean_of_lanes(now);
+        self.served.update(now);
         let seconds = (now - std::mem::replace(&mut self.measured, now)).as_secs_f64();
         if self.load() == Load::Normal || self.doubt.is_strong() {
             // A stall counts for no more than a jam.
@@ -196,7 +197,11 @@ impl Governor {
     pub fn on_large_turned_away(&mut self, now: Time) {
         self.large_share = 1.0;
         if self.mean > BULK.threshold {
-            self.bulk.begin(now);
+            self.bulk.begin_at(now, self.served.rate);
+            // A limit that began before this news would spend the balancer's time on Retries.
+            if self.last_swamped.is_none() && self.beyond_bulk(self.mean) < REST.threshold {
+                self.rest.end();
+            }
         }
     }
 
