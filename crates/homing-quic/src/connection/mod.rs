@@ -123,9 +123,10 @@ impl Connection {
         self.confirmed
     }
 
-    /// Starts loading the keys, which every packet needs and which lie outside the session.
+    /// Starts loading what every packet needs and lies outside the session: its keys and any further streams.
     #[cfg(feature = "server")]
-    pub(crate) fn prefetch_keys(&self) {
+    pub(crate) fn prefetch_parts(&self) {
+        self.streams.prefetch();
         self.keys.iter().for_each(DataKeys::prefetch);
     }
 

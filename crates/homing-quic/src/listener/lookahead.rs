@@ -53,7 +53,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         for &key in keys {
             self.timers.prefetch_neighbours(key);
             if let Some(slot) = self.slots.get(key as usize) {
-                slot.session.prefetch_keys();
+                slot.session.prefetch_parts();
             }
         }
     }

@@ -129,6 +129,14 @@ impl Streams {
         self.table.iter().map(each).sum::<usize>() + self.table.capacity() * size_of::<Stream>()
     }
 
+    /// Starts loading the table, if it has outgrown the session.
+    #[cfg(feature = "server")]
+    pub fn prefetch(&self) {
+        if self.table.spilled() {
+            crate::prefetch::prefetch(&*self.table);
+        }
+    }
+
     /// Drops what was received and not read. Call it only on a closed session.
     #[cfg(feature = "server")]
     pub fn discard_received(&mut self) {
