@@ -120,7 +120,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Grants or queues the turns that a session has come to want.
     #[inline]
     pub(super) fn take_requests(&mut self, now: Time, key: u32) {
-        let is_busy = self.load() > Load::Normal;
+        let load = self.load();
+        // A client that is told of any load holds its upload, and then needs a turn.
+        let is_busy = self.slots[key as usize].standing.load(now, load) > Load::Normal;
         while let Some(stream) =
             (self.slots[key as usize].session.streams).poll_turn_wanted(is_busy)
         {
@@ -133,7 +135,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             if !self.is_arriving(upload) {
                 continue;
             }
-            if !is_busy {
+            if load == Load::Normal {
                 self.grant(now, upload, u32::MAX);
                 continue;
             }

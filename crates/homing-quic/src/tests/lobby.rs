@@ -57,6 +57,18 @@ fn a_worker_that_never_catches_up_still_admits_a_few() {
 }
 
 #[test]
+fn a_long_lobby_turns_newcomers_away_and_is_overrun_only_if_they_outnumber_those_served() {
+    for (latecomers, is_overrun) in [(5, false), (15, true)] {
+        let mut world = rushed_by(10);
+        world.now = world.now.after(120_000);
+        rush(&mut world, latecomers);
+        while world.server.listener.admit_waiting(world.now, true) {}
+        assert_eq!(handshakes(&world), 10);
+        assert_eq!(world.server.listener.take_lobby_overrun(), is_overrun);
+    }
+}
+
+#[test]
 fn a_phone_connects_to_a_busy_worker_through_a_flood_of_forged_first_packets() {
     let mut world = Setup::new(20).dial();
     world.server.listener.put_sessions_first();

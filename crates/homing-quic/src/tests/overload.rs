@@ -283,6 +283,66 @@ fn while_memory_is_short_our_client_sends_only_an_opening_and_a_stock_one_its_fi
     assert_eq!(crowd.phones[ours].0.fleet_load(crowd.now), Load::Normal);
 }
 
+#[test]
+fn news_of_the_load_stops_a_young_upload_and_not_one_that_is_far_along() {
+    for (head, goes_on) in [(20_000, false), (140_000, true)] {
+        let mut crowd = Crowd::new();
+        let phone = crowd.join(Account::Own);
+        let id = crowd.begin_upload(phone);
+        let mut read = 0;
+        while read < head {
+            read += crowd.pour(phone, id, 1);
+        }
+        let hoarder = crowd.hoard(MEMORY / 8 * 5);
+        crowd.pour(phone, id, 12);
+        assert_eq!(crowd.pour(phone, id, 5) > 0, goes_on, "{head}");
+        crowd.served(hoarder).set_application_bytes(0);
+        assert!(crowd.pour(phone, id, 300) > 1 << 20, "{head}");
+    }
+}
+
+#[test]
+fn a_workers_own_queue_makes_it_full_only_while_small_packets_are_turned_away() {
+    let mut crowd = Crowd::new();
+    // Its handshake is mostly large datagrams, as uploads are.
+    let phone = crowd.join(Account::Own);
+    let id = crowd.begin_upload(phone);
+    crowd.pour(phone, id, 50);
+    let mut load_after = |ms, queue_ms, is_swamped| {
+        for _ in 0..ms {
+            let queue = Duration::from_millis(queue_ms);
+            crowd.listener.on_own_queue(crowd.now, queue, is_swamped);
+            crowd.run(1);
+        }
+        crowd.stats().load
+    };
+    assert_eq!(load_after(500, 5, false), Load::Normal);
+    assert_eq!(load_after(500, 140, false), Load::Busy);
+    assert_eq!(load_after(1, 40, true), Load::Full);
+    assert_eq!(load_after(1100, 0, false), Load::Busy);
+    assert_eq!(load_after(1100, 0, false), Load::Normal);
+}
+
+#[test]
+fn a_talkative_phone_gathers_its_messages_only_while_the_fleet_is_full() {
+    for (is_swamped, datagrams) in [(false, 50..=100), (true, 5..=15)] {
+        let mut crowd = Crowd::new();
+        let phone = crowd.join(Account::Own);
+        crowd.run(100);
+        let id = crowd.phones[phone].0.open(Dir::Uni).unwrap();
+        let before = crowd.listener.stats().datagrams_received;
+        for _ in 0..50 {
+            (crowd.listener).on_own_queue(crowd.now, Duration::ZERO, is_swamped);
+            crowd.phones[phone].0.write(id, &[7; 50]).unwrap();
+            crowd.run(100);
+        }
+        crowd.run(1000);
+        let sent = crowd.listener.stats().datagrams_received - before;
+        assert!(datagrams.contains(&sent), "{sent}");
+        assert_eq!(crowd.served(phone).peek(id).unwrap().len(), 2500);
+    }
+}
+
 /// Reports this delay every 10 ms.
 fn queue_for(crowd: &mut Crowd, delay_ms: u64, ms: u64) {
     for _ in 0..ms / 10 {

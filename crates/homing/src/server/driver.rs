@@ -25,6 +25,8 @@ use crate::hub::{self, Hub};
 const TURNS_PER_SEND: usize = 8;
 /// After this many runs, what was read is answered before more is, while its sessions are in the cache.
 const RUNS_PER_SEND: usize = 48;
+/// No handshake begins once others have taken this long, until the socket has been read again.
+const HANDSHAKES_TURN: Duration = Duration::from_millis(1);
 /// Datagrams sent before the socket is read again.
 const SEND_BATCH: usize = 256;
 
@@ -180,7 +182,10 @@ impl Driver {
         state.dirty = false;
         let engine = &mut state.core.engine;
         let caught_up = !(self.intake.is_mid_batch() || self.intake.is_readable());
-        let waiting = engine.listener_mut().admit_waiting(now, caught_up);
+        let mut waiting = engine.listener_mut().admit_waiting(now, caught_up);
+        while waiting && caught_up && hub.clock.now() - now < HANDSHAKES_TURN {
+            waiting = engine.listener_mut().admit_waiting(now, true);
+        }
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         (self.shedder).review(now, &self.sockets.main(), engine.listener_mut());
         let next = engine.next_timeout().min(self.shedder.deadline());

@@ -1,8 +1,8 @@
-//! Has the kernel turn phones away from a worker that is past its capacity.
+//! Decides what a worker that is short of CPU holds back, and has the kernel turn phones away.
 //!
-//! The governor stops uploads well before this acts. What is left to shed is first packets that the
+//! The governor is told first, and stops uploads. What is left to shed is first packets that the
 //! lobby has no time for, and at last some phones' moves and messages, so that the others' are
-//! answered while their senders still wait.
+//! answered while their senders still wait. See `journal/worker-overload.md`.
 
 use std::time::Duration;
 
@@ -165,6 +165,30 @@ mod tests {
             balancer.send_to(&datagram, socket.local_addr()).unwrap();
         }
         200 - socket.kernel_drops().unwrap()
+    }
+
+    /// Plays turns of 10 ms with these backlogs, and says which of them were served.
+    fn served(backlogs_ms: impl Iterator<Item = u64>) -> Vec<bool> {
+        let (mut shedder, mut now) = (Shedder::new(Framing::Bare), Time::ZERO);
+        let turn = |ms| {
+            let backlog = Duration::from_millis(ms);
+            now += Duration::from_millis(10);
+            shedder.begin_turn(now, backlog, backlog);
+            let taken = (0..50).filter(|_| shedder.takes(&[0x40; 100])).count();
+            let queue = shedder.strain.queue();
+            shedder.shedding.review(now - Time::ZERO, || queue);
+            taken > 0
+        };
+        backlogs_ms.map(turn).collect()
+    }
+
+    #[test]
+    fn a_queue_that_keeps_growing_is_dropped_whole_and_a_stalls_is_served() {
+        let growing = (0..60).map(|turn| 5 * turn);
+        let seen = served(growing.chain([140, 60, 10, 100]));
+        assert_eq!(seen[59..], [false, false, false, true, true]);
+        let after_a_stall = (0..100).rev().map(|turn| 5 * turn);
+        assert!(!served([0; 5].into_iter().chain(after_a_stall)).contains(&false));
     }
 
     #[test]
