@@ -75,6 +75,9 @@ came from the variations.
 | The same | P2 | The only other running nodes had been declared dead, and had woken. | A balancer that hears no worker asks the dead ones. |
 | A search for late handovers | P8 | After a worker's own outage, the first balancer to answer got every reply for up to 500 ms, though it was degraded. | The worker then asks the others at once. |
 
+One variation is left. Every balancer that knew of the other workers has lost its disk or is paused, so the last one knows a single worker. When that worker's port
+closes, nothing tells it from a firewall that rejects all it sends, and it gives no verdict until some node answers.
+
 Dense 101003917 was the client's fault: it noticed silence only on its active path, and not on the one that it was moving to.
 
 ## Size

@@ -5,6 +5,7 @@ mod dispatch;
 mod files;
 mod interop;
 mod lifecycle;
+mod new_fleet;
 mod observing;
 mod own_program;
 mod photos;
