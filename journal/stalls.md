@@ -17,6 +17,8 @@ Single pauses of 50 to 500 ms did not reproduce it, since the first heartbeat af
   last, up to 400 ms, and shortens how long restraints linger. On a calm network it is zero, and the governor is as quick as it was.
   Falls count for less the more large packets arrive. Without that, uploads raised doubt, and two of five seeds of `zone-loss.toml` missed at 329 and 341 ms.
 - **A queue that shrinks by a quarter of the time that passes starts no limit.**
+- **A limit is needed only while work has found no room for 100 ms.** Every upload waits for one step of 5 ms, which had counted as a need. So a worker that had once been
+  busy stayed so for as long as it got an upload every 2 s.
 
 Real processes, 3,000 phones at 2% loss, one run each on a busy machine. "Hogs" are six busy loops on the node's core. "Stops" are `SIGSTOP` for 8 ms in every 10, at random.
 
@@ -26,6 +28,8 @@ Real processes, 3,000 phones at 2% loss, one run each on a busy machine. "Hogs" 
 | The worker, stops | 100%; 58%; 1,114 ms | 10%; 1%; 636 ms |
 | Balancers too, hogs | 100%; 15%; 1,012 ms | 9%; 0%; 622 ms |
 | Balancers too, stops | 99%; 96%; 1,598 ms | 18%; 0%; 330 ms |
+
+With a third of the present patience, balancers among hogs left a worker full 5% of the time, against none in a run beside it.
 
 ## What failed
 
