@@ -12,7 +12,7 @@
 //! A claim holds the photo, so the next writer can finish the work of one that died. Only the
 //! claims of two different photos, both left by dead writers, hold a delivery up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
     -> impl Future<Output = io::Result<()>> + Send;
     fn copy(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
     fn get(&self, key: &str) -> impl Future<Output = io::Result<Option<Bytes>>> + Send;
+    fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
     /// The last parts of the keys under `parent`.
     fn names(&self, parent: &str) -> impl Future<Output = io::Result<Vec<String>>> + Send;
 }
@@ -63,13 +64,13 @@ pub(crate) async fn put(
         if !standing.is_empty()
             && let Some(stored) = storage.get(key).await?
         {
-            return delivery.repeat(&stored, photo).await;
+            return delivery.repeat(&stored, &digest, photo).await;
         }
         let mut rivals = standing.iter().filter(|(rival, _)| **rival != digest);
         match (rivals.next(), standing.len()) {
             (None, _) => match delivery.claim(&digest, photo.clone()).await? {
                 Claim::Copied => return Ok(()),
-                Claim::Late(stored) => return delivery.repeat(&stored, photo).await,
+                Claim::Late(stored) => return delivery.repeat(&stored, &digest, photo).await,
                 Claim::Contested => {}
             },
             (Some((rival, claim)), 1) if round >= PATIENT_ROUNDS => {
@@ -109,8 +110,8 @@ impl<S: Storage> Delivery<'_, S> {
     /// The digest of each photo that has a claim standing, with the key of one such claim.
     async fn standing(&self) -> io::Result<BTreeMap<String, String>> {
         let names = self.storage.names(self.claims).await?;
-        let stands =
-            |name: &&String| !name.ends_with(VOID) && !names.contains(&format!("{name}{VOID}"));
+        let voided = BTreeSet::from_iter(names.iter().filter_map(|name| name.strip_suffix(VOID)));
+        let stands = |name: &&String| !name.ends_with(VOID) && !voided.contains(name.as_str());
         let describe = |name: &String| {
             let (digest, _) = name.split_once('.')?;
             Some((digest.into(), format!("{}/{name}", self.claims)))
@@ -146,11 +147,19 @@ impl<S: Storage> Delivery<'_, S> {
 
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
     /// Writing the same bytes again is the only way to have the service confirm them.
-    async fn repeat(&self, stored: &[u8], photo: PutPayload) -> Result<(), StoreError> {
+    async fn repeat(
+        &self,
+        stored: &[u8],
+        digest: &str,
+        photo: PutPayload,
+    ) -> Result<(), StoreError> {
         compare(stored, &photo)?;
-        let claim = self.fresh_claim(&layout::digest(&photo));
-        self.storage.put_once(&claim, photo).await?;
-        Ok(self.storage.copy(&claim, self.key).await?)
+        let (storage, claim) = (self.storage.clone(), self.fresh_claim(digest));
+        storage.put_once(&claim, photo).await?;
+        storage.copy(&claim, self.key).await?;
+        // The photo is confirmed, so the claim guards nothing. One that stays only takes up a name.
+        tokio::spawn(async move { storage.delete(&claim).await });
+        Ok(())
     }
 }
 

@@ -239,10 +239,6 @@ impl Objects {
     pub async fn exists(&self, key: &str) -> io::Result<bool> {
         Ok(found(self.0.head(&layout::path(key)?).await)?.is_some())
     }
-
-    pub async fn delete(&self, key: &str) -> io::Result<()> {
-        found(self.0.delete(&layout::path(key)?).await).map(drop)
-    }
 }
 
 impl Storage for Objects {
@@ -266,6 +262,10 @@ impl Storage for Objects {
             Some(object) => Ok(Some(object.bytes().await?)),
             None => Ok(None),
         }
+    }
+
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        found(self.0.delete(&layout::path(key)?).await).map(drop)
     }
 
     async fn names(&self, parent: &str) -> io::Result<Vec<String>> {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::{FutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
+use crate::claims::Storage;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, CHECKS};
 use crate::pace::{Condition, SLOW};

@@ -113,6 +113,12 @@ impl Storage for Client {
         .await
     }
 
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        let key = key.to_owned();
+        self.request(move |model, _| _ = model.objects.remove(&key))
+            .await
+    }
+
     async fn names(&self, _: &str) -> io::Result<Vec<String>> {
         self.request(|model, _| {
             let shows = |confirmed| (confirmed && !model.lists_lag) || fastrand::bool();
@@ -235,5 +241,17 @@ fn a_photo_whose_claims_were_deleted_is_not_overwritten() {
         let second = store(Client::new(&model), "b").await;
         assert!(matches!(second, Err(StoreError::Conflict)));
         store(Client::new(&model), "a").await.unwrap();
+    });
+}
+
+#[test]
+fn repeats_leave_no_more_claims() {
+    seeded(0, async {
+        let model = Arc::<Mutex<Model>>::default();
+        for _ in 0..5 {
+            store(Client::new(&model), "a").await.unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(model.lock().objects.len(), 2);
     });
 }
