@@ -1,0 +1,40 @@
+# Whose trouble is it?
+
+**The problem.** In each of three runs of `bench/scale/store-and-dispatch.toml`, 13,000 to 14,400 sessions were ended for nothing, which broke P3.
+Garage stored fewer photos than were offered. Each backend found it stalled every 10 to 30 s, and sent its phones to whichever had not yet.
+The rule was that another backend was ready, and that says only that it has noticed nothing.
+
+`crates/homing-store/e2e/slow.py` shows the same with 32 phones, four backends and MinIO behind a throttle. Each trouble lasts 40 s.
+
+| Sessions replaced | Before | After |
+|---|--:|--:|
+| The store takes 400 kB a second | 79 | 0 |
+| Each backend in turn loses it for 8 s | 103 | 0 |
+| It comes back without one backend's connections | 10 | 0 |
+| Seconds until a backend that alone is cut off has no phone | 11 | 22 |
+
+The last row is the price, and photos wait on the phones meanwhile. Two earlier runs of the old code gave 70 and 73 in the first row, and 55 and 39 in the second.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait longer, and change nothing else | A slow store stalls for any length of time, so this only thins the moves out. Not built |
+| The old rule for NATS: most others have said for 5 s that they are well | Stalls come 10 to 30 s apart, so most others usually are. A backend with no photo to store is always well. Not built |
+| Every backend writes all the time, to have evidence ready | An idle fleet would pay for a write every 2 s on each backend. Not built |
+| **Others vouch for 10 s of prompt writes, and make trials only while some backend is impaired** | Chosen |
+
+The two sides are far apart on purpose. One has had nothing work for 10 s, and the other has had at least three writes in four take under 2 s.
+A store that is merely slow puts every backend between them. NATS uses the same rule, with a connection for its evidence.
+
+Being impaired now only keeps new sessions away. That ends no session, so it can still follow the first sign of trouble.
+
+## What went wrong on the way
+
+- The rule first asked for *most* of the others. Three backends of five with a wrong folder then kept their phones for ever, and an existing test
+  caught it. Half is enough, and still keeps the last few that work from getting the whole fleet's phones.
+- Counting only the others' successes is not enough after an outage. A request that the store lost holds a backend's check for 30 s, while the others
+  vouch. A stalled backend now makes a second trial, and drops its check if that is 32 times quicker. A plain deadline would have shut out a store that is slow but works.
+- The trial used to overwrite the backend's mark, which an interrupted put on Garage [can erase](one-photo-without-create-if-absent.md#a-photo-with-a-receipt-was-lost). It now has a key of its own.
+- A counter in the note would show that a voucher is still alive, but each change of a note rebuilds a balancer's view. It was left out, since
+  phones move only while a balancer hears a ready backend.
