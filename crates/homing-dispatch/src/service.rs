@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_nats::{Client, ConnectOptions, Event, ServerAddr};
 use homing_courier::{ActivityKind, Courier};
@@ -23,9 +23,6 @@ use crate::{Ledger, Prefix};
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
-/// A busy thread wakes no more often than this, so that messages share its reads and writes, and
-/// those of its NATS server. journal/dispatch.md has the figures.
-const BEAT: Duration = Duration::from_micros(400);
 
 pub struct Settings {
     pub servers: Vec<ServerAddr>,
@@ -102,7 +99,6 @@ impl Dispatch {
 
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(nap())
             .build()?;
         let link = Link::new(courier, Arc::clone(&shared), Box::new(fleet));
         let dispatch = Self(Arc::clone(&shared));
@@ -186,16 +182,6 @@ impl Shared {
             Event::Closed | Event::Draining => {}
             other => tracing::warn!(cause = other.to_string(), "trouble with NATS"),
         }
-    }
-}
-
-/// What a thread that has run out of work does: it sleeps until a beat after it last did.
-fn nap() -> impl Fn() + Send + Sync {
-    let woke = Mutex::new(Instant::now());
-    move || {
-        let mut woke = woke.lock();
-        std::thread::sleep(BEAT.saturating_sub(woke.elapsed()));
-        *woke = Instant::now();
     }
 }
 
