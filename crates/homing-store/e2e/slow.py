@@ -20,7 +20,7 @@ from pathlib import Path
 from fleet import Fleet
 from services import Minio
 
-BACKENDS, DRIVERS = 4, 32
+BACKENDS, DRIVERS = 4, 96
 
 
 class Way:
@@ -82,7 +82,7 @@ def metric(argv: list[str], name: str) -> float:
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with contextlib.suppress(OSError), direct.open(url) as answer:
         samples = (line.split() for line in answer.read().decode().splitlines())
-        return sum(float(it[-1]) for it in samples if it[0].split("{")[0] == name)
+        return sum(float(it[-1]) for it in samples if it[0] == name)
     return float("nan")
 
 
@@ -94,8 +94,8 @@ async def run(fleet: Fleet, way: Way, seconds: float) -> bool:
             while sum(metric(argv, name) for argv in backends) != value:
                 await asyncio.sleep(0.2)
 
-    def sessions_started() -> float:
-        return sum(metric(argv, "homing_sessions_started_total") for argv in argvs)
+    def total(name: str) -> float:
+        return sum(metric(argv, f"homing_{name}") for argv in argvs)
 
     with contextlib.ExitStack() as processes:
 
@@ -116,11 +116,13 @@ async def run(fleet: Fleet, way: Way, seconds: float) -> bool:
 
         moved = 0.0
         for trouble in way.slow, way.flap, way.lose_requests:
-            before = sessions_started()
+            names = "sessions_started_total", 'photos_total{outcome="stored"}'
+            before = [total(name) for name in names]
             await trouble(seconds)
-            count = sessions_started() - before
-            print(f"{trouble.__name__}: {count:.0f} sessions were replaced", flush=True)
-            moved += count
+            sessions, photos = (total(it) - was for it, was in zip(names, before))
+            figures = f"{sessions:.0f} sessions replaced, {photos:.0f} photos stored"
+            print(f"{trouble.__name__}: {figures}", flush=True)
+            moved += sessions
 
         busiest = max(argvs, key=lambda argv: metric(argv, "homing_sessions"))
         way.cut_off, began = {argvs.index(busiest)}, time.monotonic()

@@ -71,8 +71,10 @@ impl Bucket {
             retry_timeout: Duration::from_secs(5),
             ..RetryConfig::default()
         };
+        // An outage can leave every idle connection dead, and each would then hang a request.
+        let options = ClientOptions::new().with_pool_idle_timeout(Duration::from_secs(3));
         let builder = AmazonS3Builder::new()
-            .with_client_options(ClientOptions::new().with_allow_http(true))
+            .with_client_options(options.with_allow_http(true))
             .with_endpoint(&self.endpoint)
             .with_region(&self.region)
             .with_bucket_name(name)

@@ -1,18 +1,29 @@
 //! Whether a backend may give receipts from its store, and if not, why not.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::StoreError;
-use crate::pace::Pace;
+use crate::pace::{Pace, SLOW};
 use crate::shelf::Identity;
 
 /// How long a photo waits for a store in trouble. Then it is refused, and waits on the phone.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a store that is only stalled, where sending the photo again would add to the load.
+const STALL_PATIENCE: Duration = Duration::from_secs(30);
+/// A write that takes this long has the store tested, unless others are getting through.
+const SUSPECT: Duration = Duration::from_secs(2);
+/// The photos that a slow store is given at once. More would only wait there until they timed out.
+const SLOW_STORE_PLACES: usize = 8;
+/// A write gives up its place after this long, since it may have been lost.
+const PLACE_LASTS: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{detail}")]
@@ -90,6 +101,9 @@ pub(crate) struct Health {
     /// Asks the watch to test the store now, since a write has failed or is slow.
     pub suspicion: Notify,
     pub pace: Mutex<Pace>,
+    /// The backend is sending its phones to others, so no photo should wait here.
+    pub is_emptying: AtomicBool,
+    places: Arc<Semaphore>,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
     pub failures: AtomicU64,
@@ -102,6 +116,8 @@ impl Health {
             verdict: watch::Sender::new(Err(unchecked)),
             suspicion: Notify::new(),
             pace: Mutex::default(),
+            is_emptying: false.into(),
+            places: Arc::new(Semaphore::new(SLOW_STORE_PLACES)),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),
             failures: AtomicU64::new(0),
@@ -115,6 +131,49 @@ impl Health {
             Err(StoreError::Io(_)) => &self.failures,
         };
         counter.fetch_add(1, Relaxed);
+    }
+
+    /// The first part of a photo may go no further than a local disk, so only the `last` needs a place.
+    pub async fn place_in_a_slow_store(&self, last: bool) -> Option<OwnedSemaphorePermit> {
+        let places = (last && self.pace.lock().is_slow()).then(|| self.places.clone())?;
+        places.acquire_owned().await.ok()
+    }
+
+    /// Runs a write to its end, and learns from it how the store does.
+    pub async fn time<T>(
+        &self,
+        write: impl Future<Output = Result<T, StoreError>>,
+        last: bool,
+        place: Option<OwnedSemaphorePermit>,
+    ) -> Result<T, StoreError> {
+        let (mut write, began) = (pin!(write), Instant::now());
+        let (stored, has_failed) = (self.stored.load(Relaxed), |it: &_| {
+            matches!(it, Err(StoreError::Io(_)))
+        });
+        let mut outcome = timeout_at(began + SUSPECT, &mut write).await;
+        if outcome.is_err() {
+            if self.stored.load(Relaxed) == stored {
+                self.suspicion.notify_one();
+            }
+            outcome = timeout_at(began + SLOW, &mut write).await;
+        }
+        if last {
+            self.pace
+                .lock()
+                .count(outcome.as_ref().is_ok_and(|it| !has_failed(it)));
+        }
+        if outcome.is_err() {
+            outcome = timeout_at(began + PLACE_LASTS, &mut write).await;
+        }
+        drop(place);
+        let outcome = match outcome {
+            Ok(outcome) => outcome,
+            Err(_) => write.await,
+        };
+        if has_failed(&outcome) {
+            self.suspicion.notify_one();
+        }
+        outcome
     }
 
     /// Waits until photos may go to the store.
@@ -143,11 +202,57 @@ impl Health {
     async fn lasting_trouble(&self) -> Trouble {
         loop {
             _ = self.verdict.subscribe().wait_for(Result::is_err).await;
-            if tokio::time::timeout(PATIENCE, self.usable()).await.is_err()
-                && let Err(trouble) = &*self.verdict.borrow()
-            {
-                return trouble.clone();
+            let began = Instant::now();
+            while timeout(PATIENCE / 5, self.usable()).await.is_err() {
+                if let Err(trouble) = &*self.verdict.borrow() {
+                    let may_pass =
+                        trouble.cause == Cause::Stalled && !self.is_emptying.load(Relaxed);
+                    if began.elapsed() >= if may_pass { STALL_PATIENCE } else { PATIENCE } {
+                        return trouble.clone();
+                    }
+                }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// The store serves two writes a second in turn, and is offered five. A request times out after 30 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_is_given_no_more_than_it_can_finish_in_time() {
+        let (health, store) = (Health::new(), Semaphore::new(1));
+        let photos = (0..200).map(async |number| {
+            sleep(Duration::from_millis(200) * number).await;
+            let (place, began) = (health.place_in_a_slow_store(true).await, Instant::now());
+            let write = async {
+                let _turn = store.acquire().await;
+                sleep(Duration::from_millis(500)).await;
+                Ok(began.elapsed())
+            };
+            health.time(write, true, place).await.unwrap()
+        });
+        let longest = join_all(photos).await.into_iter().max().unwrap();
+        assert!(longest < Duration::from_secs(30), "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_photo_waits_longer_for_a_stalled_store_unless_its_phone_can_go_elsewhere() {
+        for (cause, is_emptying, patience) in [
+            (Cause::Stalled, false, STALL_PATIENCE),
+            (Cause::Stalled, true, PATIENCE),
+            (Cause::Full, false, PATIENCE),
+        ] {
+            let (health, began) = (Health::new(), Instant::now());
+            _ = health.verdict.send_replace(Err(cause.because("")));
+            health.is_emptying.store(is_emptying, Relaxed);
+            health.lasting_trouble().await;
+            assert_eq!(began.elapsed(), patience);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A write that takes this long is slow.
-pub(crate) const SLOW: Duration = Duration::from_secs(2);
+pub(crate) const SLOW: Duration = Duration::from_secs(4);
 /// The share of about the last eight writes that may be slow in a store that keeps up.
 const MOST_SLOW: f32 = 0.25;
 
@@ -33,8 +33,12 @@ impl Pace {
         self.last_prompt = self.last_prompt.max(was_prompt.then(Instant::now));
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.slow_share >= MOST_SLOW
+    }
+
     pub fn has_kept_up_within(&self, span: Duration) -> bool {
-        self.slow_share < MOST_SLOW && self.last_prompt.is_some_and(|at| at.elapsed() < span)
+        !self.is_slow() && self.last_prompt.is_some_and(|at| at.elapsed() < span)
     }
 }
 

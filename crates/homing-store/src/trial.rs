@@ -11,12 +11,12 @@ use crate::shelf::Shelf;
 /// A store that is nearly full, or a path that loses large packets, takes a mark but no photo.
 const TRIAL_BYTES: usize = 512 * 1024;
 
-/// Writes as much as a photo, reads it back and deletes it. Gives the time that this took.
+/// Writes as much as a photo, reads it back and deletes it. Gives the time without the deletion.
 pub(crate) async fn run(shelf: &Shelf, key: &str) -> io::Result<Duration> {
     let began = Instant::now();
     write_and_read(shelf, key, TRIAL_BYTES).await?;
-    shelf.objects.delete(key).await?;
-    Ok(began.elapsed())
+    let took = began.elapsed();
+    shelf.objects.delete(key).await.map(|()| took)
 }
 
 pub(crate) async fn write_and_read(shelf: &Shelf, key: &str, len: usize) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! One photo on its way from a stream to the store, within the backend's budget.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -9,10 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
-use crate::pace::SLOW;
 use crate::shelf::Draft;
 use crate::threads::{RUNTIME, detached};
 use crate::{PhotoStore, StoreError};
@@ -174,6 +173,8 @@ impl Job {
         let health = &self.store.0.health;
         let in_turn = async {
             let turn = self.share.writes.clone().take().await;
+            health.usable().await;
+            let place = health.place_in_a_slow_store(whole).await;
             let identity = health.usable().await;
             let (job, mut kept) = (self.clone(), kept.unwrap_or(Kept(None, None)));
             if !whole && kept.1.is_none() {
@@ -184,7 +185,7 @@ impl Job {
             detached(async move {
                 let (_turn, store) = (turn, &job.store.0);
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
-                let mut write = pin!(async {
+                let write = async {
                     let (shelf, draft) = (&store.shelf, kept.0.take());
                     if whole {
                         let commit = shelf.commit(identity, &job.names, draft, pieces);
@@ -192,20 +193,8 @@ impl Job {
                     }
                     kept.0 = Some(shelf.append(identity, &job.names, draft, pieces).await?);
                     Ok(Some(kept))
-                });
-                let prompt = timeout(SLOW, &mut write).await;
-                let was_prompt = !matches!(prompt, Err(_) | Ok(Err(StoreError::Io(_))));
-                if !was_prompt {
-                    store.health.suspicion.notify_one();
-                }
-                // The first part of a photo may have gone no further than a local disk.
-                if whole {
-                    store.health.pace.lock().count(was_prompt);
-                }
-                match prompt {
-                    Ok(outcome) => outcome,
-                    Err(_) => write.await,
-                }
+                };
+                store.health.time(write, whole, place).await
             })
             .await
         };

@@ -27,12 +27,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WRITE_EVERY: Duration = Duration::from_secs(300);
 /// A store is stalled if a check takes this long and no photo is stored meanwhile.
 const STALL: Duration = Duration::from_secs(4);
+const MARK_BYTES: usize = 16;
 /// No check is as much work as this many trials.
 const TRIALS_IN_A_CHECK: u32 = 32;
 /// A backend takes new phones for this long while it waits for a witness.
 const GRACE: Duration = Duration::from_secs(3);
 /// A prompt write speaks for the store for this long, which is enough for the next trial to end.
-const PROMPT_LASTS: Duration = Duration::from_secs(6);
+const PROMPT_LASTS: Duration = Duration::from_secs(8);
 /// The time between calls of [`Fleet::review`].
 pub const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A live backend rewrites its mark, so anything this old is a dead one's.
@@ -48,8 +49,8 @@ pub trait Fleet: Send + Sync + 'static {
     fn set_impaired(&self, impaired: bool);
     /// While any backend is impaired, all try their stores, so that it can tell whose trouble it is.
     fn is_any_impaired(&self) -> bool;
-    /// Says how the store does now. It is `Prompt` only while some backend is impaired.
-    fn review(&self, condition: Condition);
+    /// Takes how the store does now, and says whether the backend is sending its phones away.
+    fn review(&self, condition: Condition) -> bool;
     /// The watch ends when this is true.
     fn is_gone(&self) -> bool;
 }
@@ -93,11 +94,12 @@ impl PhotoStore {
             let stored = health.stored.load(Relaxed);
             sleep(REVIEW_EVERY).await;
             let keeps_up = health.pace.lock().has_kept_up_within(PROMPT_LASTS);
-            fleet.review(match self.trouble() {
+            let is_emptying = fleet.review(match self.trouble() {
                 Some(_) if health.stored.load(Relaxed) == stored => Condition::Failing,
-                None if keeps_up && fleet.is_any_impaired() => Condition::Prompt,
+                None if keeps_up => Condition::Prompt,
                 _ => Condition::Uncertain,
             });
+            health.is_emptying.store(is_emptying, Relaxed);
         }
     }
 }
@@ -178,7 +180,7 @@ impl Checker {
 
     async fn write_mark(&mut self, shelf: &Shelf) -> io::Result<()> {
         shelf.sweep().await?;
-        trial::write_and_read(shelf, &self.proof.mark(), 16).await?;
+        trial::write_and_read(shelf, &self.proof.mark(), MARK_BYTES).await?;
         // Every backend does this, so each does it seldom.
         if fastrand::u16(..300) == 0 && self.identity.is_some() && !self.is_suspect {
             RUNTIME.spawn(forget_the_dead(shelf.objects.clone()));
@@ -249,14 +251,24 @@ impl<F: Fleet> Reporter<F> {
         self.announce(ailing);
         self.publish(Err(Cause::Stalled.because("the store does not answer")));
         let (shelf, key) = (&store.0.shelf, format!("{mark}.second-trial"));
+        let mut pause = LOOK_EVERY;
         loop {
+            // A store that is only slow must not be loaded with trials, so a few bytes go first.
+            let (asked, small) = (
+                Instant::now(),
+                trial::write_and_read(shelf, &key, MARK_BYTES),
+            );
+            let is_quick = |took: Duration| took * TRIALS_IN_A_CHECK < began.elapsed();
             if shelf.folder.is_none()
-                && let Ok(Ok(took)) = timeout(STALL, trial::run(shelf, &key)).await
-                && took * TRIALS_IN_A_CHECK < began.elapsed()
+                && let Ok(Ok(())) = timeout(STALL, small).await
+                && is_quick(asked.elapsed())
             {
-                return;
+                match timeout(STALL, trial::run(shelf, &key)).await {
+                    Ok(Ok(took)) if is_quick(took) => return,
+                    _ => pause *= 2,
+                }
             }
-            sleep(LOOK_EVERY).await;
+            sleep(pause).await;
         }
     }
 

@@ -92,7 +92,7 @@ impl Fleet for Standing {
         self.server.upgrade().is_some_and(|it| it.is_any_impaired())
     }
 
-    fn review(&self, store: Condition) {
+    fn review(&self, store: Condition) -> bool {
         let dispatch = match self.has_dispatch.get().map(|is_connected| is_connected()) {
             Some(true) => Condition::Prompt,
             Some(false) => Condition::Failing,
@@ -111,7 +111,12 @@ impl Fleet for Standing {
             vouches |= u8::from(comparison.vouches()) << service;
             left_out_of = left_out_of.or(comparison.is_left_out().then_some(SERVICES[service]));
         }
+        // Each change of a note costs the balancers work, so the store's bit waits until it is wanted.
+        if !self.is_any_impaired() {
+            vouches &= !1;
+        }
         self.change(|facts| (facts.vouches, facts.left_out_of) = (vouches, left_out_of));
+        left_out_of.is_some()
     }
 
     fn is_gone(&self) -> bool {

@@ -28,8 +28,9 @@ impl Fleet for Alone {
         true
     }
 
-    fn review(&self, condition: Condition) {
+    fn review(&self, condition: Condition) -> bool {
         *self.1.lock() = Some(condition);
+        false
     }
 
     fn is_gone(&self) -> bool {
