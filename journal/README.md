@@ -59,6 +59,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 
 | Entry | Subject |
 |---|---|
+| [whose-trouble](whose-trouble.md) | When a backend sends its phones away, and what a slow store is given |
 | [proving-a-shared-store](proving-a-shared-store.md) | How a backend knows that its store is the fleet's |
 | [one-photo-without-create-if-absent](one-photo-without-create-if-absent.md) | One photo for each delivery, on Garage |
 | [writing-to-a-folder](writing-to-a-folder.md) | Why our own code writes to folders |

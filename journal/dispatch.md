@@ -41,6 +41,32 @@ collector and allocator, on a heap of tens of megabytes, and a tenth in matching
 `via` is the dispatcher's choice, since it must remember a value for each driver. A stale one is harmless. Batching messages
 between backends would flatter a benchmark with 8 of them, and gain nothing with 400, so it was not built.
 
+## A regression that was the machine
+
+Later runs added 23 to 67 ms, and collapsed when a server was killed. The governor and the 3 ms gathering were suspected. But the earlier commit did as badly
+on that machine, a guest whose host withheld cores. The benchmark now prints how many. Each period lasts 7 s here, and times are in ms.
+
+| Code | Cores withheld | NATS adds, p99 | The same, one server killed |
+|---|--:|--:|--:|
+| The earlier commit | 5.3; 8.9 | 29; 266 | 584; collapsed |
+| The later one | 7.2; 7.7 | 28; 41 | 866; collapsed |
+| The later one, with the governor never holding an update | 3.8; 7.3 | 13; 54 | 54; 144 |
+| With the governor's [mend for stalls](stalls.md) | 0.2; 0.2 | 5.8; 5.9 | 10; 17 |
+| And the backlog below, which is the present code | 0.2; 0.4 | 5.8; 6.3 | 6.5; 10 |
+| And a dispatch thread that wakes every 400 µs | 2.3; 2.9 | 10.5; 9.7 | 43; 11 |
+| Or every 1 ms | 0.0; 0.0 | 7.9; 8.3 | 15; 11 |
+
+An update by name wakes about a dozen more threads than an echo does, and each waits for the host. The beat of 1 ms saved 4 of the 14 cores that NATS
+and the backends use, but it spent half of the margin, so it was taken out.
+
+The collapses were ours, though. In both, the governor held updates back, and in no other run. Then 850,000 retries came, and in one pings waited 10 s.
+Reading the dispatch thread showed why that could not end. Its queue held over a second of requests, so each answer came after the dispatcher had given up. It also shared
+one budget between taking in and publishing, so pings starved. Publishing now comes first, and updates wait in a backlog that finishes what is furthest along and drops what is 200 ms old.
+`retries_after_a_stall_die_down` is the test. No later run met as bad a host, so the backlog's gain is shown only there.
+
+A refusal was not chosen, since it brings the retry sooner. A queue inside NATS is out of a backend's sight. Probes between backends would show it, but the retries
+alone can fill NATS, so only the dispatcher's backing off cures that.
+
 ## Revocations
 
 A backend's disk may be lost at any start, so revocations live in the photo store, as names that one listing reads. NATS
@@ -63,8 +89,6 @@ At first it kept its phones, whose updates got `unknown` until an operator acted
 cut off would be simplest, but in a general outage every backend would do so. One whose store failed would then have
 nowhere to send its phones, and no backend would be ready.
 
-So each backend's note in the heartbeats has a byte that says whether it has NATS. One that is cut off is impaired once most
-of the notes that it samples have said so for 5 s. "Most" and not "any", because the last backend with NATS must not be sent
-the whole fleet's phones, and because a dead backend's note lingers until the verdict.
+So it leaves only if others do better, by [the same rule as for the store](whose-trouble.md).
 
 Offline drivers still get `unknown` meanwhile, since a backend that cannot answer a roll call may hold a phone that would not move.

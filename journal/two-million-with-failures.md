@@ -53,4 +53,4 @@ Only the store's claims and some checks changed after it.
   The third, of 099e129, had all of it. Their phones were sent elsewhere 13,473, 13,073 and 14,395 times, and the first two had 726 and 22 late handovers on stalled links.
   One more attempt between them started no phone, because its start time had passed.
 - **Phones sent in circles.** Garage on those machines stores fewer photos than were offered once a node fails. Each backend then finds it stalled every 10 to 30 s,
-  and sends its phones to whichever has not yet. A rule like that for NATS, where most of the others must be well for 5 s, would probably end most of it. It was not built.
+  and sends its phones to whichever has not yet. [A later rule](whose-trouble.md) ended that.

@@ -24,7 +24,7 @@ The last row is the price, and photos wait on the phones meanwhile. Two earlier 
 | Every backend writes all the time, to have evidence ready | An idle fleet would pay for a write every 2 s on each backend. Not built |
 | **Others vouch for 10 s of prompt writes, and make trials only while some backend is impaired** | Chosen |
 
-The two sides are far apart on purpose. One has had nothing work for 10 s, and the other has had at least three writes in four take under 2 s.
+The two sides are far apart on purpose. One has had nothing work for 10 s, and the other has had at least three writes in four take under 4 s.
 A store that is merely slow puts every backend between them. NATS uses the same rule, with a connection for its evidence.
 
 Being impaired now only keeps new sessions away. That ends no session, so it can still follow the first sign of trouble.
@@ -33,6 +33,7 @@ Being impaired now only keeps new sessions away. That ends no session, so it can
 
 - The rule first asked for *most* of the others. Three backends of five with a wrong folder then kept their phones for ever, and an existing test
   caught it. Half is enough, and still keeps the last few that work from getting the whole fleet's phones.
+- A prompt write was first one under 2 s. The audit then found a backend that kept its phones through 25 s of silence, because the others took 1 to 5 s on a busy Garage.
 - Counting only the others' successes is not enough after an outage. A request that the store lost holds a backend's check for 30 s, while the others
   vouch. A stalled backend now makes a second trial, and drops its check if that is 32 times quicker. A plain deadline would have shut out a store that is slow but works.
 - The trial used to overwrite the backend's mark, which an interrupted put on Garage [can erase](one-photo-without-create-if-absent.md#a-photo-with-a-receipt-was-lost). It now has a key of its own.
