@@ -53,7 +53,11 @@ impl Balancer {
 
     /// Takes what a forwarder has seen. Collect from each at least every 100 ms.
     pub fn absorb(&mut self, now: Time, sightings: Sightings) {
-        self.node.raise_epoch(now, sightings.epoch);
+        if sightings.epoch > self.node.epoch.number() {
+            // If it is a lost epoch, the other balancers cannot open the IDs that workers will now mint.
+            self.node.raise_epoch(now, sightings.epoch);
+            (self.next_beat, self.next_tick) = (now, now);
+        }
         // Workers that are behind may have lost the epoch, and hold IDs that do not open here.
         let in_step = sightings.heard_epoch == self.node.epoch.number();
         for address in sightings.heard {

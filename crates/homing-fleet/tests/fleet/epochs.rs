@@ -532,3 +532,19 @@ fn a_fleet_that_has_lost_every_disk_keeps_the_keys_of_phones_that_are_quiet() {
     rig.phones.iter_mut().for_each(|phone| phone.dark = false);
     rig.assert_flowing();
 }
+
+#[test]
+fn a_balancer_that_finds_the_lost_epoch_tells_the_others_at_once() {
+    for phase in 0..5 {
+        let mut rig = Rig::new(2, 1);
+        (0..9).for_each(|_| rig.rotate(0));
+        rig.connect(1);
+        let old = rig.phones.remove(0);
+        (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+        rig.start_worker(0, Disk::Empty);
+        rig.run(ms(1000 + 100 * phase));
+        rig.arrive(0, old.address(0), &old.last_sent);
+        rig.run(ms(10));
+        assert_eq!(rig.balancers[1].core.report().epoch, 9);
+    }
+}
