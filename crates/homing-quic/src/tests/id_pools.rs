@@ -345,3 +345,23 @@ fn a_path_that_answers_only_once_brings_ids_whichever_packet_it_answers() {
     world.hard_move(60);
     assert_eq!(world.echo(32), 120);
 }
+
+#[test]
+fn a_standby_path_keeps_its_id_when_no_path_could_bring_another() {
+    let mut world = with_pool(3);
+    let standby = world.network.add_link(60);
+    world.phone.session.set_standby(world.now, standby);
+    world.run(1000);
+    world.network.links[standby as usize].up = false;
+    world.link().up = false;
+    world.phone.send(0, 32);
+    for _ in 0..2 {
+        world.run(1500);
+        world.soft_move(60);
+        world.link().up = false;
+    }
+    assert!(world.phone.session.stats().id_waits > 0);
+    world.network.links[standby as usize].up = true;
+    world.phone.session.migrate(world.now, standby);
+    assert!(world.await_echo(5000) <= 120);
+}

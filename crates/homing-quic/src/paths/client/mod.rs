@@ -563,7 +563,10 @@ impl ClientPaths {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
             // With a small pool, another leg may hold the ID that the move is waiting for.
             self.end_trials(|_| true, context);
-            if let Some(id) = self.standby.as_mut().and_then(|standby| standby.id.take()) {
+            // Only a path that works can replace the standby path's, which may be the last way out.
+            let works = self.is_answered() && !self.silent;
+            let standby = self.standby.as_mut().filter(|_| works);
+            if let Some(id) = standby.and_then(|standby| standby.id.take()) {
                 context.ids.leave(id);
             }
         }
