@@ -233,3 +233,37 @@ Beside other work, at a load of 35 to 50 on 32 cores, the router fell as much as
 in a run. Some also failed, as moves were overtaken by the next. Twelve stories were repeated on the same binaries, a few at a time and at a
 higher priority, and every timed check then passed but one rotation, where the check was wrong. So the machine explains those late answers.
 It does not explain the late detours, since it ran only 12 ms late then.
+
+## Slow services and stalled nodes
+
+The manual was rewritten, and its promises were listed again. Two had no story, and both had been broken at scale while the audit passed.
+
+| Promise | What the stories lacked | Now |
+|---|---|---|
+| Sessions outlive an outage of the store or NATS | `depot` stops a service for everyone at one instant, once. No backend ever looks better than another | `brownouts` gives each backend TCP links of its own, which grow slow, silent or broken for all, and then for one |
+| Overload ends when its cause does | Nodes were paused for seconds, or for 20 ms | `stalls` stops them for 50 to 300 ms under a light load, and then kills a balancer |
+
+`brownouts` also tries `homing.via` and `homing.online`. A request that has waited on a slow link still reaches the store after its sender has given up, which tests P10 too.
+
+| Check, in a short run | fbcb039 | d9dfc6b |
+|---|---|---|
+| Sessions sent away in shared outages | 68 of 97 | None |
+| A backend that alone loses the store hands its phones over | It did | It kept all 7 for the 25 s, while the others stored photos in 1.1 to 1.6 s |
+| Stalls after which a backend stayed busy or full for over 1 s | 13 of 35 | None |
+| Share of the time that a starved backend was busy or full | 90% on one, none on the other | None |
+
+The first `stalls` passed on fbcb039: stalls at least 50 ms apart provoked nothing. It now stalls the balancers too, and then leaves backends only 20 to 80 ms between stalls.
+
+### A move that went on from an earlier port
+
+`downlink` looked for data only at ports opened after a move. But a phone whose NAT rebinds may already have a second port open, and the design lets it go on from there.
+Among the 3,531 moves of one `stalls` record, those that met a stall included, one read as endless and had taken 28 ms.
+
+| Option | For | Against |
+|---|---|---|
+| Leave out moves with an earlier port | Simple | A session that never recovered would excuse itself |
+| Take every address of the network | Simple | Data to the address that the NAT replaced would pass |
+| Take each port that the NAT has not replaced, once the phone has been heard there since the move | Only data that the phone can get counts | None found |
+
+The choice is the last. It also ended a leniency: data sent to a standby path before a move had counted for it, in 2 of 4,307 moves of a `crowd` record.
+Four plants rewrite a rebinding to use an earlier port, see that it passes, and then change one fact. Each then fails.
