@@ -252,6 +252,8 @@ The manual was rewritten, and its promises were listed again. Two had no story, 
 | Stalls after which a backend stayed busy or full for over 1 s | 13 of 35 | None |
 | Share of the time that a starved backend was busy or full | 90% on one, none on the other | None |
 
+So the cure for the first row broke the second: on a sluggish store, no other backend counted as prompt. At 87ff28a both pass.
+
 The first `stalls` passed on fbcb039: stalls at least 50 ms apart provoked nothing. It now stalls the balancers too, and then leaves backends only 20 to 80 ms between stalls.
 
 ### A move that went on from an earlier port
@@ -267,3 +269,18 @@ Among the 3,531 moves of one `stalls` record, those that met a stall included, o
 
 The choice is the last. It also ended a leniency: data sent to a standby path before a move had counted for it, in 2 of 4,307 moves of a `crowd` record.
 Four plants rewrite a rebinding to use an earlier port, see that it passes, and then change one fact. Each then fails.
+
+### Full runs of 0.2
+
+Stories were played one at a time, at a load near 48 on 32 cores, while fixes landed. Those not listed have had no full run of 0.2.
+
+| Story | Product | Result |
+|---|---|---|
+| `stores`, `overload` | 9ba270c | Passed |
+| `detours` | ef4b786 | Passed |
+| `upgrade` | 6ae54b2 | Passed |
+| `deaths` | 4fcaff4 | Passed |
+| `depot` | d9dfc6b | 6 of 32 checks failed. It was started without the phone library's bindings, which explains five. A short run of 4fcaff4 then passed |
+
+The sixth was a backend that took 9.0 s of 8 to be ready. It logged that its store did not answer, and the other three were ready within 1 s. Its Garage node had been
+wiped earlier, and was still refusing handshakes from its peers. That points to Garage, but the record does not prove it.
