@@ -4,7 +4,7 @@
 Garage stored fewer photos than were offered. Each backend found it stalled every 10 to 30 s, and sent its phones to whichever had not yet.
 The rule was that another backend was ready, and that says only that it has noticed nothing.
 
-`crates/homing-store/e2e/slow.py` shows the same with 32 phones, four backends and MinIO behind a throttle. Each trouble lasts 40 s.
+`crates/homing-store/e2e/slow.py` showed the same with 32 phones, four backends and MinIO behind a throttle. Each trouble lasts 40 s.
 
 | Sessions replaced | Before | After |
 |---|--:|--:|
@@ -13,7 +13,7 @@ The rule was that another backend was ready, and that says only that it has noti
 | It comes back without one backend's connections | 10 | 0 |
 | Seconds until a backend that alone is cut off has no phone | 11 | 22 |
 
-The last row is the price, and photos wait on the phones meanwhile. Two earlier runs of the old code gave 70 and 73 in the first row, and 55 and 39 in the second.
+The last row is the price, and photos wait on the phones meanwhile. With the changes further down and 96 phones, it was 16 to 21 s. Two earlier runs of the old code gave 70 and 73 in the first row, and 55 and 39 in the second.
 
 ## Options
 
@@ -39,3 +39,21 @@ Being impaired now only keeps new sessions away. That ends no session, so it can
 - The trial used to overwrite the backend's mark, which an interrupted put on Garage [can erase](one-photo-without-create-if-absent.md#a-photo-with-a-receipt-was-lost). It now has a key of its own.
 - A counter in the note would show that a voucher is still alive, but each change of a note rebuilds a balancer's view. It was left out, since
   phones move only while a balancer hears a ready backend.
+
+## What a slow store is given
+
+With the sessions kept, a run on real machines sent 6.0 GB for 1.25 GB of photos. A backend kept up to 256 writes at the store, where they shared it until all timed out.
+It also refused photos after 5 s of a stall, so their phones sent them again. In `slow.py`, 96 phones now meet a store that could take about 270 photos in 170 s.
+The first 60 s go to writes that began together, before any was known to be slow.
+
+| Code, one run each | Photos stored | Sessions replaced |
+|---|--:|--:|
+| Before | 0 | 367 |
+| The rule above | 0 | 0 |
+| And eight writes at a slow store, and 30 s of patience for a stall | 0 | 0 |
+| And a few bytes before each second trial, with a pause that doubles | 68 | 0 |
+
+The second trials by themselves had filled the store. The last change was not tried without the one before it. That leaves most of such a store unused, because
+a stalled backend starts no photo until its check has passed.
+
+With 96 phones, one run replaced 25 sessions of the backend whose connections were lost, probably because each new request took a dead one from the pool. Idle connections now last 3 s.
