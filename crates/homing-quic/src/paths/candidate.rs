@@ -6,6 +6,7 @@ use super::challenge::Purpose;
 use super::gate::Budget;
 use super::repeats::back_off;
 use super::{Arrival, Context, ProbeData};
+use crate::wire::header::MIN_DATAGRAM;
 use crate::{Route, Time};
 
 /// However many packets come from an address, it is challenged at most this often.
@@ -54,7 +55,7 @@ pub(super) struct Candidate {
     /// It has sent a packet that no other address sent first.
     pub original: bool,
     /// Its last challenge was padded, which from Homing's client asks for IDs.
-    pub wants_ids: bool,
+    wants_ids: bool,
     /// All that it has sent is one copy of a packet that the active address had delivered.
     pub mere_replay: bool,
     /// Its last packet came from a port that Homing's client is trying among others.
@@ -213,6 +214,18 @@ impl Candidate {
             self.repeats_left = TIMED_REPEATS;
         }
         true
+    }
+
+    /// The responses for the probe that is leaving, and whether IDs go with them. Any probe may be
+    /// the only one that arrives, so a request for IDs is answered again for as long as all of them fit.
+    pub fn take_responses(&mut self, homing: bool) -> (ProbeData, bool) {
+        let mut responses = std::mem::take(&mut self.owed);
+        let again = self.proof.is_none() && self.budget.left() >= MIN_DATAGRAM;
+        let with_ids = homing && self.wants_ids && (again || !responses.is_empty());
+        if let Some(data) = self.last_owed.filter(|_| with_ids && responses.is_empty()) {
+            responses.push(data);
+        }
+        (responses, with_ids)
     }
 
     pub fn is_due(&self, now: Time) -> bool {

@@ -263,7 +263,7 @@ impl ServerPaths {
         };
         let last_chance =
             last_chance(rtt, context.crowded).filter(|_| context.homing && drawn.is_some());
-        let responses = std::mem::take(&mut candidate.owed);
+        let (responses, with_ids) = candidate.take_responses(context.homing);
         let probe = PathFrames {
             challenge: drawn.map(|_| context.challenge(Purpose::Move, candidate.route.remote)),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
@@ -272,7 +272,7 @@ impl ServerPaths {
             // A client whose window is full may be unable to respond until it is acknowledged.
             with_ack: candidate.claim.is_some(),
             with_copies: false,
-            with_ids: context.homing && std::mem::take(&mut candidate.wants_ids),
+            with_ids,
             responses,
         };
         let id = self.reply_ids.choose(candidate.id, context.ids);

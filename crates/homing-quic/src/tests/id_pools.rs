@@ -365,3 +365,23 @@ fn a_standby_path_keeps_its_id_when_no_path_could_bring_another() {
     world.phone.session.migrate(world.now, standby);
     assert!(world.await_echo(5000) <= 120);
 }
+
+#[test]
+fn a_repeated_challenge_brings_the_ids_that_were_lost_with_the_first() {
+    let mut world = with_pool(TransportConfig::default().id_pool);
+    for _ in 0..15 {
+        world.hard_move(60);
+        world.link().up = false;
+        world.run(10);
+    }
+    world.hard_move(200);
+    world.run(10);
+    // Only the first flight gets up, and only the server's timed repeat gets down.
+    world.link().loss = 1.0;
+    world.run(145);
+    world.link().loss = 0.0;
+    world.run(10);
+    world.link().loss = 1.0;
+    world.run(200);
+    assert_eq!(world.phone.session.stats().spare_ids, 27);
+}

@@ -132,6 +132,8 @@ impl Leg {
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
         let asked = asked.max();
         (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
+        // A response that is sent again does not time the path.
+        let asked = asked.filter(|&asked| self.rtt.is_none() || asked != self.answered_for);
         self.answered_for = asked.unwrap_or(self.answered_for);
         let rtt = asked
             .filter(|_| !self.is_called_off)
