@@ -74,6 +74,7 @@ came from the variations.
 | Varying 919043 | P2 | The other balancers paused 15 ms after one joined, so most workers never heard of it. No node could answer it, and it did not trust a closed port. | A balancer tells its workers of a newcomer at once. |
 | The same | P2 | The only other running nodes had been declared dead, and had woken. | A balancer that hears no worker asks the dead ones. |
 | Varying 50045073 | P4 | One balancer found a lost epoch, and another heard of it only after workers had minted IDs under it. | The finder tells the others at once. |
+| Varying 101003917 | P2 | A phone that knew the fleet to be full followed up no challenge, and one was its first packet after a death. | It follows up each, with bare padding. |
 | A search for late handovers | P8 | After a worker's own outage, the first balancer to answer got every reply for up to 500 ms, though it was degraded. | The worker then asks the others at once. |
 
 One variation is left. Every balancer that knew of the other workers has lost its disk or is paused, so the last one knows a single worker. When that worker's port

@@ -65,7 +65,7 @@ impl Connection {
 
     /// Client: remembers the challenge, if any, in the packet that was just sealed.
     pub(super) fn note_challenge(&mut self, now: Time, probe: &PathFrames) {
-        if probe.challenge.is_some() && !self.is_crowded(now) {
+        if probe.challenge.is_some() {
             let number = self.data.sent.next_number - 1;
             if let Some(paths) = self.paths.client() {
                 paths.on_challenge_sent(now, number);

@@ -1,8 +1,8 @@
-//! What a worker that is full still answers.
+//! What a worker and a phone still send when the fleet is full.
 
 use std::time::Duration;
 
-use super::world::fleet::{Fleet, WIFI};
+use super::world::fleet::{CELL, Fleet, WIFI, path};
 use crate::*;
 
 /// Runs for `ms`, while the worker is told of a long queue.
@@ -24,4 +24,17 @@ fn a_phone_whose_answers_are_lost_gets_one_by_another_port() {
     fleet.cut_off[1] = true;
     run_full(&mut fleet, 1600);
     assert!(fleet.has_raised(finished), "{:?}", fleet.events);
+}
+
+#[test]
+fn a_challenge_is_followed_by_a_packet_that_a_reset_can_answer() {
+    let mut fleet = Fleet::connect();
+    let now = fleet.now;
+    fleet.first().set_fleet_load(now, Load::Full);
+    fleet.cut_off[0] = true;
+    fleet.dialer.set_standby(now, path(CELL));
+    fleet.run(640);
+    let before = fleet.sent;
+    fleet.run(265);
+    assert!(fleet.sent > before);
 }
