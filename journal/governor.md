@@ -34,6 +34,7 @@ Neither mended the p99.9, `carrier-returns.toml` or `saturated-link.toml`. A cou
 | A worker whose uploads have waited longer puts up with more delay | Half, photos p99 | 26.0 s | 21.7 s |
 | Uploads are acknowledged at most every 20 ms while busy | Zone, photos p99, two seeds | 22.5 and 21.5 s | 20.0 and 19.0 s |
 | Under a flood, only a repeated first packet gets a Retry; and less tolerance | Zone, five seeds: photos p99; p99.9 | 19.2-22.7 s; 254-353 ms | 16.8-19.6 s; 223-306 ms |
+| Tolerance grows every 16 s in place of 10, so it still evens out the longest waits | Zone, means of 6 seeds and then of 12: photos p99; p99.9 | 18.4 s; 262 ms | 17.2 s; 242 ms |
 
 The saturated link has two stable states. Once its queue passes about 60 ms, each phone that has not heard of the load sends nine packets for a ping, and a
 move costs 18. No rule that we tried then cleared a 1 s queue in under 11 s. So the thresholds are low, and the link is kept out of that state.

@@ -28,7 +28,7 @@ const REST: Policy = Policy {
 
 /// Each time that the oldest upload has waited this long more, its worker puts up with another
 /// `BULK.target` of delay, up to `MOST_TOLERANCE` of them in all.
-const TOLERANCE_GROWS: Duration = Duration::from_secs(10);
+const TOLERANCE_GROWS: Duration = Duration::from_secs(16);
 const MOST_TOLERANCE: f64 = 2.2;
 /// A datagram this long belongs to an upload or a handshake.
 const LARGE: usize = 1100;
