@@ -284,3 +284,6 @@ Stories were played one at a time, at a load near 48 on 32 cores, while fixes la
 
 The sixth was a backend that took 9.0 s of 8 to be ready. It logged that its store did not answer, and the other three were ready within 1 s. Its Garage node had been
 wiped earlier, and was still refusing handshakes from its peers. That points to Garage, but the record does not prove it.
+
+A short `faults` at 87ff28a was `VOID` on `any_balancer_routes`: balancers' public sockets dropped 258 of 18,708 packets under a light load, and nothing ran over 86 ms late.
+Two earlier runs had lost 13 and none. The audit cannot tell a full buffer from a balancer's own shedding, so the cause is open.
