@@ -10,7 +10,7 @@ Single pauses of 50 to 500 ms did not reproduce it, since the first heartbeat af
 ## What was built
 
 - **The worker's own wait counts only if it is short of CPU.** A worker with room to spare gains on its queue whenever it runs, and then rests. One that has neither
-  rested nor gained for four periods of 40 ms is strained. Until then all that a heartbeat may have waited in its socket is taken off, and the kernel sheds nothing.
+  rested nor gained for four periods of 40 ms is strained, and only then does [the kernel shed](worker-overload.md). All that a heartbeat may have waited in the socket is taken off.
   CPU time was no use as a measure: a worker does not know what share of a core it could have.
   A burst of more than 160 ms of work does strain it, since the wait of the oldest datagram grows until the burst has been served.
 - **Doubt.** A link's queue moves by small steps, and a stalled balancer's delay falls to nothing at once. The mean fall between samples sets how long a delay must
@@ -20,14 +20,14 @@ Single pauses of 50 to 500 ms did not reproduce it, since the first heartbeat af
 - **A limit is needed only while work has found no room for 100 ms.** Every upload waits for one step of 5 ms, which had counted as a need. So a worker that had once been
   busy stayed so for as long as it got an upload every 2 s.
 
-Real processes, 3,000 phones at 2% loss, one run each on a busy machine. "Hogs" are six busy loops on the node's core. "Stops" are `SIGSTOP` for 8 ms in every 10, at random.
+Real processes, 3,000 phones at 2% loss, one run each on a busy machine. The runs before were four at a time, and those after two at a time. "Hogs" are six busy loops on the node's core. "Stops" are `SIGSTOP` for 8 ms in every 10, at random.
 
 | Who waits | Time busy or full; time full; excess p99.9. Before | After |
 |---|---|---|
-| The worker, hogs | 99%; 11%; 1,082 ms | 0%; 0%; 242 ms |
-| The worker, stops | 100%; 58%; 1,114 ms | 10%; 1%; 636 ms |
-| Balancers too, hogs | 100%; 15%; 1,012 ms | 9%; 0%; 622 ms |
-| Balancers too, stops | 99%; 96%; 1,598 ms | 18%; 0%; 330 ms |
+| The worker, hogs | 99%; 11%; 1,082 ms | 0%; 0%; 162 ms |
+| The worker, stops | 100%; 58%; 1,114 ms | 0%; 0%; 211 ms |
+| Balancers too, hogs | 100%; 15%; 1,012 ms | 0%; 0%; 157 ms |
+| Balancers too, stops | 99%; 96%; 1,598 ms | 7%; 1%; 255 ms |
 
 With a third of the present patience, balancers among hogs left a worker full 5% of the time, against none in a run beside it.
 
