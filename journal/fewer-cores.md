@@ -119,3 +119,61 @@ processors waited 270 to 570 s for the host in each run. All six broke P8, and t
 
 A lone backend's upload costs 0.78 of quiche's and its move 0.51, where the goal is 0.5. For uploads,
 [a loop that only receives and decrypts](backend-cost.md#the-fourth-round-is-half-of-quiches-upload-there-to-be-had) already costs half of quiche's.
+
+## The second round
+
+Two more aims joined the first: to win back the 4 ms that gathering had added to the handovers' 99.9th percentile, and the 900 bytes that a session had grown by.
+
+A worker's four system calls a beat were all needed, and its other threads took under 1%. Three quarters of its time was in user space, over some 2,000 cache lines of code.
+A third of that fell on single instructions that wait for memory, at about 1 µs a miss. Collapsing its heap into huge pages changed nothing (201 against 199 ms a second).
+
+### A worker's misses and bytes
+
+The shares are of a worker's profile before the change. The bytes are from the sizes of types, and from walking the heap of a worker with 5,000 sessions.
+
+| Change | Stalls that it was aimed at | Bytes a session |
+|---|---|---|
+| The courier's deadlines in the worker's timer wheel, and no tokio timer in its task | 1.1% | -256, and less waste from alignment |
+| The hub's entries in a table by key, with one event inline | 3.3% | -200 |
+| The task and the courier's state loaded when an event is delivered | 2.3% | +16 |
+| Two streams inside the session, each 48 bytes smaller, and further ones loaded ahead | 1.7% | -170 |
+| A light worker loads uploading sessions ahead too, since after 3 ms they are cold | 1.8% | |
+| One shared copy of a driver's name; lists that are nearly always empty take a word | | -200 |
+| No huge pages for a worker's first 8,000 sessions | | -200, by the mean rounding |
+
+The first five were timed only together, and with the express socket below. Side by side with 10,000 phones, two workers went from 152 to 130 ms of CPU a second, in one run.
+
+### Where the waiting is
+
+Two changes tried to shorten the wait without more wake-ups.
+
+- **Narrowing.** A balancer gives a light load to as few threads as keep each under half busy, by a program on its group of sockets. Each then finds a batch sooner.
+- **An express socket** (94b25d9). Such a program put datagrams of 50 to 120 bytes, which is what a move waits on, in a worker's second socket. One that came there ended
+  the nap, and the naps between them lasted 5 ms.
+
+These are of the whole slice on an idle 32-core guest, with thin LTO, in the order 1, 4, 2, 3, 5, 6, 4, 1. Rows 2 to 6 have the first five changes above.
+
+| | | Backends | Balancers | Median excess, ms | p99.9 |
+|---|---|---|---|---|---|
+| 1 | 393e0ae | 5.85, 6.19 | 3.88, 4.02 | 46.4, 47.0 | 143.6, 144.4 |
+| 2 | Neither | 4.36 | 3.45 | 50.1 | 147.5 |
+| 3 | Narrowing | 4.30 | 3.36 | 49.1 | 146.7 |
+| 4 | Both | 4.63, 4.77 | 3.49, 3.59 | 47.3, 47.2 | 146.0, 146.0 |
+| 5 | Both, and a balancer thread waits for 50 runs instead of 28 | 4.58 | 3.14 | 48.1 | 146.4 |
+| 6 | Both, with 40 runs, threads 60% busy and naps of 6 ms | 4.57 | 3.35 | 47.7 | 146.9 |
+
+**The express socket was taken out.** It won back most of the median, but only 0.7 ms of the tail, for 7% more cores. We had assumed that the slowest handovers were like
+the others. Many are probably in mid-upload, where the move's packets are full-sized and rang no bell.
+
+Narrowing by itself saved 1 ms and almost no CPU, where we had expected warm caches to save a third. The busier threads woke as often as all had before, and rows 4 and 5 put a
+balancer's wake-up at about 50 µs. So a thread now waits for 64 runs, which spends most of that millisecond on cores. After a sleep it also reads without polling first, which took
+`ppoll` from 4.4% of its profile to 1.6%.
+
+With no gathering at all, on the virtual clock, these networks give a p99.9 of 136 ms. What is above that trades against cores. A millisecond of handover costs 0.3 to 0.5 cores of the
+slice, whether it is bought at the workers or at the balancers. We found no way to have both, and chose the cores.
+
+### What was not built
+
+- **Several packets in one tunnel datagram.** A balancer thread has about one run for each worker in a turn, so there is little to join. The other way it might save 3%, and XDP could not unpack it.
+- **Fewer soundings.** They are about 2% of the slice, most of it in waking a balancer's control thread, but they are how a worker learns of a queue in time.
+- **A lone backend's upload.** The kernel has 57% of it, and the cipher 11%. The loop that only receives and decrypts took 0.52 of Homing's time in the same run.
