@@ -164,7 +164,7 @@ impl Recovery {
 
     /// While the fleet is short of room, a queue is not competed for, and nothing is risked.
     pub fn set_pressed(&mut self, is_pressed: bool) {
-        self.congestion.is_pressed = is_pressed;
+        self.congestion.signs.is_pressed = is_pressed;
     }
 
     pub fn may_send_small(&mut self, now: Time) -> bool {
@@ -230,7 +230,7 @@ impl Recovery {
 
     /// Notes whether the peer's packets are being lost.
     pub fn watch_peer(&mut self, log: &ReceivedLog) {
-        let is_lossy = log.is_lossy() && !self.congestion.is_pressed;
+        let is_lossy = log.is_lossy() && !self.congestion.signs.is_pressed;
         if is_lossy || self.bulk.is_some() {
             self.bulk.get_or_insert_default().spares.is_peer_lossy = is_lossy;
         }
@@ -238,7 +238,7 @@ impl Recovery {
 
     /// Comes before `on_ack`, with the length of the datagram that holds the frame.
     pub fn on_ack_carrier(&mut self, len: usize) {
-        self.congestion.is_answered_in_full = len >= MIN_DATAGRAM;
+        self.congestion.signs.is_answered_in_full = len >= MIN_DATAGRAM;
     }
 
     /// Call before `on_sent` for a 1-RTT packet, and treat the frames that it gives as lost. Only
@@ -385,7 +385,7 @@ impl Recovery {
     pub fn take_message_copy(&mut self, now: Time, log: &SentLog) -> bool {
         std::mem::take(&mut self.owes_message_copy)
             && now.micros_since(log.last_eliciting) < self.rtt.smoothed
-            && !self.congestion.is_pressed
+            && !self.congestion.signs.is_pressed
     }
 
     pub fn on_probe_timeout(&mut self) {

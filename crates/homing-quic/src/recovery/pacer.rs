@@ -24,6 +24,11 @@ impl Rate {
             burst,
         }
     }
+
+    /// What may be sent in `time`.
+    pub fn bytes_in(self, time: u64) -> u64 {
+        time.saturating_mul(self.bytes) / self.period
+    }
 }
 
 #[derive(Debug, Default)]
@@ -35,7 +40,7 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn on_sent(&mut self, now: Time, size: u64, rate: Rate) {
-        let drained = now.micros_since(self.updated).saturating_mul(rate.bytes) / rate.period;
+        let drained = rate.bytes_in(now.micros_since(self.updated));
         self.ahead = self.ahead.saturating_sub(drained) + size;
         self.updated = now;
     }

@@ -3,17 +3,21 @@
 //! The window grows about as fast as Cubic's, and loss cuts it. The delay may also be the path's
 //! own, so until a packet is lost our part of the queue stays smaller than theirs.
 
-use super::{PACKET, Queue, SECOND};
+use super::{Loss, PACKET, Queue, SECOND};
 use crate::Time;
 
-/// After this long a drain shows whether the others are still there.
+/// After this long, and this many rounds, a drain shows whether the others are still there.
 const LASTS: u64 = 20 * SECOND;
+const LEAST_ROUNDS: u64 = 30;
+
+/// This many rounds with no queue, and a second at least, show that they have gone.
+const CLEAR_ROUNDS: u64 = 4;
 
 /// A delay up to this may be that of our own packet, or of our session's other direction.
 const MARGIN: u64 = 40_000;
 
 /// A small window may triple in a round, by up to this much. A deep queue makes rounds long.
-const CATCH_UP: u64 = 48 * PACKET;
+const CATCH_UP: u64 = 32 * PACKET;
 
 /// A longer wait does not speed the growth further.
 const MAX_WAIT: u64 = 4 * SECOND;
@@ -24,22 +28,30 @@ pub(super) struct Contest {
     /// The round trip without our own part of the queue.
     floor: u32,
     pub has_lost: bool,
+    /// How long no queue has stood.
+    clear: u64,
+    /// The least growth toward the ceiling. It is small if the window before the cuts was.
+    step: u64,
 }
 
 impl Contest {
-    pub fn new(now: Time, floor: u32) -> Self {
+    pub fn new(now: Time, queue: Queue, window: u64) -> Self {
         Self {
             began: now,
-            floor,
+            floor: queue.rtt as u32,
+            clear: 0,
+            step: window.clamp(5 * PACKET, 12 * PACKET),
             has_lost: false,
         }
     }
 
-    pub fn is_over(&self, now: Time) -> bool {
-        now.micros_since(self.began) > LASTS
+    pub fn is_over(&self, now: Time, queue: Queue) -> bool {
+        now.micros_since(self.began) > LASTS.max(LEAST_ROUNDS * queue.rtt)
+            || self.clear > (CLEAR_ROUNDS * queue.round()).max(SECOND)
     }
 
-    pub fn follow(&mut self, queue: Queue) {
+    pub fn follow(&mut self, queue: Queue, elapsed: u64) {
+        self.clear = u64::from(!queue.stands()) * (self.clear + elapsed);
         self.floor = self.floor.min(queue.rtt as u32);
         // We stop growing at the ceiling, so what lies well above it is the others' doing.
         let excess = queue.rtt.saturating_sub(self.ceiling(queue));
@@ -49,7 +61,12 @@ impl Contest {
     }
 
     /// The bytes to add in one round trip, `since_cut` after the last cut.
-    pub fn growth(&self, window: u64, queue: Queue, since_cut: u64) -> u64 {
+    pub fn growth(&self, window: u64, queue: Queue, loss: Loss, since_cut: u64) -> u64 {
+        // Where loss is frequent, Cubic too grows by one packet at most. It grows by the clock, so
+        // that does not hold for rounds of a second.
+        if !queue.stands() || (loss.is_frequent() && queue.rtt < SECOND) {
+            return PACKET.min(window / 4);
+        }
         let per_second = PACKET * (12 * SECOND + 4 * since_cut.min(10 * SECOND)) / SECOND;
         // Cubic wins a cut back in a few seconds, however much the queue holds.
         let per_second = per_second + 2 * per_second * queue.wait().min(MAX_WAIT) / SECOND;
@@ -60,8 +77,7 @@ impl Contest {
         let to_ceiling = (window * room / queue.rtt / 2).min(window);
         match self.has_lost {
             true => like_cubic,
-            // A window that the cuts have left small doubles again.
-            false if room > queue.target => to_ceiling.max(window.min(12 * PACKET)),
+            false if room > queue.target => to_ceiling.max(window.min(self.step)),
             false => to_ceiling,
         }
     }

@@ -9,11 +9,25 @@ use crate::Time;
 /// this many samples, so that a few pings in a long queue do not pass for the path's own delay.
 const EPOCH: u64 = 10_000_000;
 const EPOCH_SAMPLES: u8 = 8;
-/// The zigzag is a mean over about this many samples.
-const ZIGZAG_SAMPLES: u8 = 128;
-/// With fewer samples than this, the mean may be far out.
+/// The zigzag is a mean over about this many samples, and the mean excess over half as many.
+const MEAN_SAMPLES: u8 = 100;
+/// The mean excess is not used until it has this many.
+const FIRST_SAMPLES: u8 = 8;
+/// With fewer samples of bulk data than this, both may be far out.
 const YOUNG_SAMPLES: u8 = 32;
+/// After those, samples of bulk data count only this far apart, since neighbours share their jitter.
+const SPACING: u64 = 23_000;
+/// A turn that is this much over six zigzags is not of the jitter that is known.
+const SURPRISE: u64 = 8000;
 const MAX_JITTER: u64 = 150_000;
+
+/// What is known of a sample from a transfer.
+#[derive(Clone, Copy)]
+pub(super) struct Bulk {
+    pub packet_time: u64,
+    /// Since the sample before.
+    pub elapsed: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Delay {
@@ -28,6 +42,11 @@ pub(super) struct Delay {
     /// How far a sample lies outside its two neighbours, on average.
     zigzag: u32,
     samples: u8,
+    /// How far samples of bulk data lie over the base, on average.
+    mean_excess: u32,
+    bulk_samples: u8,
+    /// The time since the last of them that was counted.
+    gap: u16,
 }
 
 impl Delay {
@@ -40,6 +59,9 @@ impl Delay {
         in_bulk: false,
         zigzag: 0,
         samples: 0,
+        mean_excess: 0,
+        bulk_samples: 0,
+        gap: 0,
     };
 
     /// Lets old samples lapse, since a path's own delay can rise.
@@ -53,33 +75,59 @@ impl Delay {
         }
     }
 
-    /// `own_step` is given for a full packet. A turn up to that size may be the sender's own doing.
-    pub fn on_sample(&mut self, rtt: u64, own_step: Option<u64>) {
-        let is_full = own_step.is_some();
+    /// `bulk` is given for a full packet of a transfer.
+    pub fn on_sample(&mut self, rtt: u64, bulk: Option<Bulk>) {
         let rtt = rtt.clamp(1, u32::MAX.into()) as u32;
         self.epoch_samples = self.epoch_samples.saturating_add(1);
+        let base = self.base() as u32;
+        // The time that the link takes over a full packet is no part of the base.
+        let packet_time = bulk.map_or(0, |it| it.packet_time as u32);
+        let bare = rtt.saturating_sub(packet_time).max(rtt.min(base));
         // A racer's copy is faster than the path, so one sample alone lowers the base only a little.
-        let credible = self.latest.min(self.base() as u32 / 8 * 7);
-        (self.least[1], self.latest) = (self.least[1].min(rtt.max(credible)), rtt);
-        if is_full && !std::mem::replace(&mut self.in_bulk, true) {
+        let credible = self.latest.min(base / 8 * 7);
+        (self.least[1], self.latest) = (self.least[1].min(bare.max(credible)), rtt);
+        if bulk.is_some() && !std::mem::replace(&mut self.in_bulk, true) {
             self.forget_trend();
         }
-        if is_full != self.in_bulk {
+        match bulk {
+            Some(bulk) => self.on_bulk_sample(bare, bulk),
+            // Small packets are far apart, and a queue may have come and gone between them.
+            None if !self.in_bulk => self.on_turn(base / 3),
+            None => {}
+        }
+    }
+
+    fn on_bulk_sample(&mut self, bare: u32, bulk: Bulk) {
+        self.gap = (u64::from(self.gap) + bulk.elapsed).min(SPACING) as u16;
+        if u64::from(self.gap) < SPACING && !self.is_young() {
             return;
         }
-        let [before, middle] = self.recent;
+        self.gap = 0;
+        self.on_turn(u32::MAX);
+        let most = match self.bulk_samples < FIRST_SAMPLES {
+            true => MAX_JITTER,
+            false => self.jitter(),
+        };
+        let excess = u64::from(bare).saturating_sub(self.base()).min(most) as u32;
+        self.bulk_samples = (self.bulk_samples + 1).min(MEAN_SAMPLES);
+        let weight = self.bulk_samples.min((self.bulk_samples / 2).max(4));
+        self.mean_excess = mean(self.mean_excess, excess, weight);
+    }
+
+    /// A turn counts as `most` at most.
+    fn on_turn(&mut self, most: u32) {
+        let ([before, middle], rtt) = (self.recent, self.latest);
         if before > 0 {
             let turn = middle.abs_diff(middle.clamp(before.min(rtt), before.max(rtt)));
-            let turn = match own_step {
-                Some(step) => turn.saturating_sub(step as u32),
-                // Small packets are far apart, and a queue may have come and gone between them.
-                None => turn.min(self.base() as u32 / 8),
-            };
-            let weight = u32::from(self.samples.max(4));
-            self.zigzag = self.zigzag - self.zigzag / weight + turn / weight;
+            if u64::from(turn.min(most)) > 6 * u64::from(self.zigzag) + SURPRISE {
+                // The path may have changed, so the old samples count for less.
+                self.samples = self.samples.min(FIRST_SAMPLES);
+                self.bulk_samples = self.bulk_samples.min(FIRST_SAMPLES);
+            }
+            self.samples = (self.samples + 1).min(MEAN_SAMPLES);
+            self.zigzag = mean(self.zigzag, turn.min(most), self.samples.max(2));
         }
         self.recent = [middle, rtt];
-        self.samples = (self.samples + 1).min(ZIGZAG_SAMPLES);
     }
 
     /// The sender has changed the queue itself, so the next turn is no jitter.
@@ -95,6 +143,7 @@ impl Delay {
 
     /// Takes over the jitter that was seen on the same network before.
     pub fn recall(&mut self, earlier: &Self) {
+        (self.mean_excess, self.bulk_samples) = (earlier.mean_excess, earlier.bulk_samples);
         if earlier.samples > self.samples {
             (self.zigzag, self.samples) = (earlier.zigzag, earlier.samples);
         }
@@ -111,7 +160,7 @@ impl Delay {
 
     /// Too few samples have come for the jitter to be known.
     pub fn is_young(&self) -> bool {
-        self.samples < YOUNG_SAMPLES
+        self.bulk_samples < YOUNG_SAMPLES
     }
 
     pub fn base(&self) -> u64 {
@@ -122,19 +171,36 @@ impl Delay {
         self.latest.into()
     }
 
-    /// How much of a round trip over the base may be jitter.
+    /// How far the newest sample lies over the base.
+    pub fn excess(&self) -> u64 {
+        self.latest().saturating_sub(self.base())
+    }
+
+    pub fn mean_excess(&self) -> u64 {
+        self.mean_excess.into()
+    }
+
+    /// How much of a round trip over the base may be jitter: the mean excess, and three zigzags.
     ///
-    /// Packets that are delayed independently lie five zigzags over the base. On a link that keeps
-    /// their order, each also waits for the unluckiest one before it. That adds delay and hides
-    /// zigzags, so the factor grows with a zigzag of over 3.5 ms, up to 12.
+    /// A queue that grows slowly would raise that mean, so the zigzag also bounds the whole. On a
+    /// link that keeps packets in order, each waits for the unluckiest one before it. That adds delay
+    /// and hides zigzags, so the bound grows from 3.5 zigzags to 14 once they pass 3.5 ms.
     pub fn jitter(&self) -> u64 {
         let zigzag = u64::from(self.zigzag).min(MAX_JITTER);
-        let thousandths = (5000 + zigzag.saturating_sub(3500) * 5 / 2).min(12_000);
-        (zigzag * thousandths / 1000).min(MAX_JITTER)
+        let thousandths = (3500 + zigzag.saturating_sub(3500) * 5 / 2).min(14_000);
+        let most = (zigzag * thousandths / 1000).min(MAX_JITTER);
+        match self.bulk_samples < FIRST_SAMPLES {
+            true => most,
+            false => most.min(self.mean_excess() + 3 * zigzag),
+        }
     }
 
     /// The round trip of a busy path with no queue.
     pub fn unqueued(&self) -> u64 {
         self.base() + self.jitter()
     }
+}
+
+fn mean(mean: u32, sample: u32, weight: u8) -> u32 {
+    mean - mean / u32::from(weight) + sample / u32::from(weight)
 }

@@ -1,8 +1,11 @@
 //! The controller against round trips and losses that are made up.
 
+use std::collections::VecDeque;
+
 use rand::prelude::*;
 
 use super::*;
+use crate::recovery::pacer::Pacer;
 
 const BASE: u64 = 60_000;
 
@@ -23,20 +26,27 @@ impl Sender {
         };
         sender.congestion.on_timed(BASE);
         for _ in 0..20 {
-            let rtt = BASE.max(BASE * sender.congestion.window / 50_000);
+            let rtt = BASE.max(BASE * sender.congestion.window() / 50_000);
             sender.round(0.0, |_| rtt);
         }
         sender
     }
 
+    fn is_competing(&self) -> bool {
+        self.congestion.model.as_ref().unwrap().is_competing()
+    }
+
     /// Settles one window of packets, each with the round trip that `draw` gives.
     fn round(&mut self, loss: f64, mut draw: impl FnMut(&mut StdRng) -> u64) {
-        let (packets, mut was_lost) = (self.congestion.window.div_ceil(PACKET), false);
+        let paced = self.congestion.pace(BASE).bytes_in(BASE);
+        let packets = self.congestion.window().min(paced).div_ceil(PACKET);
+        let (packets, mut was_lost) = (packets.clamp(1, 200), false);
         for _ in 0..packets {
             let rtt = draw(&mut self.rng);
             self.now = self.now.after(rtt / packets);
             let sent = Time::from_micros(self.now.as_micros().saturating_sub(rtt));
-            self.congestion.on_limited(self.now, self.congestion.window);
+            self.congestion
+                .on_limited(self.now, self.congestion.window());
             let follows_loss = std::mem::replace(&mut was_lost, self.rng.random_bool(loss));
             if was_lost {
                 self.congestion.on_lost(self.now, sent, follows_loss);
@@ -59,9 +69,9 @@ impl Sender {
 fn jitter_is_not_taken_for_a_queue() {
     for seed in 0..20 {
         let mut sender = Sender::new(seed);
-        let before = sender.congestion.window;
+        let before = sender.congestion.window();
         (0..8).for_each(|_| sender.round(0.0, |rng| BASE + rng.random_range(0..80_000)));
-        assert!(sender.congestion.window >= before, "seed {seed}");
+        assert!(sender.congestion.window() >= before, "seed {seed}");
     }
 }
 
@@ -72,7 +82,7 @@ fn a_full_queue_that_many_share_takes_the_window_to_its_least() {
         let mut windows = 0;
         for round in 0..40 {
             sender.round(0.3, |_| BASE + 200_000);
-            windows += sender.congestion.window * u64::from(round >= 20);
+            windows += sender.congestion.window() * u64::from(round >= 20);
         }
         assert!(windows / 20 <= 4 * PACKET, "seed {seed}: {}", windows / 20);
         assert!(!sender.congestion.is_lossy());
@@ -83,16 +93,16 @@ fn a_full_queue_that_many_share_takes_the_window_to_its_least() {
 fn heavy_loss_with_no_queue_shrinks_the_window() {
     let mut sender = Sender::new(1);
     (0..30).for_each(|_| sender.round(0.4, |_| BASE));
-    assert!(sender.congestion.window < INITIAL_WINDOW);
+    assert!(sender.congestion.window() < INITIAL_WINDOW);
 }
 
 #[test]
 fn the_queue_of_others_is_competed_for_unless_the_fleet_is_pressed() {
     let window = |is_pressed| {
         let mut sender = Sender::new(1);
-        sender.congestion.is_pressed = is_pressed;
+        sender.congestion.signs.is_pressed = is_pressed;
         (0..20).for_each(|round| sender.round(0.0, |_| BASE + 200_000 + round * 3000));
-        sender.congestion.window
+        sender.congestion.window()
     };
     assert!(window(false) > 40_000 && window(true) <= 3 * PACKET);
 }
@@ -103,23 +113,25 @@ fn one_raced_packet_does_not_make_the_path_look_queued() {
     sender.congestion.on_timed(BASE);
     sender.congestion.on_timed(BASE / 4);
     (0..20).for_each(|_| sender.round(0.0, |_| BASE));
-    assert!(sender.congestion.window > 50_000 && sender.congestion.contest.is_none());
+    assert!(sender.congestion.window() > 50_000 && !sender.is_competing());
 }
 
 #[test]
 fn a_dark_spell_costs_no_window() {
     let mut sender = Sender::new(1);
     sender.round(0.0, |_| BASE);
-    let before = sender.congestion.window;
+    let before = sender.congestion.window();
     sender.round(1.0, |_| BASE);
     sender.round(0.0, |_| BASE);
-    assert!(sender.congestion.window >= before);
+    assert!(sender.congestion.window() >= before);
 }
 
 #[test]
 fn a_ping_behind_our_own_flight_is_no_sign_of_others() {
     let (mut sender, rtt) = (Sender::new(1), 5 * SECOND);
-    sender.congestion.cut(sender.now, MIN_WINDOW, None);
+    sender.round(0.0, |_| BASE);
+    sender.congestion.on_timed(rtt);
+    assert!(sender.congestion.on_lost(sender.now, sender.now, false));
     for ping in 1..10 {
         let sent = sender.now.after(ping * 100_000);
         sender.congestion.on_limited(sent, 50_000);
@@ -133,7 +145,7 @@ fn a_ping_behind_our_own_flight_is_no_sign_of_others() {
         };
         sender.congestion.on_rtt(sent.after(rtt), sample);
     }
-    assert!(sender.congestion.contest.is_none());
+    assert!(!sender.is_competing());
 }
 
 #[test]
@@ -145,12 +157,108 @@ fn no_round_trip_or_loss_takes_the_window_out_of_its_bounds() {
                 sender.rng.random::<f64>().powi(4),
                 sender.rng.random_range(0..36),
             );
-            sender.congestion.window = sender.congestion.window.min(200_000);
             sender.round(loss, |rng| rng.random_range(0..1 << bits));
             if sender.rng.random_bool(0.1) {
                 sender.congestion.on_idle(sender.now);
             }
-            assert!((MIN_WINDOW..=MAX_WINDOW).contains(&sender.congestion.window));
+            assert!((MIN_WINDOW..=MAX_WINDOW).contains(&sender.congestion.window()));
         }
+    }
+}
+
+#[test]
+fn a_session_that_never_holds_data_back_keeps_no_model() {
+    let mut congestion = Congestion::new(INITIAL_WINDOW);
+    for second in 1..100 {
+        let sent = Time::from_micros(second * SECOND);
+        congestion.on_idle(sent);
+        congestion.on_acked(sent, 1200);
+        congestion.on_rtt(sent.after(BASE), sample(sent, BASE));
+    }
+    assert!(congestion.model.is_none() && size_of::<Congestion>() <= 80);
+}
+
+fn sample(sent: Time, rtt: u64) -> Sample {
+    Sample {
+        sent,
+        rtt,
+        is_full: true,
+        overtook: false,
+    }
+}
+
+/// What became of a transfer of 2,000 packets.
+struct Transfer {
+    lost: u64,
+    /// The part of the time that the link was in use, in percent.
+    used: u64,
+    /// The waits in the link's queue, least first.
+    waits: Vec<u64>,
+}
+
+/// Sends through a link of 5 Mbit/s whose queue holds `depth`. `extra` delays a packet further.
+fn transfer(depth: u64, mut extra: impl FnMut(usize) -> u64) -> Transfer {
+    const PACKET_TIME: u64 = 2240;
+    let (mut congestion, mut pacer) = (Congestion::new(INITIAL_WINDOW), Pacer::default());
+    congestion.on_timed(BASE);
+    let (mut now, mut free_at, mut last_news) = (SECOND, 0, 0);
+    // When each packet's fate is known, when it was sent, and whether it arrived.
+    let mut flight = VecDeque::<(u64, Time, bool)>::new();
+    let (mut lost, mut waits, mut was_lost) = (0, Vec::new(), false);
+    while waits.len() < 2000 {
+        now += 250;
+        let time = Time::from_micros(now);
+        while let Some((_, sent, arrived)) = flight.pop_front_if(|it| it.0 <= now) {
+            let follows_loss = std::mem::replace(&mut was_lost, !arrived);
+            if arrived {
+                congestion.on_acked(sent, PACKET as u16);
+                congestion.on_rtt(time, sample(sent, time.micros_since(sent)));
+            } else {
+                congestion.on_lost(time, sent, follows_loss);
+            }
+        }
+        let pace = congestion.pace(BASE);
+        while (flight.len() as u64 + 1) * PACKET <= congestion.window()
+            && pacer.next_send(pace) <= time
+        {
+            pacer.on_sent(time, PACKET, pace);
+            let wait = u64::saturating_sub(free_at, now);
+            if wait <= depth {
+                free_at = now + wait + PACKET_TIME;
+                waits.push(wait);
+            }
+            lost += u64::from(wait > depth);
+            last_news = last_news.max(free_at + BASE + extra(waits.len()));
+            flight.push_back((last_news, time, wait <= depth));
+        }
+        congestion.on_limited(time, flight.len() as u64 * PACKET);
+    }
+    waits.sort_unstable();
+    let used = 100 * 2000 * PACKET_TIME / (free_at - SECOND);
+    Transfer { lost, used, waits }
+}
+
+#[test]
+fn a_steady_link_is_filled_with_almost_no_queue() {
+    let Transfer { used, waits, .. } = transfer(SECOND, |_| 0);
+    let (median, p99) = (waits[1000], waits[1980]);
+    assert!(used >= 95, "{used}%");
+    assert!(median < 12_000 && p99 < 25_000, "{median} and {p99}");
+}
+
+#[test]
+fn a_queue_too_short_to_see_wastes_few_packets() {
+    for (seed, depth) in (0..20).zip([3000, 8000, 15_000].into_iter().cycle()) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let Transfer { lost, used, .. } = transfer(depth, |_| rng.random_range(0..1000 * seed + 1));
+        assert!(lost < 400 && used > 60, "seed {seed}: {lost} lost, {used}%");
+    }
+}
+
+#[test]
+fn one_stall_of_the_path_costs_little_rate() {
+    for at in (20..200).step_by(20) {
+        let used = transfer(SECOND, |packet| u64::from(packet == at) * 60_000).used;
+        assert!(used >= 90, "at {at}: {used}%");
     }
 }

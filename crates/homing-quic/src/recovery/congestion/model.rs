@@ -1,0 +1,384 @@
+//! The model of a link that bulk data is using.
+//!
+//! The rate rises until the link looks full, by a queue or by heavy loss. The acknowledgements then
+//! come at the link's own rate, which becomes ours, and the window drains the queue. A queue that
+//! outlasts three drains is others', and is competed for.
+
+use super::contest::Contest;
+use super::delay::Bulk;
+use super::stretch::Stretch;
+use super::*;
+use crate::wire::header::MIN_DATAGRAM;
+
+/// Cuts in a row that leave the queue standing, after which it is taken to be others'.
+const CONTESTED: u8 = 3;
+/// A wait that our window would cause only on a link slower than this, 80 kbit/s, is others' too.
+const SLOW_LINK: u64 = 10_000;
+/// Packets that are sent within this long are one burst.
+const BURST: u64 = 1000;
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    /// The first window is under way, and no rate is known.
+    Opening,
+    Searching,
+    /// The rate has been cut to `most` or less. Packets from before the cut still measure the link.
+    Draining {
+        most: u64,
+    },
+    Competing(Contest),
+}
+
+/// What the last cut changed, in case its cause proves false.
+#[derive(Clone, Copy, Debug)]
+struct Undo {
+    search: Search,
+    window: u64,
+    was_for_loss: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Model {
+    phase: Phase,
+    search: Search,
+    window: u64,
+    stretch: Option<Stretch>,
+    /// Packets sent before this belong to a rate that has been cut already.
+    cut_at: Time,
+    /// Cuts since the queue was last short, and the window before them.
+    cuts: u8,
+    uncut_window: u64,
+    undo: Option<Undo>,
+    /// The search before some recent cuts for delay, and the greatest excess that they saw.
+    doubted: Option<(Search, u64)>,
+    /// When data last had to wait, and when it last did so with half of the rate in use.
+    pub busy_at: Time,
+    full_at: Time,
+    /// The rate at that time. The last acknowledgements of a transfer raise it further.
+    tried: u64,
+    /// When the last sample came, less the peer's delay.
+    sampled_at: Time,
+    /// The longest recent time between two samples. Other stacks acknowledge more often than ours.
+    sample_gap: u64,
+    /// The bytes acknowledged since the last sample that may raise the rate.
+    earned: u64,
+    /// When the first window's burst had left, and how much of it has arrived while nothing later has.
+    opened_at: Time,
+    first_flight: u64,
+}
+
+impl Model {
+    pub fn new(window: u64) -> Self {
+        Self {
+            phase: Phase::Opening,
+            search: Search::starting(0),
+            window,
+            stretch: None,
+            cut_at: Time::ZERO,
+            cuts: 0,
+            uncut_window: window,
+            undo: None,
+            doubted: None,
+            busy_at: Time::ZERO,
+            full_at: Time::ZERO,
+            tried: 0,
+            sampled_at: Time::ZERO,
+            sample_gap: 0,
+            earned: 0,
+            opened_at: Time::ZERO,
+            first_flight: 0,
+        }
+    }
+
+    /// The rate is from another path, so the first loss that comes with a queue cuts it.
+    pub fn resumed(now: Time, search: Search, signs: &Signs) -> Self {
+        let mut model = Self::new(INITIAL_WINDOW);
+        model.restart(search, signs);
+        (model.busy_at, model.cuts) = (now, 1);
+        model
+    }
+
+    pub fn restart(&mut self, search: Search, signs: &Signs) {
+        (self.phase, self.search, self.cuts) = (Phase::Searching, search, 0);
+        (self.stretch, self.undo, self.doubted) = (None, None, None);
+        self.tried = search.rate();
+        self.fit_window(signs);
+    }
+
+    pub fn window(&self) -> u64 {
+        self.window
+    }
+
+    pub fn is_cold(&self) -> bool {
+        matches!(self.phase, Phase::Opening)
+    }
+
+    pub fn is_competing(&self) -> bool {
+        matches!(self.phase, Phase::Competing(_))
+    }
+
+    pub fn pace(&self, rtt: u64) -> Option<Rate> {
+        match self.phase {
+            Phase::Opening => None,
+            // The pace is a little ahead of the window, so that the window can fill.
+            Phase::Competing(_) => Some(Rate::new(self.window * 5 / 4, cycle(rtt), PACKET)),
+            _ => Some(Rate::new(self.search.rate(), SECOND, 1)),
+        }
+    }
+
+    pub fn queue(&self, signs: &Signs) -> Queue {
+        match self.phase {
+            Phase::Opening | Phase::Competing(_) => Queue::of_window(signs, self.window),
+            _ => Queue::of_rate(signs, self.search.rate()),
+        }
+    }
+
+    /// Where the next transfer may start. A rate that others have squeezed says nothing of the link.
+    pub fn proven(&self, signs: &Signs) -> Option<Search> {
+        let is_own = !self.is_cold() && !self.is_competing() && self.cuts <= 1;
+        is_own.then(|| self.search.proven(self.tried, self.queue(signs), signs))
+    }
+
+    pub fn on_limited(&mut self, now: Time, in_flight: u64, signs: &Signs) {
+        if self.busy_at == Time::ZERO {
+            self.opened_at = now;
+        }
+        self.busy_at = now;
+        let held = self.search.rate() * signs.delay.base() / SECOND;
+        let is_paced = matches!(self.phase, Phase::Searching);
+        if 2 * in_flight >= self.window || (is_paced && 2 * in_flight >= held) {
+            (self.full_at, self.tried) = (now, self.search.rate());
+        }
+    }
+
+    pub fn on_acked(&mut self, sent: Time, size: u16, signs: &mut Signs) {
+        if sent <= self.opened_at && self.opened_at.micros_since(sent) <= BURST {
+            self.first_flight += u64::from(size);
+        } else if sent > self.opened_at && std::mem::take(&mut self.first_flight) > 0 {
+            // The burst's own queue has gone, and that is no jitter.
+            signs.delay.forget_trend();
+        }
+        let is_full = usize::from(size) >= MIN_DATAGRAM;
+        // A small packet passes the window, and so waits behind what the cut is draining.
+        if is_full && sent >= self.cut_at && matches!(self.phase, Phase::Draining { .. }) {
+            (self.phase, self.stretch) = (Phase::Searching, None);
+            signs.loss.is_shallow = signs.loss.is_heavy();
+            signs.loss.settle();
+        }
+        if let Some(stretch) = &mut self.stretch {
+            stretch.on_arrived(size);
+        }
+        // A rate that is not used proves nothing (RFC 9002 §7.8).
+        if (self.cut_at..=self.full_at).contains(&sent) {
+            self.earned += u64::from(size);
+        }
+    }
+
+    pub fn on_rtt(&mut self, now: Time, sample: &Sample, signs: &mut Signs) {
+        let came = sample.sent.after(sample.rtt);
+        let elapsed = came.micros_since(std::mem::replace(&mut self.sampled_at, came));
+        let (elapsed, earned) = (elapsed.min(sample.rtt), std::mem::take(&mut self.earned));
+        self.time(sample, elapsed, signs);
+        let is_before_cut = sample.sent < self.cut_at;
+        match self.phase {
+            Phase::Draining { most } if is_before_cut && sample.is_full => {
+                self.review_cut(came, most, signs)
+            }
+            Phase::Draining { .. } => {}
+            _ if is_before_cut || sample.sent > self.busy_at.after(sample.rtt / 4) => {
+                self.stretch = None;
+            }
+            Phase::Opening if earned == 0 || !sample.is_full => {}
+            Phase::Opening | Phase::Searching => {
+                if self.is_cold() {
+                    self.search = Search::opening(self.window, self.first_flight, signs);
+                    (self.phase, self.tried) = (Phase::Searching, self.search.rate());
+                }
+                self.recover_from_jitter(signs);
+                self.search.jump(self.first_flight, signs);
+                let queue = self.queue(signs);
+                self.search.advance(earned, elapsed, queue, signs);
+                self.watch_link(now, came, queue, signs);
+            }
+            Phase::Competing(contest) => self.compete(now, contest, (earned, elapsed), signs),
+        }
+        self.fit_window(signs);
+    }
+
+    /// Returns whether the loss was the queue's: one that is long, or that a cut has not drained.
+    pub fn on_lost(&mut self, now: Time, sent: Time, signs: &mut Signs) -> bool {
+        if let Some(stretch) = &mut self.stretch {
+            stretch.on_lost();
+        }
+        let queue = self.queue(signs);
+        if sent < self.cut_at || !(queue.is_crowded() || (self.cuts > 0 && queue.stands())) {
+            return false;
+        }
+        if self.is_cold() {
+            self.search = Search::starting(self.window * SECOND / queue.round());
+        }
+        if self.is_competing() {
+            signs.loss.settle();
+        }
+        self.cut(now, self.search.rate() * 7 / 10, true, signs);
+        true
+    }
+
+    pub fn undo_loss(&mut self, signs: &mut Signs) {
+        signs.loss.settle();
+        if self.undo.is_some_and(|undo| undo.was_for_loss) {
+            self.undo_cut();
+            self.fit_window(signs);
+        }
+    }
+
+    fn time(&mut self, sample: &Sample, elapsed: u64, signs: &mut Signs) {
+        self.sample_gap = elapsed.max(self.sample_gap - self.sample_gap / 8);
+        let bulk = sample.is_full.then(|| Bulk {
+            packet_time: self.queue(signs).packet_time,
+            elapsed,
+        });
+        signs.delay.on_sample(sample.rtt, bulk);
+    }
+
+    /// Waits until the link has been full for long enough to show its rate, and then acts.
+    fn watch_link(&mut self, now: Time, came: Time, queue: Queue, signs: &mut Signs) {
+        if !queue.stands() {
+            self.cuts = 0;
+        }
+        self.stretch = Stretch::follow(self.stretch, came, queue, signs.loss);
+        let Some(stretch) = self.stretch else { return };
+        let is_queued = stretch.shows_queue(came, queue);
+        // What a cut has left is too little to explain the wait.
+        let own_wait = (self.window * SECOND / SLOW_LINK).max(3 * queue.crowded());
+        let is_spent = self.cuts > 0 && queue.wait() > own_wait;
+        if (is_spent || (is_queued && self.cuts >= CONTESTED)) && !signs.is_pressed {
+            if queue.is_crowded() {
+                self.window = self.window.max(self.uncut_window).max(INITIAL_WINDOW);
+            }
+            self.phase = Phase::Competing(Contest::new(now, queue, self.uncut_window));
+            (self.stretch, self.undo) = (None, None);
+        } else if (is_queued || signs.loss.is_heavy()) && stretch.has_span(came) {
+            // A queue that outlasts two cuts may still be ours.
+            let most = self.search.rate() * if self.cuts > 1 { 7 } else { 8 } / 8;
+            self.doubted = match self.doubted {
+                _ if signs.loss.is_heavy() => None,
+                Some((search, excess)) if signs.delay.is_young() => {
+                    Some((search, excess.max(signs.delay.excess())))
+                }
+                _ => (!signs.delay.is_young()).then_some((self.search, signs.delay.excess())),
+            };
+            self.cut(now, most, signs.loss.is_heavy(), signs);
+            self.measure(came, most, signs);
+            // A pause follows the first flight, so later packets neither measure nor refute this.
+            if self.first_flight > 0 {
+                self.stretch = None;
+            }
+        }
+    }
+
+    /// Jitter that sets in is first taken for a queue. Once it explains the cuts, they are taken back.
+    fn recover_from_jitter(&mut self, signs: &Signs) {
+        let is_explained = |it: &mut (Search, u64)| it.1 <= signs.delay.jitter();
+        if let Some((search, _)) = self.doubted.take_if(is_explained) {
+            self.search = search;
+        }
+    }
+
+    /// The packets that were in flight at a cut lengthen its measure, or show that it was for jitter.
+    fn review_cut(&mut self, came: Time, most: u64, signs: &Signs) {
+        let is_false = !self.queue(signs).may_stand() && !signs.loss.is_rising();
+        if is_false && self.cuts == 1 && self.stretch.is_some() {
+            self.undo_cut();
+        } else {
+            self.measure(came, most, signs);
+        }
+    }
+
+    fn measure(&mut self, came: Time, most: u64, signs: &Signs) {
+        if let Some(stretch) = self.stretch.filter(|it| it.has_span(came)) {
+            let queue = self.queue(signs);
+            // With no queue, the rate may not have been in use, and then only the share lost counts.
+            let share = stretch.share_of(most, signs.loss);
+            let least = match self.undo.is_some_and(|it| it.search.is_starting(queue)) {
+                _ if queue.stands() => most / 8,
+                true => share * 3 / 4,
+                false => share,
+            };
+            self.set_rate(stretch.rate(came, signs.loss).max(least).min(most), signs);
+        }
+    }
+
+    fn compete(&mut self, now: Time, mut contest: Contest, acked: (u64, u64), signs: &Signs) {
+        let (queue, (earned, elapsed)) = (self.queue(signs), acked);
+        contest.follow(queue, elapsed);
+        let growth = contest.growth(
+            self.window,
+            queue,
+            signs.loss,
+            now.micros_since(self.cut_at),
+        );
+        self.window = (self.window + earned * growth / self.window).min(MAX_WINDOW);
+        self.phase = Phase::Competing(contest);
+        if contest.is_over(now, queue) || signs.is_pressed {
+            let search = Search::from_limit(self.window * SECOND / cycle(queue.rtt));
+            (self.uncut_window, self.phase) = (self.window, Phase::Searching);
+            (self.search, self.undo, self.cuts) = (search, None, CONTESTED - 1);
+        }
+    }
+
+    fn cut(&mut self, now: Time, most: u64, was_for_loss: bool, signs: &Signs) {
+        self.undo = Some(Undo {
+            search: self.search,
+            window: self.window,
+            was_for_loss,
+        });
+        if self.cuts == 0 {
+            self.uncut_window = self.window;
+        }
+        (self.cuts, self.cut_at) = (self.cuts.saturating_add(1), now.after(1));
+        if let Phase::Competing(contest) = &mut self.phase {
+            contest.has_lost = true;
+            self.window = (self.window * 7 / 10).max(MIN_WINDOW);
+        } else {
+            self.uncut_window = self.uncut_window * if was_for_loss { 7 } else { 10 } / 10;
+            self.phase = Phase::Draining { most };
+            self.set_rate(most, signs);
+            self.fit_window(signs);
+        }
+    }
+
+    /// No cut goes below the rate of the least window, which would only leave that window unused.
+    fn set_rate(&mut self, rate: u64, signs: &Signs) {
+        let least = self.queue(signs).least_rate();
+        let before = self.undo.map_or(rate, |undo| undo.search.rate());
+        let rate = rate.max(least.min(before));
+        self.search = match self.undo.is_some_and(|it| !it.was_for_loss) {
+            true => Search::from_guess(rate, signs),
+            false => Search::from_limit(rate),
+        };
+    }
+
+    fn undo_cut(&mut self) {
+        let Some(undo) = self.undo.take() else { return };
+        (self.window, self.cut_at) = (self.window.max(undo.window), Time::ZERO);
+        if !self.is_competing() {
+            (self.phase, self.search) = (Phase::Searching, undo.search);
+            (self.stretch, self.cuts) = (None, self.cuts.saturating_sub(1));
+        }
+    }
+
+    /// The window is what the path holds at our rate. While searching, it has room for late
+    /// acknowledgements, so that the pacer alone sets the rate unless the link slows.
+    fn fit_window(&mut self, signs: &Signs) {
+        let queue = self.queue(signs);
+        let ack_wait = ack_interval(queue.unqueued);
+        let time = match self.phase {
+            Phase::Opening | Phase::Competing(_) => return,
+            Phase::Draining { .. } => queue.usual + ack_wait.min(self.sample_gap),
+            Phase::Searching => queue.unqueued + ack_wait + queue.target / 3 + queue.jitter / 6,
+        };
+        let held = self.search.rate().saturating_mul(time) / SECOND;
+        self.window = (held + PACKET * 3 / 4).clamp(MIN_WINDOW, MAX_WINDOW);
+    }
+}
