@@ -13,6 +13,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [another-port](another-port.md) | How a phone gets round a failed node |
 | [congestion-control](congestion-control.md) | Sending photos at the link's rate without delaying pings |
 | [congestion-politeness](congestion-politeness.md) | Telling our own queue from jitter and from others' |
+| [congestion-pacing](congestion-pacing.md) | Pacing at a measured rate, for shorter queues and fewer bytes |
 
 ## The fleet
 
