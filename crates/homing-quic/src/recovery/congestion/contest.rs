@@ -19,6 +19,8 @@ const MARGIN: u64 = 40_000;
 /// A small window may triple in a round, by up to this much. A deep queue makes rounds long.
 const CATCH_UP: u64 = 32 * PACKET;
 
+const LONG_ROUND: u64 = 400_000;
+
 /// A longer wait does not speed the growth further.
 const MAX_WAIT: u64 = 4 * SECOND;
 
@@ -40,7 +42,7 @@ impl Contest {
             began: now,
             floor: queue.rtt as u32,
             clear: 0,
-            step: window.clamp(5 * PACKET, 12 * PACKET),
+            step: window.clamp(7 * PACKET, 12 * PACKET),
             has_lost: false,
         }
     }
@@ -63,8 +65,8 @@ impl Contest {
     /// The bytes to add in one round trip, `since_cut` after the last cut.
     pub fn growth(&self, window: u64, queue: Queue, loss: Loss, since_cut: u64) -> u64 {
         // Where loss is frequent, Cubic too grows by one packet at most. It grows by the clock, so
-        // that does not hold for rounds of a second.
-        if !queue.stands() || (loss.is_frequent() && queue.rtt < SECOND) {
+        // that does not hold for long rounds.
+        if !queue.stands() || (loss.is_frequent() && queue.rtt < LONG_ROUND) {
             return PACKET.min(window / 4);
         }
         let per_second = PACKET * (12 * SECOND + 4 * since_cut.min(10 * SECOND)) / SECOND;
