@@ -45,5 +45,3 @@ pub use paths::{Path, path_of};
 pub use streams::{Dir, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};
-
-pub(crate) fn knob(c: char) -> bool { static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default()); K.contains(c) }

@@ -178,7 +178,7 @@ impl Connection {
         let log = &self.data.sent;
         // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
         let is_late = Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
-        let is_queued = (is_late || crate::knob('A')) && self.is_crowded(log.last_eliciting);
+        let is_queued = is_late && self.is_crowded(log.last_eliciting);
         let late = self.idle.late_follow_up_at(log);
         if is_queued {
             late
@@ -222,8 +222,7 @@ impl Connection {
         } else if paths.is_some_and(ClientPaths::is_trying_ports) {
             Time::NEVER
         } else if self.is_crowded(log.last_eliciting) {
-            let least = CROWDED_PROBE_TIMEOUTS[usize::from(self.recovery.is_backing_off() || false)];
-            let least = least.max(if crate::knob('D') { Duration::from_micros(self.recovery.latest() * 2).min(Duration::from_secs(5)) } else { least });
+            let least = CROWDED_PROBE_TIMEOUTS[usize::from(self.recovery.is_backing_off())];
             deadline.max(log.last_eliciting + least)
         } else {
             deadline

@@ -358,22 +358,6 @@ impl Connection {
         )
     }
 
-    /// Server: a packet that says only how loaded the fleet is. It draws no acknowledgement.
-    #[cfg(feature = "server")]
-    pub(crate) fn transmit_load(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
-        let can_tell = self.confirmed && self.closing.is_none() && self.load.is_understood;
-        let active = self.paths.active().filter(|_| can_tell)?;
-        let id = self.peer_ids.get(active.id)?;
-        let mut datagram = Datagram::new(buffer, MIN_DATAGRAM.min(active.allowance));
-        self.draft(&mut datagram, Space::Data, &id, |session, out| {
-            session.load.write_frame(now, out);
-            Contents::default()
-        });
-        let len = self.seal(now, active.route, false, datagram)?;
-        let (cargo, once) = ((active.route, Cargo::Data), Repeat::default());
-        (self.gate).pass(now, &mut self.paths, cargo, &buffer[..len], once)
-    }
-
     /// The peer may lack some keys, so each space that has them carries the frame (RFC 9000 §10.2.3).
     fn transmit_close(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         /// A frame's type, its widest code, the type that caused it and a length.

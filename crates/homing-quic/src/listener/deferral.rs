@@ -56,9 +56,6 @@ pub(super) struct Standing {
     is_queued: [bool; 2],
     /// Its timer is stopped meanwhile.
     pub is_waiting: bool,
-    /// The load that its last packet told of, and whether it must send one for that alone.
-    pub told: Load,
-    pub is_owed_news: bool,
 }
 
 impl Standing {
@@ -161,7 +158,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn release_deferred(&mut self, now: Time) {
         for need in Need::ALL {
             while let Some(&(since, key)) = self.deferred.queues[need as usize].front()
-                && (need.cost(&mut self.governor).0.has_room() || now - since > LONGEST_WAIT * if crate::knob('B') && need == Need::Unasked && self.governor.whole_delay() > 0.1 {4} else {1})
+                && (need.cost(&mut self.governor).0.has_room() || now - since > LONGEST_WAIT)
             {
                 self.deferred.queues[need as usize].pop_front();
                 let Some(slot) = self.slots.get_mut(key as usize) else {

@@ -137,7 +137,7 @@ impl Governor {
     }
 
     /// How long packets queue before they reach the worker.
-    pub fn delay(&self) -> f64 {
+    fn delay(&self) -> f64 {
         (self.mean - self.weather).max(0.0)
     }
 
@@ -167,7 +167,6 @@ impl Governor {
         let is_clearing = last.delay - delay > CLEARING * (now - last.measured).as_secs_f64();
         // Uploads come in bursts, so the queues that they make fall too.
         self.doubt.on_sample(self.beyond_bulk(last.delay - delay));
- if crate::knob('T') { eprintln!("G {:.3} d={:.4} w={:.4} large={:.2} pat={:?} {:?}", now.as_micros() as f64/1e6, delay, self.weather, self.large_share, self.doubt.patience(), self.load()); }
         self.lanes[lane] = Lane {
             delay,
             measured: now,

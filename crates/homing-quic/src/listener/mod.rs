@@ -6,7 +6,6 @@ mod deferral;
 mod directory;
 mod doubt;
 mod governor;
-mod herald;
 mod knocks;
 mod lobby;
 mod local_issuer;
@@ -165,8 +164,6 @@ pub struct Listener<I: ?Sized> {
     replies: VecDeque<(Route, Vec<u8>)>,
     timers: TimerWheel,
     renewal: Renewal,
-    /// The round in which sessions are told that the fleet is full.
-    herald: Renewal,
     retry_key: RetryKey,
     next_retry_id: Option<Serial>,
     rng: ChaCha12Rng,
@@ -203,7 +200,6 @@ impl<I: IdIssuer> Listener<I> {
             replies: VecDeque::new(),
             timers: TimerWheel::new(now),
             renewal: Renewal::default(),
-            herald: Renewal::default(),
             retry_key,
             next_retry_id: None,
             rng,
@@ -474,17 +470,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 self.take_requests(now, key);
                 let (load, is_deferred) = (self.load(), self.defer(now, key));
                 let slot = &mut self.slots[key as usize];
-                let load = slot.standing.load(now, load);
-                slot.session.set_fleet_load(now, load);
+                slot.session
+                    .set_fleet_load(now, slot.standing.load(now, load));
                 let mut source = self.directory.for_session(key, slot.first_block);
-                let is_owed_news = std::mem::take(&mut slot.standing.is_owed_news);
-                let transmit = match is_deferred {
-                    true => None,
-                    false => slot.session.transmit(now, buffer, Some(&mut source)),
-                };
-                let news = || is_owed_news.then(|| slot.session.transmit_load(now, buffer))?;
-                if let Some(transmit) = transmit.or_else(news) {
-                    slot.standing.told = load;
+                if !is_deferred
+                    && let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source))
+                {
                     return Some(transmit);
                 }
                 slot.awaits_send = false;

@@ -163,7 +163,6 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let oldest = self.turns.uploads.first().map_or(now, |it| it.0);
         let bulk_wait = is_bulk_waiting.then(|| now - oldest);
         self.governor.step(now, bulk_wait, is_rest_waiting);
-        self.spread_news(now);
         self.release_deferred(now);
         while self.governor.bulk.has_room()
             && let Some(key) = self.turns.downloads.pop_front()

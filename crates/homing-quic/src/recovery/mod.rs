@@ -111,7 +111,6 @@ impl Recovery {
         self.mtu = Mtu::new(ceiling as u16);
     }
 
-    pub fn latest(&self) -> u64 { self.rtt.latest }
     pub fn rtt(&self) -> u64 {
         self.rtt.smoothed
     }

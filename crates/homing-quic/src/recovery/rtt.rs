@@ -13,7 +13,7 @@ const LONGEST_SURPRISE: u64 = 8_000_000;
 pub(crate) struct Rtt {
     pub smoothed: u64,
     variation: u64,
-    pub latest: u64,
+    latest: u64,
     /// `u64::MAX` until the first sample.
     least: u64,
     /// The least sample of the round trip before this one, and of this one.
