@@ -19,6 +19,14 @@ const GATHERING: (u32, Duration) = (2, Duration::from_secs(1));
 /// A message that is written this soon after a move is what the move waits on (P8), and is never held.
 const MOMENT: Duration = Duration::from_millis(2);
 
+/// The unit of a queue's length in a LOAD frame. A shorter queue counts as none, so that phones
+/// still get round a failed node quickly.
+const QUEUE_STEP: Duration = Duration::from_millis(64);
+/// A packet is not sent again until it has had this many times the queue's length to be answered.
+const QUEUES_WAITED: u32 = 3;
+/// No news of a queue makes that wait longer.
+const LONGEST_QUEUE_WAIT: Duration = Duration::from_secs(4);
+
 /// What a server is holding back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Load {
@@ -48,6 +56,8 @@ pub(super) struct LoadNews {
     /// Client: how long its recent sending would take at one go in each interval, in milliseconds
     /// from the clock's origin. It wraps, and counts only while it lies just ahead.
     paid_until_ms: u32,
+    /// The time that the fleet's queues add to a round trip, in `QUEUE_STEP`s.
+    pub queue_steps: u8,
     /// Both ends know the LOAD frame.
     pub is_understood: bool,
 }
@@ -69,7 +79,8 @@ impl LoadNews {
     /// The frame rides on packets that leave anyway. The next one makes good its loss.
     pub fn write_frame(&self, now: Time, out: &mut Writer<'_>) {
         if self.is_understood && now < self.until {
-            out.try_varints(&[kind::LOAD, self.load as u64]);
+            let code = u64::from(self.queue_steps) << 2 | self.load as u64;
+            out.try_varints(&[kind::LOAD, code]);
         }
     }
 }
@@ -117,6 +128,12 @@ impl Connection {
         }
     }
 
+    /// The least wait before anything is sent again. A packet that is in a queue needs no repeat.
+    pub(crate) fn queue_wait(&self, now: Time) -> Duration {
+        let steps = u32::from(self.load.queue_steps) * u32::from(self.is_crowded(now));
+        (QUEUE_STEP * steps * QUEUES_WAITED).min(LONGEST_QUEUE_WAIT)
+    }
+
     /// Marks a client's stream as one that may wait when the server is busy, such as a photo. Both
     /// ends must call it, as soon as they have opened or accepted the stream.
     pub fn mark_upload(&mut self, id: crate::StreamId) {
@@ -126,5 +143,10 @@ impl Connection {
     #[cfg(feature = "server")]
     pub(crate) fn set_fleet_load(&mut self, now: Time, load: Load) {
         self.load.set(now, load);
+    }
+
+    #[cfg(feature = "server")]
+    pub(crate) fn set_fleet_queue(&mut self, queue: Duration) {
+        self.load.queue_steps = queue.div_duration_f32(QUEUE_STEP) as u8;
     }
 }

@@ -57,6 +57,7 @@ impl Connection {
         call: impl FnOnce(&mut Paths, &mut Context<'_>) -> T,
     ) -> T {
         let load = self.fleet_load(now);
+        let queue_wait = self.queue_wait(now);
         let mut context = Context {
             now,
             key: self.key,
@@ -67,6 +68,7 @@ impl Connection {
             in_flight: !self.data.sent.packets.is_empty(),
             busy: load > Load::Normal,
             crowded: load == Load::Full,
+            queue_wait,
             homing: self.homing,
         };
         call(&mut self.paths, &mut context)

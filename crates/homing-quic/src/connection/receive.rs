@@ -306,11 +306,11 @@ impl Connection {
             Frame::Drain | Frame::DrainNotice { .. } if !self.homing => {
                 return Err(ErrorCode::FRAME_ENCODING_ERROR.because("an unknown frame"));
             }
-            Frame::Load(_) if !self.load.is_understood => {
+            Frame::Load(..) if !self.load.is_understood => {
                 return Err(ErrorCode::FRAME_ENCODING_ERROR.because("an unknown frame"));
             }
             Frame::HandshakeDone
-            | Frame::Load(_)
+            | Frame::Load(..)
             | Frame::NewToken(_)
             | Frame::Drain
             | Frame::DrainNotice { .. }
@@ -320,7 +320,10 @@ impl Connection {
             }
             Frame::HandshakeDone => self.confirm(now),
             Frame::PathResponse(data) => self.on_receipt(|sent| sent.challenge == Some(data)),
-            Frame::Load(load) => self.load.set(now, load),
+            Frame::Load(load, queue_steps) => {
+                self.load.set(now, load);
+                self.load.queue_steps = queue_steps;
+            }
             Frame::Drain => self.on_asked_to_move(),
             Frame::DrainNotice { millis } => self.drain.on_notice(now, millis),
             Frame::NewConnectionId {

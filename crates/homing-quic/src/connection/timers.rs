@@ -178,7 +178,8 @@ impl Connection {
         let log = &self.data.sent;
         // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
         let is_late = Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
-        let is_queued = is_late && self.is_crowded(log.last_eliciting);
+        let is_queued =
+            (is_late || self.load.queue_steps > 0) && self.is_crowded(log.last_eliciting);
         let late = self.idle.late_follow_up_at(log);
         if is_queued {
             late
@@ -223,7 +224,7 @@ impl Connection {
             Time::NEVER
         } else if self.is_crowded(log.last_eliciting) {
             let least = CROWDED_PROBE_TIMEOUTS[usize::from(self.recovery.is_backing_off())];
-            deadline.max(log.last_eliciting + least)
+            deadline.max(log.last_eliciting + least.max(self.queue_wait(log.last_eliciting)))
         } else {
             deadline
         }

@@ -24,6 +24,8 @@ const RUSH: (u32, Duration) = (10, Duration::from_millis(50));
 const THRIFT: Duration = Duration::from_millis(500);
 /// No session waits longer, in case the delay is not a queue at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// Behind a queue this long, unasked messages wait this long instead. They would keep it from clearing.
+const LONG_QUEUE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(20));
 
 /// Why a session needs a turn. Turns are given in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,8 +159,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Lets go as many of the waiting sessions as the governor affords.
     pub(super) fn release_deferred(&mut self, now: Time) {
         for need in Need::ALL {
+            let longest = match need {
+                Need::Unasked if self.governor.queue() > LONG_QUEUE.0 => LONG_QUEUE.1,
+                _ => LONGEST_WAIT,
+            };
             while let Some(&(since, key)) = self.deferred.queues[need as usize].front()
-                && (need.cost(&mut self.governor).0.has_room() || now - since > LONGEST_WAIT)
+                && (need.cost(&mut self.governor).0.has_room() || now - since > longest)
             {
                 self.deferred.queues[need as usize].pop_front();
                 let Some(slot) = self.slots.get_mut(key as usize) else {

@@ -136,6 +136,11 @@ impl Governor {
         self.delay() + self.own / OWN_WEIGHT
     }
 
+    /// The queue that sessions are told of.
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.delay())
+    }
+
     /// How long packets queue before they reach the worker.
     fn delay(&self) -> f64 {
         (self.mean - self.weather).max(0.0)

@@ -472,6 +472,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 let slot = &mut self.slots[key as usize];
                 slot.session
                     .set_fleet_load(now, slot.standing.load(now, load));
+                if load > Load::Normal {
+                    slot.session.set_fleet_queue(self.governor.queue());
+                }
                 let mut source = self.directory.for_session(key, slot.first_block);
                 if !is_deferred
                     && let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source))

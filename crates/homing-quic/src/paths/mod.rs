@@ -174,6 +174,8 @@ pub(crate) struct Context<'a> {
     pub busy: bool,
     /// The fleet is full, so a late answer probably waits in a queue.
     pub crowded: bool,
+    /// The least wait for an answer, given the queues that the fleet has told of.
+    pub queue_wait: Duration,
     /// The peer follows Homing's extensions.
     pub homing: bool,
 }

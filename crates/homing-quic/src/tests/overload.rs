@@ -391,6 +391,8 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
     assert!((1..10).contains(&updated(&crowd)), "{}", updated(&crowd));
     assert!(crowd.phones[39].0.accept(Dir::Uni).is_some());
     assert_eq!(crowd.phones[39].0.fleet_load(crowd.now), Load::Full);
+    let wait = crowd.phones[39].0.queue_wait(crowd.now);
+    assert_eq!(wait, Duration::from_millis(3 * 64));
 
     queue_for(&mut crowd, 0, 3000);
     assert_eq!((updated(&crowd), crowd.stats().load), (39, Load::Normal));

@@ -211,6 +211,21 @@ fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
 }
 
 #[test]
+fn a_phone_repeats_nothing_until_it_has_had_time_to_cross_the_queue_that_it_was_told_of() {
+    let mut fleet = Fleet::connect();
+    let now = fleet.now;
+    fleet.first().set_fleet_load(now, Load::Full);
+    (fleet.first()).set_fleet_queue(std::time::Duration::from_secs(1));
+    fleet.loses = Box::new(|_, _| true);
+    let before = fleet.sent;
+    fleet.write(200);
+    fleet.run(2800);
+    assert_eq!(fleet.sent - before, 1);
+    fleet.run(200);
+    assert!(fleet.sent - before > 1);
+}
+
+#[test]
 fn a_phone_that_knows_the_fleet_is_full_still_asks_in_time_for_a_vanished_backends_reset() {
     let mut fleet = Fleet::connect();
     let now = fleet.now;

@@ -112,7 +112,8 @@ pub enum Frame<'a> {
         millis: u64,
     },
     /// What the server is holding back.
-    Load(Load),
+    /// A load, and the steps that the queues take to cross.
+    Load(Load, u8),
 }
 
 impl Frame<'_> {
@@ -131,7 +132,7 @@ impl Frame<'_> {
     pub fn is_ack_eliciting(&self) -> bool {
         !matches!(
             self,
-            Self::Padding | Self::Ack(_) | Self::Close { .. } | Self::Load(_)
+            Self::Padding | Self::Ack(_) | Self::Close { .. } | Self::Load(..)
         )
     }
 }
@@ -304,7 +305,11 @@ fn parse<'a>(r: &mut Reader<'a>) -> Option<Frame<'a>> {
         }
         HANDSHAKE_DONE => Frame::HandshakeDone,
         DRAIN => Frame::Drain,
-        LOAD => Frame::Load(Load::from_code(r.varint()?)),
+        LOAD => {
+            let code = r.varint()?;
+            let steps = (code >> 2).try_into().unwrap_or(u8::MAX);
+            Frame::Load(Load::from_code(code & 3), steps)
+        }
         DRAIN_NOTICE => Frame::DrainNotice {
             millis: r.varint()?,
         },

@@ -255,7 +255,7 @@ impl Judge {
                     (Frame::PathChallenge(_) | Frame::NewConnectionId { .. }, _) => {
                         note.read_on_arrival = true
                     }
-                    (Frame::Load(Load::Full), Some(handover)) => handover.was_told_full = true,
+                    (Frame::Load(Load::Full, _), Some(handover)) => handover.was_told_full = true,
                     (Frame::Ack(ack), Some(handover)) => handover.holes.acknowledged(&ack),
                     (
                         Frame::Stream {

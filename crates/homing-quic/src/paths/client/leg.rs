@@ -220,7 +220,8 @@ impl Leg {
         if self.challenge_at <= now {
             probe.challenge = Some(self.ask(Purpose::Move, context));
             probe.repeated |= self.tries == 0;
-            self.challenge_at = now + self.retry_wait(is_active, context.crowded);
+            let wait = self.retry_wait(is_active, context.crowded);
+            self.challenge_at = now + wait.max(context.queue_wait);
             self.tries = self.tries.saturating_add(1);
             if self.rtt.is_none() && now >= self.since + UNRESPONSIVE_AFTER {
                 self.report_unresponsive(context);

@@ -112,6 +112,7 @@ impl Leg {
             let times = if context.crowded { PATIENCE } else { 1 };
             wait = wait.max((caution.wait * times).min(CROWDED_WAIT));
         }
+        wait = wait.max(context.queue_wait);
         self.search = Some(Search {
             since: now,
             wait,
