@@ -181,7 +181,8 @@ impl Handover {
         }
     }
 
-    /// Returns whether it came by the new path.
+    /// Returns whether it is an answer by the new path. Until a balancer has been given one of the
+    /// move's packets it cannot be, and is a late reply to what a standby path had asked before.
     pub fn reached_phone(&mut self, at: Duration, note: &Note) -> bool {
         let leg = Leg::of(note, at);
         let on_new_path = self.is_at(note.to);
@@ -193,7 +194,7 @@ impl Handover {
             self.echo = Some(leg);
             self.echoed_on_new_path = on_new_path;
         }
-        on_new_path
+        on_new_path && !self.balancers.is_empty()
     }
 
     pub fn lost(&mut self, why: Loss, has_probe: bool) {

@@ -654,6 +654,23 @@ fn p9_catches_an_id_on_two_paths_and_running_out_early() {
 }
 
 #[test]
+fn p9_takes_a_path_to_have_answered_only_if_a_balancer_got_the_moves_packet() {
+    let run_out = |balancer| {
+        let mut run = Run::new();
+        (0..10).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        let packet = run.move_away().packet(PING);
+        let (at, judge) = (run.now, &mut run.judge);
+        let note = judge.phone_sent(at, PHONE, &Clear, 1, &packet);
+        judge.reached_fleet(at, AWAY, balancer, packet.len(), Origin::Phone(note));
+        run.reply(AWAY, CHALLENGE);
+        (0..14).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+        run.end(Ending::OutOfIds).broken()
+    };
+    assert_eq!(run_out(Some(0)), [Promise::P9]);
+    assert_eq!(run_out(None), []);
+}
+
+#[test]
 fn load_that_comes_over_a_second_late_was_not_offered() {
     let mut run = Run::new();
     for late_ms in [0, 1000, 1001] {
