@@ -119,7 +119,7 @@ of 100 ms. Those figures are the mean seconds to clear over 10 seeds, and single
 In the first three designs a port went in place of the probe timeout, as it does in a healthy fleet. But a full backend ignores further ports
 while it hears the old one, so a lost response then cost 3 s. In all, the change costs 4 to 5% more datagrams in a saturated run.
 Over 16 seeds the old rule cleared in 20.6 and 6.9 s, and this one in 19.3 and 7.8. A least wait of 250 ms gave 19.2 and 7.6, and was left out.
-Following up every challenge, as a healthy fleet's phones do, gave 24.0 and 8.4.
+Following up every challenge, as a healthy fleet's phones do, gave 24.0 and 8.4. It was added later all the same, because P2 needs it.
 
 One phone in 16 draws the dead balancer again, which is the p99.9.
 

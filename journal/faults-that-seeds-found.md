@@ -162,6 +162,9 @@ The late handovers and the empty pool that the last sweeps left were all the pro
 | 64622826 | P9 | A phone that was short of IDs was answered once on a path, for a small packet that had not asked for any. Sixteen silent paths followed. | Until a path answers, every packet with data asks. |
 | 101003917 | P2 | A backend paused during a soft move with nothing in flight. Only the active path's silence counted, so no second session was dialled. | A failing search on the next path challenges the active one. |
 
+One check was changed later. In dense 200029901 a phone moved to its standby path while no balancer was in service, and then got replies to probes that had waited
+out a pause of 8 s. That restarted the count of silent paths. A path now answers only once a balancer has been given a packet since the move.
+
 Random scenarios seldom put a move in the second after an outage, which is where most of these were. So we also ran a biased generator. It took a seed's scenario, raised each
 kind of move to as much as 1.5 a second for each phone, mostly removed loss, and added standby paths, racing, rotations and a row of outages of 0.3 to 5 s.
 Some runs cut P8's 200 ms to 170, 140 or 105, to show near misses. Those were very few: a handover is either well in time or waits for a timer.
