@@ -27,7 +27,7 @@ Figures here are from that model at about four times the peak, one run each. [Re
 | A full fleet's phones gather their messages | Pings | 9,624, normal after 5 s | 10,464 to 12,209, after 1 s |
 | An upload gets no credit for its first 128 KiB, so news of the load pauses it | Photos | 35, bystanders' p99 377 ms | 38 to 39, 229 to 234 ms |
 | The limit on uploads starts from what the worker is serving | Photos | 15, 377 ms | The same |
-| Uploads are held once the worker has not slept for 60 ms, not once its socket has not emptied for 160 | Photos | 38, 343 ms | The same |
+| Uploads are held once the worker has not slept for 40 ms, not once its socket has not emptied for 160 | Photos | 38, 343 ms | The same, measured at 60 ms |
 
 A worker does more moves and pings past its capacity than at it, because a full fleet's are cheaper: a move takes 8 packets in place of 17.
 
@@ -38,6 +38,8 @@ than it serves, so the lobby is never empty. These were built together: 147 to 1
 
 - **Holding uploads back for any worker that had not slept for 40 ms.** A worker that waited for a processor was then busy again. It now needs a third of its packets to be large,
   and a wait on waking is not counted.
+- **Trusting the queue while the sieve thinned uploads.** In one of four unpatched runs the work fell to 8 photos a second and stayed there. A later trace showed a worker
+  that thinned uploads and was not busy, so it went on granting them. Thinning now counts as a queue of 40 ms.
 - **A target of 8 ms for the worker's own queue in place of 12, a slower growth of the limit, and a lobby that narrows sooner.** All were within the noise.
 
 ## What is left

@@ -43,7 +43,7 @@ impl Shedder {
         Self {
             shedding: Shedding::new(TARGET),
             framing,
-            early_strain: Strain::after(3, Duration::from_millis(20)),
+            early_strain: Strain::after(2, Duration::from_millis(20)),
             strain: Strain::after(4, Duration::from_millis(40)),
             has_sieved: false,
             is_discarding: false,
@@ -89,6 +89,15 @@ impl Shedder {
         self.strain.is_strained()
     }
 
+    /// The queue that the governor is told of. A sieve that thins uploads keeps the real one short,
+    /// and if more were let run meanwhile, none would finish.
+    fn queue(&self) -> Duration {
+        let sieve = self.shedding.sieve();
+        let is_thinning = sieve.is_some_and(|it| it.shares[Class::Bulk as usize] < 1.0);
+        let seen = self.early_strain.queue().max(self.strain.queue());
+        seen.max(TARGET * u32::from(is_thinning))
+    }
+
     /// The least share of senders that the socket takes, of any class.
     pub fn least_share(&self) -> f32 {
         self.shedding.sieve().map_or(1.0, |it| it.least_share())
@@ -129,7 +138,7 @@ impl Shedder {
         }
         let sieve = self.shedding.sieve();
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
-        listener.on_own_queue(now, self.early_strain.queue(), is_swamped);
+        listener.on_own_queue(now, self.queue(), is_swamped);
     }
 }
 
@@ -189,6 +198,22 @@ mod tests {
         assert_eq!(seen[59..], [false, false, false, true, true]);
         let after_a_stall = (0..100).rev().map(|turn| 5 * turn);
         assert!(!served([0; 5].into_iter().chain(after_a_stall)).contains(&false));
+    }
+
+    #[test]
+    fn the_governor_hears_of_a_queue_while_uploads_are_thinned_although_the_worker_sleeps() {
+        let (mut shedder, mut now) = (Shedder::new(Framing::Bare), Time::ZERO);
+        for ms in (0..30).map(|turn| 4 * turn) {
+            let backlog = Duration::from_millis(ms);
+            now += Duration::from_millis(10);
+            shedder.begin_turn(now, backlog, backlog);
+            assert!((0..50).all(|_| shedder.takes(&[0x40; 1200])));
+            let queue = shedder.strain.queue();
+            shedder.shedding.review(now - Time::ZERO, || queue);
+        }
+        shedder.on_sleep();
+        shedder.begin_turn(now, Duration::ZERO, Duration::ZERO);
+        assert_eq!(shedder.queue(), TARGET);
     }
 
     #[test]
