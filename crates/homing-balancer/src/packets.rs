@@ -140,13 +140,15 @@ impl PacketThread {
                 bytes += self.read_tunnel(now, &lane.tally);
                 self.flush(&lane.tally);
             }
+            let mut is_behind = false;
             if !public.is_empty() {
                 bytes += self.read_public(now, &lane.tally);
+                is_behind = self.received.is_full();
                 self.flush(&lane.tally);
             }
 
             self.stride.end_turn(shared.now() - now);
-            self.review_load(&lane.tally);
+            self.review_load(is_behind, &lane.tally);
             self.meter.look(&shared, self.shedding.sieve().is_some());
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
@@ -167,9 +169,11 @@ impl PacketThread {
         Ok(())
     }
 
-    fn review_load(&mut self, tally: &Tally) {
+    fn review_load(&mut self, is_behind: bool, tally: &Tally) {
         let socket = &self.public.socket;
-        let wait = || socket.last_wait().unwrap_or_default();
+        // A thread that empties its socket is not past its capacity, however long it was stalled.
+        let is_queue = is_behind || self.shedding.sieve().is_some();
+        let wait = || socket.last_wait().unwrap_or_default() * u32::from(is_queue);
         if self
             .shedding
             .review(self.shared.now() - homing_fleet::Time::ZERO, wait)

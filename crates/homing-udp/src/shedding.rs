@@ -139,7 +139,7 @@ impl Shedding {
 
     /// For a balancer's packet thread.
     pub fn of_balancer() -> Self {
-        Self::new(Duration::from_millis(10))
+        Self::new(Duration::from_millis(8))
     }
 
     /// The sieve that the socket should have, if any.
