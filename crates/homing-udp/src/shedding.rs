@@ -22,7 +22,7 @@ const TURN: Duration = Duration::from_secs(2);
 /// that have piled up and padded challenges, whose senders' small packets are no use without them.
 const UPLOADS_STOP: Duration = Duration::from_millis(500);
 /// From then on they have the same arc as small ones, within this part of the room. They
-/// take room from small ones only as far as those are being turned away already.
+/// take room only as far as small ones are being turned away already, and never from handshakes.
 const MOST_FOR_BULK: f32 = 0.5;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
@@ -294,7 +294,7 @@ impl Shedding {
             true => (room * bulk / (small + bulk))
                 .min(bulk)
                 .min(room * MOST_FOR_BULK)
-                .min((room - small).abs()),
+                .min((small - room).max(0.0)),
             false => 0.0,
         };
         let mut left = room - kept_for_bulk;
@@ -388,7 +388,7 @@ mod tests {
             assert!(outcome.longest_wait <= 3 * TARGET, "{case}");
             let [small, handshakes, bulk] = offered;
             let kept = (CAPACITY * bulk / (small + bulk).max(CAPACITY)).min(CAPACITY / 2);
-            let kept = kept.min(CAPACITY.abs_diff(small));
+            let kept = kept.min(small.saturating_sub(CAPACITY));
             let small = small.min(CAPACITY - kept);
             let handshakes = handshakes.min(CAPACITY - kept - small);
             let dues = [small, handshakes, CAPACITY - small - handshakes];
@@ -397,6 +397,20 @@ mod tests {
             }
             model.run(1000, [20; 3], CAPACITY);
             assert_eq!(model.shedding.sieve(), None, "{case}");
+        }
+    }
+
+    #[test]
+    fn while_small_packets_fit_no_flood_of_large_ones_keeps_handshakes_out() {
+        for offered in [[60, 20, 1000], [50, 20, 400], [20, 60, 1000]] {
+            let mut model = Model::new(0);
+            model.run(3000, offered, CAPACITY);
+            let [small, handshakes, _] = model.run(1000, offered, CAPACITY).forwarded;
+            assert!(small.abs_diff(1000 * offered[0]) <= 1000, "{offered:?}");
+            assert!(
+                handshakes.abs_diff(1000 * offered[1]) <= 1000,
+                "{offered:?}"
+            );
         }
     }
 
