@@ -29,3 +29,38 @@ It sorts by length and first byte, which is all that a balancer can see.
 anything back): moves did 86% of their peak at twice capacity and 54% at four times, and were normal again after 2 and 8 s.
 Photos did 43% and 11%: the thread forwarded at its full rate, but every upload ran at once and none finished. So a balancer that
 sheds tells its workers, who let fewer uploads run.
+
+## The second round: work that was let in and then wasted
+
+The benchmark was mended first. A quota of 1 ms in 10 froze a busy process for 27 ms at the median, so the node now loses its core in slices of 2 ms.
+A busy machine changed a thread's capacity by a factor of two from second to second. So the design was done on the virtual clock, where
+`bottleneck = { of = "thread" }` runs the product's sieve. Unless marked, the figures are from there: one seed, 12,000 datagrams a second with
+noise added, and about four times the capacity.
+
+| What was wasted | Change | Before | After |
+|---|---|---|---|
+| A slow thread took over a second for one burst, and its queue grew to 5 s | A turn lasts about 5 ms, and what has waited 150 ms is dropped unread | Real: 16 moves a second at 4,000 offered | 1,138 at 3,000 offered, with the next row |
+| The sieve cut handshakes off halfway, and swung | New clients rank below handshakes under way, and measurements are averaged | Real: 630 handshakes a second | 854 |
+| Piled-up pings and padded challenges are large, so they were shut out as uploads | After 500 ms large packets share the small ones' arc, within half the room | 5,049 pings; 1,022 moves | 14,538; 1,391 |
+| A phone gave up the very port whose answer said that the fleet was full | It keeps that port | 483 moves in the second second | 1,366 |
+| An upload that lost every large packet tried other ports with small ones | Large packets are thinned at random | Real: 19 photos a second | 63, but runs varied as much |
+| Workers took a balancer that chose handshakes for a full fleet, and sent Retries through it | A heartbeat says what is shed, and small packets are cut only if they alone are too many | Bystanders' p99 552 ms | 237; 287 to 296 after later changes |
+| A queue of 20 ms, met twice, sets off the phones' search | A target of 10 ms and a quicker correction; 8 ms is kept | 1,286 handshakes; p99 1,015 ms | 1,440; 235 ms |
+
+Two smaller changes were not measured by themselves. A waiting upload resends nothing past its opening. A sieve stays for 60 ms unless the next differs
+by a tenth, since attaching one takes 125 µs. A sieve also needs a socket that the thread cannot empty, because two stalls in a row had looked like a growing queue.
+
+### What failed
+
+- **Keeping room for large packets while small ones fit.** A flood of large ones then shut out every handshake. They now get room only while small ones overflow.
+  The figures above were taken before that change.
+- **Turns of 4 or 8 s** for a sender gave 1,447 and 1,439 moves, against 1,474 with 2 s. Averaging over 500 ms gave 1,354.
+- **Letting a share grow by half at most,** in place of fourfold, cost an eighth of the handshakes.
+- **Keeping the other cores awake,** to spare the node the cost of waking them over loopback, changed nothing.
+
+### What is left
+
+- At four times its capacity in moves, a real thread does 65% of its peak, where the model does 86 to 89%. The gap is not traced.
+- Each phone of that load moves every 2 s, so up to 8 s of the peak's work is still owed when it ends. A balancer cannot tell those moves from a bystander's,
+  so it cannot be normal in 3 s. Pings that have piled up are such a debt too. A mark on repeated packets would let fresh ones go first.
+- A phone that has not heard of the load sends six to nine packets of each photo. At ten times the capacity in photos, those alone fill the thread.
