@@ -243,7 +243,7 @@ impl Model {
 
     /// Waits until the link has been full for long enough to show its rate, and then acts.
     fn watch_link(&mut self, now: Time, came: Time, queue: Queue, signs: &mut Signs) {
-        if 2 * queue.wait() <= queue.target {
+        if queue.is_drained() {
             self.cuts = 0;
         }
         self.stretch = Stretch::follow(self.stretch, came, queue, signs.loss);

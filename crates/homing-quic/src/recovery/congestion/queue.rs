@@ -83,6 +83,11 @@ impl Queue {
         self.wait() <= self.target / 12
     }
 
+    /// What is left is at most half of the target, or the half packet by which a window may be out.
+    pub fn is_drained(self) -> bool {
+        !self.stands() && 2 * self.wait() <= self.target.max(self.packet_time)
+    }
+
     /// The round trip is in the upper part of its jitter, or above it.
     pub fn may_stand(self) -> bool {
         self.rtt + self.jitter / 4 > self.unqueued + self.target / 5
