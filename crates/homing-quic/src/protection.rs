@@ -175,7 +175,7 @@ impl DataKeys {
     }
 
     /// Decrypts a short-header packet in place, and follows the peer's key update. `next_sent` is
-    /// our next packet number. Old keys are kept for `grace` microseconds after an update.
+    /// our next packet number. Old keys are kept for `grace` after an update.
     #[inline]
     pub fn open(
         &mut self,
@@ -183,7 +183,7 @@ impl DataKeys {
         packet: &mut [u8],
         number_offset: usize,
         (expected, next_sent): (u64, u64),
-        grace: impl FnOnce() -> u64,
+        grace: impl FnOnce() -> std::time::Duration,
     ) -> Option<Opened> {
         let opened = Opened::read(packet, number_offset, expected)?;
         self.previous.take_if(|previous| previous.until < now);
@@ -207,7 +207,7 @@ impl DataKeys {
         }
         if opened.phase() == self.phase {
             if let (None, Some(previous)) = (self.first_received, &mut self.previous) {
-                previous.until = now.after(grace());
+                previous.until = now + grace();
             }
             self.first_received = Some(self.first_received.unwrap_or(u64::MAX).min(opened.number));
         }

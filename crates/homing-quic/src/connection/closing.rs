@@ -118,7 +118,8 @@ impl Connection {
         if self.closing.is_some() {
             return;
         }
-        let until = now.after(3 * self.recovery.probe_timeout(Space::Data).min(1_000_000));
+        let probe_timeout = self.recovery.probe_timeout(Space::Data);
+        let until = now + 3 * probe_timeout.min(std::time::Duration::from_secs(1));
         let owed = farewell.is_some();
         let closing = Closing {
             reason,

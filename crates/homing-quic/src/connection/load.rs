@@ -10,7 +10,7 @@ use crate::wire::varint::Writer;
 
 /// A client believes a LOAD frame for this long, which outlasts its keep-alive interval. So a
 /// server goes on sending the frame for as long after the load has passed.
-const LASTS: u64 = 30_000_000;
+const LASTS: Duration = Duration::from_secs(30);
 
 /// While the fleet is full, a client sends its small messages at once this many times in a row. After
 /// that it gathers them, and sends them together at this interval.
@@ -66,7 +66,7 @@ impl LoadNews {
     pub fn set(&mut self, now: Time, load: Load) {
         self.load = load;
         if load > Load::Normal {
-            self.until = now.after(LASTS);
+            self.until = now + LASTS;
         }
     }
 

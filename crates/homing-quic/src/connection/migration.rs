@@ -1,11 +1,8 @@
 //! Moves: the client's calls, and what a change of path does to the rest of the session.
 
-use std::time::Duration;
-
 use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::Fate;
-use crate::time::micros;
 use crate::{CloseReason, Load, Path, Space, Time};
 
 impl Connection {
@@ -63,8 +60,8 @@ impl Connection {
             key: self.key,
             ids: &mut self.peer_ids,
             events: &mut self.streams.events,
-            rtt: Duration::from_micros(self.recovery.rtt()),
-            ack_wait: Duration::from_micros(self.recovery.ack_wait()),
+            rtt: self.recovery.rtt(),
+            ack_wait: self.recovery.ack_wait(),
             in_flight: !self.data.sent.packets.is_empty(),
             busy: load > Load::Normal,
             crowded: load == Load::Full,
@@ -83,15 +80,15 @@ impl Connection {
             for frame in self.data.sent.take_all_frames() {
                 self.settle(Space::Data, frame, Fate::Lost);
             }
-            let rtt = change.rtt.map(micros);
             if change.same_path {
-                self.recovery.on_new_port(rtt);
+                self.recovery.on_new_port(change.rtt);
             } else {
                 self.moves += 1;
-                self.recovery.on_new_path(rtt, self.paths.is_server());
+                self.recovery
+                    .on_new_path(change.rtt, self.paths.is_server());
             }
         } else if let Some(rtt) = change.rtt {
-            self.recovery.on_path_timed(micros(rtt));
+            self.recovery.on_path_timed(rtt);
         }
         if change.switched || change.challenged {
             // A server moves only on a non-probing packet.

@@ -22,7 +22,6 @@ mod timers;
 mod transmit;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 use smallvec::SmallVec;
@@ -162,7 +161,7 @@ impl Connection {
             Paths::Server(_) => (self.issued_ids.spare(), 0),
         };
         SessionStats {
-            rtt: Duration::from_micros(self.recovery.rtt()),
+            rtt: self.recovery.rtt(),
             congestion_window: self.recovery.window(),
             mtu: self.recovery.mtu() as u16,
             packets_sent: self.data.sent.next_number,

@@ -8,6 +8,7 @@ use crate::frame::{Ack, Frame, Frames};
 use crate::paths::{Arrival, ClientPaths, ProbeData, Repeat};
 use crate::protection::Opened;
 use crate::recovery::{Fate, Novelty, SentFrame, Settled};
+use crate::time::micros;
 use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
     CloseReason, Direction, DropReason, Ecn, ErrorCode, Plaintext, ResetToken, Route, Space, Time,
@@ -178,7 +179,7 @@ impl Connection {
                 if eliciting && arrival.non_probing && !self.paths.is_server() {
                     let patience = 2 * self.recovery.probe_timeout(Space::Data);
                     self.idle.expect_more_by(if envelope.len >= MIN_DATAGRAM {
-                        now.after(patience)
+                        now + patience
                     } else {
                         Time::NEVER
                     });
@@ -199,7 +200,7 @@ impl Connection {
     #[inline]
     pub(super) fn log_fresh(&mut self, envelope: Envelope, numbers: Range<u64>, eliciting: bool) {
         let (now, received) = (envelope.now, &mut self.data.received);
-        let (silence, rtt) = (received.silence(now), Some(self.recovery.rtt()));
+        let (silence, rtt) = (received.silence(now), Some(micros(self.recovery.rtt())));
         received.insert(now, numbers, envelope.ecn, eliciting, rtt);
         let active = self.paths.active();
         if active.is_some_and(|active| active.route.remote == envelope.route.remote) {

@@ -1,7 +1,5 @@
 //! The session's side of sending a move's packets more than once.
 
-use std::time::Duration;
-
 use super::Connection;
 use crate::frame::Ack;
 use crate::paths::{PathFrames, Repeat, Schedule};
@@ -19,8 +17,7 @@ impl Connection {
             return Repeat::default();
         }
         let schedule = if self.paths.is_server() && !probe.repeated {
-            let waits = [self.recovery.rtt(), self.recovery.ack_wait()];
-            let [rtt, ack_wait] = waits.map(Duration::from_micros);
+            let (rtt, ack_wait) = (self.recovery.rtt(), self.recovery.ack_wait());
             Schedule::first_messages(copies, rtt, ack_wait, self.homing)
         } else {
             Schedule::prompt(copies)

@@ -159,7 +159,7 @@ impl Connection {
 
     fn idle_deadline(&self) -> Time {
         let probe_timeout = self.recovery.probe_timeout(Space::Data);
-        self.idle.deadline(Duration::from_micros(probe_timeout))
+        self.idle.deadline(probe_timeout)
     }
 
     fn ping_at(&self) -> Time {
@@ -177,7 +177,7 @@ impl Connection {
         };
         let log = &self.data.sent;
         // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
-        let is_late = Duration::from_micros(self.recovery.rtt()) > QUEUED_RTT;
+        let is_late = self.recovery.rtt() > QUEUED_RTT;
         let is_queued =
             (is_late || self.load.queue_steps > 0) && self.is_crowded(log.last_eliciting);
         let late = self.idle.late_follow_up_at(log);

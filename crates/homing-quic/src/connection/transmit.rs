@@ -1,5 +1,7 @@
 //! Choosing the next datagram.
 
+use std::time::Duration;
+
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
@@ -217,7 +219,8 @@ impl Connection {
         } else if self.recovery.in_flight() >= UNANSWERED_WINDOW {
             return false;
         }
-        let is_silent = self.data.received.silence(now) > self.recovery.ack_wait();
+        let silence = Duration::from_micros(self.data.received.silence(now));
+        let is_silent = silence > self.recovery.ack_wait();
         let percent = if is_silent && !self.paths.is_server() {
             WINDOW_PERCENT_AFTER_SILENCE
         } else {

@@ -10,6 +10,8 @@ mod rtt;
 mod sent;
 mod spares;
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 use self::congestion::{Congestion, INITIAL_WINDOW, Sample, WINDOW_AFTER_MOVE};
@@ -22,6 +24,7 @@ use self::spares::Spares;
 
 pub(crate) use self::sent::{Delivery, Fate, SentFrame, SentFrames, SentLog, SentPacket};
 use crate::frame::Ack;
+use crate::time::micros;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::wire::parameters::Parameters;
 use crate::{MAX_DATAGRAM, Space, Time, TransportConfig, TransportError};
@@ -111,8 +114,8 @@ impl Recovery {
         self.mtu = Mtu::new(ceiling as u16);
     }
 
-    pub fn rtt(&self) -> u64 {
-        self.rtt.smoothed
+    pub fn rtt(&self) -> Duration {
+        Duration::from_micros(self.rtt.smoothed)
     }
 
     pub fn window(&self) -> u64 {
@@ -132,7 +135,11 @@ impl Recovery {
     }
 
     /// Without back-off.
-    pub fn probe_timeout(&self, space: Space) -> u64 {
+    pub fn probe_timeout(&self, space: Space) -> Duration {
+        Duration::from_micros(self.probe_timeout_micros(space))
+    }
+
+    fn probe_timeout_micros(&self, space: Space) -> u64 {
         let peer_delay = if space == Space::Data {
             self.peer_max_ack_delay
         } else {
@@ -142,12 +149,13 @@ impl Recovery {
     }
 
     /// How long a packet's acknowledgement takes at most, on a steady path.
-    pub fn ack_wait(&self) -> u64 {
-        self.rtt.smoothed * 5 / 4 + u64::from(self.peer_max_ack_delay) + TIMER_SLACK
+    pub fn ack_wait(&self) -> Duration {
+        let delays = u64::from(self.peer_max_ack_delay) + TIMER_SLACK;
+        Duration::from_micros(self.rtt.smoothed * 5 / 4 + delays)
     }
 
     pub fn probe_deadline(&self, space: Space, from: Time) -> Time {
-        let timeout = self.probe_timeout(space);
+        let timeout = self.probe_timeout_micros(space);
         // One acknowledgement that was held up inflates the estimate, but does not make a slow path.
         let slow_path = timeout.min(self.rtt.sustained().saturating_mul(3));
         from.after((timeout << self.backoff).min(slow_path.max(self.longest_backoff.into())))
@@ -329,7 +337,7 @@ impl Recovery {
                 }
             }
         } else if let Some(sent) = last_acked
-            && now.micros_since(sent) > self.probe_timeout(space)
+            && now.micros_since(sent) > self.probe_timeout_micros(space)
         {
             // The largest is a probe of another path, or an old ACK. While it always is, a timeout
             // that is too short would never be corrected, and nothing would be settled.
@@ -403,7 +411,7 @@ impl Recovery {
     }
 
     /// The same as `on_new_path`, for a client that has only changed its port.
-    pub fn on_new_port(&mut self, rtt: Option<u64>) {
+    pub fn on_new_port(&mut self, rtt: Option<Duration>) {
         let mut mtu = self.mtu.clone();
         mtu.on_new_port();
         self.on_new_path(rtt, false);
@@ -411,8 +419,8 @@ impl Recovery {
     }
 
     /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
-    pub fn on_new_path(&mut self, rtt: Option<u64>, is_server: bool) {
-        let networks = self.networks();
+    pub fn on_new_path(&mut self, rtt: Option<Duration>, is_server: bool) {
+        let (rtt, networks) = (rtt.map(micros), self.networks());
         if let Some(bulk) = &mut self.bulk {
             **bulk = Bulk {
                 networks,
@@ -434,7 +442,8 @@ impl Recovery {
     }
 
     /// A challenge has timed a path that no acknowledgement has.
-    pub fn on_path_timed(&mut self, rtt: u64) {
+    pub fn on_path_timed(&mut self, rtt: Duration) {
+        let rtt = micros(rtt);
         if !self.rtt.is_measured() {
             self.rtt = Rtt::new(Some(rtt));
             self.congestion.on_timed(rtt);
