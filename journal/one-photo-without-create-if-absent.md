@@ -48,3 +48,9 @@ now erase, and three of its tests fail on the old code. The runs of `faults.py` 
 
 A review found the same kind once more, by reading. `object_store` repeats a failed put, so a claim's key could be put twice, and a first
 request that arrived late could erase the confirmed second. Claims now go through a client that never repeats.
+
+## Deleting a repeat's claim
+
+For a short while a repeat deleted its claim once the copy was confirmed, so that claims would not pile up. A review pointed out that `object_store` may have retried
+that copy. If the first try straggles, and the service does not notice that its source has gone, the photo could be replaced by one with no blocks. Recent Garage checks for that,
+and we could not confirm that 2.2.0 does. It was not reproduced. A stray name costs little, so the delete was taken out.

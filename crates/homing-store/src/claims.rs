@@ -154,12 +154,10 @@ impl<S: Storage> Delivery<'_, S> {
         photo: PutPayload,
     ) -> Result<(), StoreError> {
         compare(stored, &photo)?;
-        let (storage, claim) = (self.storage.clone(), self.fresh_claim(digest));
-        storage.put_once(&claim, photo).await?;
-        storage.copy(&claim, self.key).await?;
-        // The photo is confirmed, so the claim guards nothing. One that stays only takes up a name.
-        tokio::spawn(async move { storage.delete(&claim).await });
-        Ok(())
+        // The claim stays, since a try at the copy that timed out may still be reading it.
+        let claim = self.fresh_claim(digest);
+        self.storage.put_once(&claim, photo).await?;
+        Ok(self.storage.copy(&claim, self.key).await?)
     }
 }
 

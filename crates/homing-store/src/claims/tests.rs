@@ -245,13 +245,13 @@ fn a_photo_whose_claims_were_deleted_is_not_overwritten() {
 }
 
 #[test]
-fn repeats_leave_no_more_claims() {
+fn no_claim_that_was_copied_is_deleted() {
     seeded(0, async {
         let model = Arc::<Mutex<Model>>::default();
         for _ in 0..5 {
             store(Client::new(&model), "a").await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(model.lock().objects.len(), 2);
+        assert_eq!(model.lock().objects.len(), 6);
     });
 }
