@@ -243,7 +243,8 @@ impl Model {
 
     /// Waits until the link has been full for long enough to show its rate, and then acts.
     fn watch_link(&mut self, now: Time, came: Time, queue: Queue, signs: &mut Signs) {
-        if queue.is_drained() {
+        // No cut of ours drains the queue of bulk data in the other direction.
+        if queue.is_drained() || (signs.is_answered_in_full && !queue.stands()) {
             self.cuts = 0;
         }
         self.stretch = Stretch::follow(self.stretch, came, queue, signs.loss);
