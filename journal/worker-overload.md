@@ -46,3 +46,6 @@ than it serves, so the lobby is never empty. These were built together: 147 to 1
 
 A move in a full fleet still draws two packets of data from the worker. The first probably goes to the old address, before the new one has answered.
 The backlog of moves is eight seconds of the peak when a fourfold load ends, so recovery takes 3 s only if a full worker does nearly three times its peak.
+
+The model flatters the design. Unpatched, a worker does 62 to 77% of its peak in photos: the limit starts too low at times and takes seconds to grow, and waiting uploads' openings
+cost something too. The benchmark's peak of moves and pings is also that of a worker which is already full, so four times that is about ten times the model's peak.
