@@ -12,6 +12,8 @@ pub(super) struct Credit {
     announce: bool,
     /// Only `raise` moves the limit.
     is_frozen: bool,
+    /// The limit has been raised while it was frozen.
+    pub has_had_turn: bool,
 }
 
 impl Credit {
@@ -24,6 +26,7 @@ impl Credit {
             tolerated: 0,
             announce: false,
             is_frozen: false,
+            has_had_turn: false,
         }
     }
 
@@ -85,6 +88,7 @@ impl Credit {
     /// Puts the limit a window ahead of what was released, and announces it.
     pub fn raise(&mut self) {
         self.limit += self.gain();
+        self.has_had_turn |= self.is_frozen;
         self.announce = true;
     }
 

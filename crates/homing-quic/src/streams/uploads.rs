@@ -112,6 +112,10 @@ impl Streams {
         let (Some(upload), None) = (uploads.next(), uploads.next()) else {
             return false;
         };
+        // One that began beside another has no head start, and stops where its last turn ends.
+        if upload.receive.credit.has_had_turn {
+            return false;
+        }
         let sent = upload.receive.credit.used();
         // A client that stops at either of these is waiting for its turn.
         let may_be_held = [OPENING, self.windows.reserve.into()].contains(&sent);
