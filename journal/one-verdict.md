@@ -75,10 +75,11 @@ came from the variations.
 | The same | P2 | The only other running nodes had been declared dead, and had woken. | A balancer that hears no worker asks the dead ones. |
 | Varying 50045073 | P4 | One balancer found a lost epoch, and another heard of it only after workers had minted IDs under it. | The finder tells the others at once. |
 | Varying 101003917 | P2 | A phone that knew the fleet to be full followed up no challenge, and one was its first packet after a death. | It follows up each, with bare padding. |
+| Varying 50045073 | A photo | An upload that began beside another had no head start. Once it was the only one, the worker took it to have one, and never gave it a second turn. | An upload that has had a turn always gets the next. |
 | A search for late handovers | P8 | After a worker's own outage, the first balancer to answer got every reply for up to 500 ms, though it was degraded. | The worker then asks the others at once. |
 
-One variation is left. Every balancer that knew of the other workers has lost its disk or is paused, so the last one knows a single worker. When that worker's port
-closes, nothing tells it from a firewall that rejects all it sends, and it gives no verdict until some node answers.
+One kind is left, in two variations of 919043. A new balancer knows a single worker, since the others were cut off when it joined, and every other balancer is paused. When that
+worker's port closes, nothing tells it from a firewall that rejects all it sends, so it gives no verdict until some node answers (P2).
 
 Dense 101003917 was the client's fault: it noticed silence only on its active path, and not on the one that it was moving to.
 

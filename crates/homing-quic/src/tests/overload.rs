@@ -482,3 +482,17 @@ fn a_busy_worker_under_a_flood_answers_only_a_repeated_first_packet() {
     assert_eq!(retries_for(&mut crowd, 300..310), 0);
     assert_eq!(retries_for(&mut crowd, 300..310), 10);
 }
+
+#[test]
+fn an_upload_with_no_head_start_gets_its_next_turn_when_it_is_the_only_one() {
+    let mut crowd = Crowd::new();
+    let phone = crowd.join(Account::Own);
+    // The phone gives its head start to an upload that the server no longer has.
+    let session = &mut crowd.phones[phone].0;
+    let earlier = session.open(Dir::Bidi).unwrap();
+    session.mark_upload(earlier);
+    let id = crowd.begin_upload(phone);
+    crowd.pour(phone, id, 2);
+    crowd.served(phone).streams.grant_turn(id, 0);
+    assert!(crowd.pour(phone, id, 300) > 200_000);
+}
