@@ -53,7 +53,8 @@ by a tenth, since attaching one takes 125 µs. A sieve also needs a socket that 
 ### What failed
 
 - **Keeping room for large packets while small ones fit.** A flood of large ones then shut out every handshake. They now get room only while small ones overflow.
-  The figures above were taken before that change.
+  The figures above were taken before that change. Since then pings at five times the capacity fell from 19,602 to 11,712 a second, and moves stayed at 1,440.
+  Other changes came between those runs, so the fall is not traced.
 - **Turns of 4 or 8 s** for a sender gave 1,447 and 1,439 moves, against 1,474 with 2 s. Averaging over 500 ms gave 1,354.
 - **Letting a share grow by half at most,** in place of fourfold, cost an eighth of the handshakes.
 - **Keeping the other cores awake,** to spare the node the cost of waking them over loopback, changed nothing.
