@@ -172,6 +172,21 @@ balancer's wake-up at about 50 µs. So a thread now waits for 64 runs, which spe
 With no gathering at all, on the virtual clock, these networks give a p99.9 of 136 ms. What is above that trades against cores. A millisecond of handover costs 0.3 to 0.5 cores of the
 slice, whether it is bought at the workers or at the balancers. We found no way to have both, and chose the cores.
 
+### The outcome
+
+The slice at 0162af4, in turn with 393e0ae and with thin LTO. The host was busier than above, and withheld 21 to 91 s of CPU time in a run.
+
+| | 393e0ae | 0162af4 |
+|---|---|---|
+| Backends' cores | 6.61, 6.73 | 4.29, 3.83 |
+| Balancers' cores | 4.08, 4.12 | 2.82, 2.56 |
+| Handover excess at p99.9, ms | 144.9, 144.4 | 147.7, 156.2 |
+| ... at p99, in mid-upload | 150, 147 | 168, 175 |
+| Backend bytes a session | 4,725, 4,608 | 4,604, 4,685 |
+
+That is 33 and 41% fewer cores. In the last run the simulator was once 328 ms late, and the balancers' sockets dropped 1,189 datagrams. Narrowing probably had a part
+in that, since fewer sockets hold what comes during a stall. We have not found why handovers in mid-upload are slower.
+
 ### What was not built
 
 - **Several packets in one tunnel datagram.** A balancer thread has about one run for each worker in a turn, so there is little to join. The other way it might save 3%, and XDP could not unpack it.
