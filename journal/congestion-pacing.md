@@ -23,7 +23,7 @@ rate, and the window follows from it.
 Most choices were made with the controller's own files, driven by a sender without encryption or streams through the benchmark's links. It
 runs 50 times as fast. Its rows are marked *model*. It was tuned by hand and by coordinate descent on the grid, the rough links and
 draws 2 to 59. The benchmark itself then found five faults that the model hid, which are listed below. Draw 1 was not tuned on, and draw 100
-was run once, for the final figures. Rows were measured at different points of the work, so compare only within a row.
+was run only for the final figures. Rows were measured at different points of the work, so compare only within a row.
 
 ## What each change gains by itself
 
@@ -42,9 +42,25 @@ was run once, for the final figures. Rows were measured at different points of t
 | A drain leaves room for a whole acknowledgement | 2.5 MB, 65 ms, 2%, warm: p50, s | 4.57 | 4.46 |
 | A contest outlasts a second with no queue | Beside Cubic, 30 ms queue: least part of an equal share | 0.30 | 0.89 |
 | A contest starts from at least a first window | Second beside Cubic at 500 kbit/s: the same | 0.46 | 0.55 |
+| A slow link's own steps restart no search | `slow-uplink.toml`: handover excess p99.9, ms | 347 | 228 |
 | Less allowance for jitter while the fleet is busy (none, in this run) | `zone-loss.toml`: handover excess p99.9, ms | 347 | 219 |
 
 Single runs of `zone-loss.toml` differ by about 50 ms between like settings, so that last row shows only the direction.
+
+## The whole, against the queue-led controller
+
+| Case | Queue-led | Paced |
+|---|---|---|
+| Grid cells whose echo p99 is over the release's, of 20 | 9 | 4 |
+| Grid, 2.5 MB: time over floor, cold and warm; echo p50 / p99, ms | 1.12, 1.04; 159 / 398 | 1.10, 1.03; 147 / 233 |
+| Draw 1, 2.5 MB: the same | 1.69, 1.47; 91 / 315 | 1.80, 1.63; 87 / 235 |
+| Draw 100, 2.5 MB: the same | 1.36, 1.21; 162 / 531 | 1.40, 1.28; 154 / 386 |
+| The most bytes over a photo's: draw 1; draw 100 | 1.80; 1.61 | 1.35; 1.20 |
+| 2.5 MB, cold, p99 in s: 700 ms; jitter 100 | 8.0; 6.6 | 10.8; 7.6 |
+
+**It is 3 to 11% slower on random links, and its slowest photos are slower.** The loss is on fast links with heavy jitter, where the start is
+gentler, and on links that swing, where waste is held down. Politeness is a goal and that speed is not, so the paced one was kept.
+`mid-upload.toml` gives an excess of 144 to 146 ms at p99.9 over four seeds, and the release 144 to 155 ms.
 
 ## Faults that only the real transport showed
 
@@ -60,6 +76,8 @@ Single runs of `zone-loss.toml` differ by about 50 ms between like settings, so 
 - **Remembering the highest recent rate,** to return to it sooner on a link that swings, changed nothing measurable.
 - **Counting packets lost in a row,** a slower start after early loss, and a margin under the measured rate each saved one link in 192 at most.
 - **A wider allowance for jitter** (7 zigzags, not 3.5) made uploads 5% faster under 15 ms of it, and a handover's excess 162 ms at p99.9, not 141.
+- **A bolder start above 8 Mbit/s under jitter** gained 1% on random links, and added 8 ms to the queue's p99.
+- **Taking a packet's time off each zigzag** mended the slow link, and left some photos under jitter 100 at ten times their floor.
 - **Slowing a contest by the share of all packets lost** left 0.05 of an equal share behind a 2 s queue, where one overflow is a large share.
 
 ## What remains

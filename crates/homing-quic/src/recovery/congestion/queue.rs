@@ -5,6 +5,8 @@ use super::{MIN_WINDOW, PACKET, SECOND, Signs, ack_interval};
 /// The queue that may stand. A long path or a slow link gets a little more.
 const TARGET: u64 = 8000;
 const MAX_PACKET_TIME: u64 = 120_000;
+/// A packet's time at 700 kbit/s.
+const SLOW_PACKET_TIME: u64 = 16_000;
 const MAX_SLOW_TARGET: u64 = 30_000;
 /// A wait that our own search for the link's rate seldom causes, unless the path is long or slow.
 const CROWDED: u64 = 48_000;
@@ -73,6 +75,14 @@ impl Queue {
     pub fn overshoot(self) -> u64 {
         let long = self.base.saturating_sub(SHORT_PATH + self.jitter) * 7 / 10;
         (OVERSHOOT + long).max(self.jitter / 4)
+    }
+
+    /// The jitter that our own packets may make: one packet's time, and several on a slow link.
+    pub fn own_jitter(self) -> u64 {
+        match self.packet_time > SLOW_PACKET_TIME {
+            true => 4 * self.packet_time,
+            false => self.packet_time,
+        }
     }
 
     pub fn wait(self) -> u64 {

@@ -77,8 +77,7 @@ impl Search {
     pub fn is_starting(self, queue: Queue) -> bool {
         match self.limit {
             Limit::Unknown => true,
-            // On a slow link our own packets make a few packets' time of jitter.
-            Limit::Guessed(jitter) => queue.jitter > u64::from(jitter).max(4 * queue.packet_time),
+            Limit::Guessed(jitter) => queue.jitter > u64::from(jitter).max(queue.own_jitter()),
             Limit::Met => false,
         }
     }
