@@ -23,10 +23,12 @@ Figures are the seconds from the attack's end until the queue was last over half
 | A and B, and the worker tells every phone that it is full, within 1 s | 7.5 to 8.7 | 3.7 to 8.7 |
 | The same within 2 s; within 4 s | 8.5 to 9.6; 9.1 to 10.1 | 3.7 to 10.2; 6.7 to 8.0 |
 | A and B, and LOAD gives the queue's length. Phones wait 2 times that | 9.2 to 10.5 | 5.9 to 9.0 |
-| **The same, 3 times** | 7.5 to 8.8 | 4.9 to 8.1 |
+| The same, 3 times | 7.5 to 8.8 | 4.9 to 8.1 |
 | The same, 8 times | 6.9 to 8.5 | 6.3 to 9.1 |
+| **B, and phones wait 3 times the queue,** on a later commit | 10.3 to 12.9 | 7.1 to 8.6 |
 
-In the rule that was kept, A applies only when the phone has been told of a queue. Telling every phone gained as much, but a stall that fooled 400 workers would
+A was kept at first, for phones that had been told of a queue. Dense seed 220027406 then broke P2 by 130 ms: the queue was one slow balancer's, the phone went by
+another, and no packet followed its question up. A promise comes before 3 s of recovery, so A went. Telling every phone gained as much as the queue's length did, but a stall that fooled 400 workers would
 send two million packets into links that are near their limit, so it was taken out.
 
 Keeping the link from filling was tried too, on 40 seeds of the scenario as it stands. It filled in 7. With quick heartbeats for 10 s after being full it filled in 5, with "full" lasting 4 s in 5, and with that

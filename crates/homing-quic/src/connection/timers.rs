@@ -178,8 +178,7 @@ impl Connection {
         let log = &self.data.sent;
         // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
         let is_late = self.recovery.rtt() > QUEUED_RTT;
-        let is_queued =
-            (is_late || self.load.queue_steps > 0) && self.is_crowded(log.last_eliciting);
+        let is_queued = is_late && self.is_crowded(log.last_eliciting);
         let late = self.idle.late_follow_up_at(log);
         if is_queued {
             late

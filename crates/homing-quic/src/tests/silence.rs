@@ -219,10 +219,13 @@ fn a_phone_repeats_nothing_until_it_has_had_time_to_cross_the_queue_that_it_was_
     fleet.loses = Box::new(|_, _| true);
     let before = fleet.sent;
     fleet.write(200);
-    fleet.run(2800);
-    assert_eq!(fleet.sent - before, 1);
+    // The news may be old, so padding still follows the message up (P2).
+    for ms in [950, 1850] {
+        fleet.run(ms);
+        assert_eq!(fleet.sent - before, 2);
+    }
     fleet.run(200);
-    assert!(fleet.sent - before > 1);
+    assert!(fleet.sent - before > 2);
 }
 
 #[test]
