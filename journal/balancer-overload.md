@@ -65,3 +65,6 @@ by a tenth, since attaching one takes 125 µs. A sieve also needs a socket that 
 - Each phone of that load moves every 2 s, so up to 8 s of the peak's work is still owed when it ends. A balancer cannot tell those moves from a bystander's,
   so it cannot be normal in 3 s. Pings that have piled up are such a debt too. A mark on repeated packets would let fresh ones go first.
 - A phone that has not heard of the load sends six to nine packets of each photo. At ten times the capacity in photos, those alone fill the thread.
+- The short queue has a price. With 400 workers, a full thread forwards 128,000 packets of 100 bytes a second where release 0.1 forwards 164,000, and 109,000 against 152,000
+  of 1,200 bytes. With turns of 40 ms and a target of 1 s it gave 165,000 to 185,000, and 132,000 to 137,000. Longer turns alone gained little. A target that grows with
+  the number of workers might keep both, and was not tried.
