@@ -175,7 +175,7 @@ Some runs cut P8's 200 ms to 170, 140 or 105, to show near misses. Those were ve
 | At 170 ms | After a backend's short cut, the first balancer to answer it was a slow one, and took all its replies for 500 ms. | It is the worker's choice of links, and not the transport's. |
 | At 170 ms | With the pool empty after a long outage, a move retired the standby path's ID to make room, though no path could bring another. | It does so only while the active path works. |
 | P9 | The answer that held new IDs was lost with its copy, and the backend's repeat was a bare challenge. Twelve silent paths followed. | Repeats hold the response and the IDs too, as far as the 3x budget goes. |
-| P8, once in about 300,000 | At a rebinding on a 600 ms path, the NAT gave the phone's first port the address that a further port had just lost. That port's answer arrived there, so the phone switched to a port whose new address was not proven, and lost a round trip. | None. It needs one of 64,000 ports to be drawn again. |
+| P8, once in about 300,000 | At a rebinding on a 600 ms path, the NAT gave the phone's first port the address that a further port had just lost. That port's answer arrived there, so the phone switched to a port whose new address was not proven, and lost a round trip. | None at first, since it needs one of 64,000 ports to be drawn again. See below. |
 | 5 seeds in 1,000, and none in 3,000 dense ones | A new rule had a full fleet's phones gather their messages for up to 1 s. The news outlives the queue, so it held the bytes written at a rebinding. | What is written within 2 ms of any packet, or of a move, is never held. |
 
 ## What is left
@@ -189,3 +189,12 @@ The last two sweeps ran 1,540,000 seeds that had not been run before, and ten fa
 | Dense 64004468 | P4 | The only balancer loses its disk and rotates ten times while the only old backend is paused |
 | Plain 61922603 | P4 | Not traced. One of two balancers loses 30% |
 | Dense 101003917 | P2 | Not traced. A session was still open after 17.4 s |
+
+## A sweep of the whole
+
+After those fixes, 300,000 plain seeds from 300,000,000 and 400,000 dense ones from 301,000,000 had two failures.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| Plain 300092935, P8 | The port that a NAT drew again, as above | Between Homing's ends, a port is proven only by a response that comes to that port |
+| Dense 301220875, a photo that never finished | A round trip rose from 5 to 600 ms, and the pace fell to 600 bytes a second. Five pings a second passed the pacer but were charged to it, so its debt grew for ever. With no bulk packet sent, the pace could not recover | Only one burst of such messages is charged in each pause. A seeded test gives bulk data a fifth of the rate under any messages |

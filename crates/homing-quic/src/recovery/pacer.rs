@@ -34,23 +34,65 @@ impl Rate {
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
     /// Bytes sent ahead of the rate, as of `updated`.
-    ahead: u64,
+    ahead: u32,
+    /// Of those, the bytes that did not wait for the present pause to end, as small messages do not.
+    unpaced: u32,
     updated: Time,
 }
 
 impl Pacer {
     pub fn on_sent(&mut self, now: Time, size: u64, rate: Rate) {
+        if now >= self.next_send(rate) {
+            self.unpaced = 0;
+        } else if u64::from(self.unpaced) < rate.burst {
+            self.unpaced = self.unpaced.saturating_add(size as u32);
+        } else {
+            // Messages that outrun the rate would otherwise put bulk data off for ever.
+            return;
+        }
         let drained = rate.bytes_in(now.micros_since(self.updated));
-        self.ahead = self.ahead.saturating_sub(drained) + size;
+        let ahead = u64::from(self.ahead).saturating_sub(drained) + size;
+        self.ahead = ahead.try_into().unwrap_or(u32::MAX);
         self.updated = now;
     }
 
     /// Once a burst is spent, the next waits until half of one may go.
     pub fn next_send(&self, rate: Rate) -> Time {
-        if self.ahead < rate.burst {
+        let ahead = u64::from(self.ahead);
+        if ahead < rate.burst {
             return Time::ZERO;
         }
-        let excess = self.ahead - rate.burst / 2;
+        let excess = ahead - rate.burst / 2;
         self.updated.after(excess * rate.period / rate.bytes + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn bulk_data_gets_a_part_of_the_rate_however_many_messages_pass_it() {
+        for seed in 0..50 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let bytes_a_second = random.random_range(600..20_000);
+            let rate = Rate::new(bytes_a_second, 1_000_000, 2400);
+            let (every_ms, size) = (random.random_range(1..300), random.random_range(40..1200));
+            let (mut pacer, mut bulk) = (Pacer::default(), 0);
+            for ms in 1..=100_000 {
+                let now = Time::from_micros(ms * 1000);
+                while pacer.next_send(rate) <= now {
+                    pacer.on_sent(now, 1200, rate);
+                    bulk += 1200;
+                }
+                if ms % every_ms == 0 {
+                    pacer.on_sent(now, size, rate);
+                }
+            }
+            let allowed = 100 * bytes_a_second;
+            assert!((allowed / 5..allowed + 4800).contains(&bulk), "seed {seed}");
+        }
     }
 }

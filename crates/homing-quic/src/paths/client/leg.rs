@@ -130,7 +130,10 @@ impl Leg {
         let now = context.now;
         let responses = arrival.responses.iter();
         let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
-        let asked = asked.max();
+        // Homing's server responds by the way that it was asked. If that now leads to another
+        // port, a NAT has taken this port's address away, and the response proves nothing of it.
+        let is_astray = context.homing && self.rtt.is_none() && self.local != arrival.route.local;
+        let asked = asked.max().filter(|_| !is_astray);
         (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
         // A response that is sent again does not time the path.
         let asked = asked.filter(|&asked| self.rtt.is_none() || asked != self.answered_for);
