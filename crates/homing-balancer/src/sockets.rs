@@ -27,8 +27,8 @@ const TUNNEL: Options = Options {
 pub(crate) struct Sockets {
     pub public: Group,
     pub tunnel: Group,
-    /// Whether a few of the threads may take all the traffic. The sockets must all be this
-    /// balancer's, and each must have room for the others' share while its thread waits for a core.
+    /// Whether a few of the threads may take all the traffic. This balancer's sockets must be the
+    /// first on their address, and each must have room for the others' share while its thread waits.
     pub may_narrow: bool,
     shared_address: bool,
     taking_traffic: bool,
@@ -53,6 +53,8 @@ impl Sockets {
         } else {
             Ok(config.listen)
         };
+        // Sockets that were there first, such as a backend's for direct return, come before these.
+        let is_first = listen.as_ref().is_ok_and(|it| vacant(*it).is_ok());
         let public = listen
             .and_then(|address| Group::bind(address, threads, PUBLIC))
             .map_err(failed("public", config.listen))?;
@@ -68,7 +70,7 @@ impl Sockets {
         let mut sockets = Self {
             public,
             tunnel,
-            may_narrow: threads > 1 && !config.shared_address && too_small.is_none(),
+            may_narrow: threads > 1 && is_first && !config.shared_address && too_small.is_none(),
             shared_address: config.shared_address,
             taking_traffic: true,
         };

@@ -294,3 +294,20 @@ fn cores_with_a_pinned_thread() -> HashSet<usize> {
     let tasks = fs::read_dir("/proc/self/task").unwrap();
     tasks.filter_map(core).collect()
 }
+
+#[test]
+fn a_balancer_that_starts_after_a_backends_direct_return_socket_loses_nothing_to_it() {
+    let options = homing_udp::Options {
+        reuse_port: true,
+        ..Default::default()
+    };
+    let direct = homing_udp::Socket::bind(([127, 0, 8, 1], 0).into(), options).unwrap();
+    direct.step_aside().unwrap();
+    let public = direct.local_addr();
+    let (fleet, mut rng) = (Fleet::start(&public.to_string(), |_| {}), Rng::with_seed(9));
+    // A light load is given to fewer threads after a second.
+    for _ in 0..150 {
+        fleet.echo(public, &mut rng);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+}

@@ -81,7 +81,18 @@ impl Folder {
 
     /// Durably writes something other than a photo, in place of what is there.
     pub fn write(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut file = self.new_file()?;
+        self.finish(self.new_file()?, key, bytes)
+    }
+
+    /// Writes an empty file into the store `identity`, and into no folder that has taken its place.
+    /// The file is made before the check, so it cannot be renamed in a folder that comes after it.
+    pub fn sign(&self, identity: Identity, key: &str) -> io::Result<()> {
+        let file = self.new_file()?;
+        identity.expect(self.identity()?)?;
+        self.finish(file, key, &[])
+    }
+
+    fn finish(&self, mut file: NamedTempFile, key: &str, bytes: &[u8]) -> io::Result<()> {
         file.as_file_mut().write_all(bytes)?;
         file.as_file().sync_all()?;
         self.make_parents(key)?;

@@ -12,7 +12,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use crate::layout::CHECKS;
-use crate::shelf::Shelf;
+use crate::shelf::{Identity, Shelf};
 
 /// A founder that proven backends have passed over for this long has some other store.
 const PASSED_OVER: Duration = Duration::from_secs(15);
@@ -91,10 +91,11 @@ impl Proof {
         Some([&[standing as u8], self.name.as_bytes()].concat())
     }
 
-    /// Takes the next step, and gives the reason if no receipt may be given now.
+    /// Takes the next step, and gives the reason if no receipt may be given now. `identity` is the
+    /// store that holds this backend's mark, which is the only one that it vouches for.
     pub async fn advance(
         &mut self,
-        shelf: &Shelf,
+        (shelf, identity): (&Shelf, Identity),
         peers: Option<&Peers>,
         now: Instant,
     ) -> io::Result<Result<(), &'static str>> {
@@ -113,10 +114,11 @@ impl Proof {
             (Standing::Proven, _) if self.is_outvoted => {
                 Err("the fleet's backends are split between different stores")
             }
-            (Standing::Proven, _) => self.witness(shelf, &sample).await.map(Ok)?,
+            (Standing::Proven, _) => self.witness((shelf, identity), &sample).await.map(Ok)?,
             (Standing::Founder, Some(peers)) => {
                 let is_everyone = sample.len() >= peers.noted;
-                self.found(shelf, &sample, is_everyone, now).await?
+                self.found((shelf, identity), &sample, is_everyone, now)
+                    .await?
             }
             (Standing::Founder, None) => Err("no balancer has said which backends there are"),
             _ => Err(
@@ -128,7 +130,7 @@ impl Proof {
 
     async fn found(
         &mut self,
-        shelf: &Shelf,
+        (shelf, identity): (&Shelf, Identity),
         sample: &[Peer<'_>],
         is_everyone: bool,
         now: Instant,
@@ -147,18 +149,22 @@ impl Proof {
                 return Ok(Err(UNSHARED));
             }
         }
-        self.witness(shelf, sample).await?;
+        self.witness((shelf, identity), sample).await?;
         let is_alone = is_everyone && !any(Standing::Founder);
         Ok(is_alone.then_some(()).ok_or(UNSHARED))
     }
 
-    async fn witness(&mut self, shelf: &Shelf, sample: &[Peer<'_>]) -> io::Result<()> {
+    async fn witness(
+        &mut self,
+        (shelf, identity): (&Shelf, Identity),
+        sample: &[Peer<'_>],
+    ) -> io::Result<()> {
         for peer in sample.iter().filter(|peer| !peer.is_proven()) {
             let witness = witness(peer.name);
             if shelf.objects.exists(&mark(peer.name)).await?
                 && !shelf.objects.exists(&witness).await?
             {
-                shelf.write(&witness, Default::default()).await?;
+                shelf.sign(identity, witness).await?;
             }
         }
         Ok(())

@@ -57,7 +57,7 @@ pub(crate) enum Identity {
 }
 
 impl Identity {
-    fn expect(self, found: Self) -> io::Result<()> {
+    pub fn expect(self, found: Self) -> io::Result<()> {
         let replaced = || io::Error::other("another store has taken this one's place");
         (found == self).then_some(()).ok_or_else(replaced)
     }
@@ -123,6 +123,14 @@ impl Shelf {
         match (self.folder.clone(), key.to_owned()) {
             (Some(folder), key) => blocking(move || folder.write(&key, &bytes)).await,
             (None, key) => self.objects.put(&key, bytes.into()).await,
+        }
+    }
+
+    /// Writes an empty object, and only into the store `identity`.
+    pub async fn sign(&self, identity: Identity, key: String) -> io::Result<()> {
+        match self.folder.clone() {
+            Some(folder) => blocking(move || folder.sign(identity, &key)).await,
+            None => self.write(&key, Bytes::new()).await,
         }
     }
 

@@ -134,7 +134,9 @@ impl Checker {
                 identity
             }
         };
-        let verdict = self.proof.advance(shelf, peers.as_ref(), Instant::now());
+        let verdict = self
+            .proof
+            .advance((shelf, identity), peers.as_ref(), Instant::now());
         (verdict.await?).map_err(|reason| Cause::Unproven.because(reason))?;
         if self.trail.is_due() {
             // A copy gets this far only with a witness, whose word outweighs the trail.
@@ -172,6 +174,11 @@ impl Checker {
             races.check(&shelf.objects, &self.proof.mark()).await?;
         }
         self.is_copy = self.finds_copy(shelf).await?;
+        // The mark may have gone into a folder that has taken this one's place meanwhile.
+        if let Err(error) = shelf.confirm(identity).await {
+            self.proof = Proof::new();
+            return Err(error);
+        }
         if self.is_copy {
             self.proof.doubt();
         }

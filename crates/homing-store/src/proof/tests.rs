@@ -10,6 +10,7 @@ use crate::{Location, PhotoStore};
 
 struct Backend {
     shelf: Shelf,
+    identity: Identity,
     proof: Proof,
     store_works: bool,
 }
@@ -39,6 +40,7 @@ async fn start(root: &Path) -> Backend {
         .await
         .unwrap();
     Backend {
+        identity: shelf.identify().await.unwrap(),
         shelf,
         proof,
         store_works: true,
@@ -66,8 +68,11 @@ impl Clock {
                     noted: others.len(),
                     notes: self.1.choose_multiple(others, 4),
                 };
-                let verdict = backend.proof.advance(&backend.shelf, Some(&peers), self.0);
-                let gives = verdict.await.unwrap().is_ok();
+                let verdict =
+                    backend
+                        .proof
+                        .advance((&backend.shelf, backend.identity), Some(&peers), self.0);
+                let gives = verdict.await.is_ok_and(|it| it.is_ok());
                 seen[own] = (seen[own].0 || gives, gives);
             }
         }
@@ -98,11 +103,14 @@ async fn a_fleet_of_any_size_that_starts_on_one_store_gives_receipts() {
 async fn a_backend_that_has_heard_nothing_of_the_fleet_gives_none() {
     let root = new_store();
     let Backend {
-        shelf, mut proof, ..
+        shelf,
+        identity,
+        mut proof,
+        ..
     } = start(root.path()).await;
     assert!(
         proof
-            .advance(&shelf, None, Instant::now())
+            .advance((&shelf, identity), None, Instant::now())
             .await
             .unwrap()
             .is_err()
@@ -145,10 +153,15 @@ async fn a_backend_whose_only_witness_dies_first_is_not_stuck() {
         noted: 1,
         notes: Vec::from_iter(fleet[0].proof.note(true)),
     };
-    let Backend { shelf, proof, .. } = &mut fleet[2];
+    let Backend {
+        shelf,
+        identity,
+        proof,
+        ..
+    } = &mut fleet[2];
     assert!(
         proof
-            .advance(shelf, Some(&peers), clock.0)
+            .advance((shelf, *identity), Some(&peers), clock.0)
             .await
             .unwrap()
             .is_err()
@@ -180,4 +193,19 @@ async fn of_two_groups_that_meet_the_smaller_stops_and_equals_both_stop() {
         assert_eq!(seen[..2], [NEVER; 2]);
         assert_eq!(seen[2..], vec![(goes_on, goes_on); larger]);
     }
+}
+
+#[tokio::test]
+async fn a_proven_backend_vouches_for_no_copy_that_is_put_in_its_stores_place() {
+    let (root, mut clock) = (new_store(), Clock::new());
+    let mut fleet = [start(root.path()).await, start(root.path()).await];
+    assert_eq!(clock.run(&mut fleet, 3).await, [(true, true); 2]);
+
+    let copy = snapshot(&root);
+    std::fs::rename(root.path().join("v1"), root.path().join("real")).unwrap();
+    std::fs::rename(copy.path().join("v1"), root.path().join("v1")).unwrap();
+    // Only the second has noticed so far.
+    fleet[1] = start(root.path()).await;
+    fleet[1].proof.doubt();
+    assert_eq!(clock.run(&mut fleet, 5).await[1], (false, false));
 }
