@@ -39,6 +39,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | Entry | Subject |
 |---|---|
 | [overload](overload.md) | What keeps a saturated link saturated |
+| [clearing-a-full-link](clearing-a-full-link.md) | Clearing such a link sooner |
+| [returns-before-newcomers](returns-before-newcomers.md) | The order of work when a carrier comes back |
+| [stalls](stalls.md) | Telling a stall from a queue |
+| [worker-overload](worker-overload.md) | A worker that is short of CPU |
 | [governor](governor.md) | Making photos wait, so that nobody else does |
 | [memory-budget](memory-budget.md) | A budget for what sessions hold |
 | [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |

@@ -198,3 +198,9 @@ After those fixes, 300,000 plain seeds from 300,000,000 and 400,000 dense ones f
 |---|---|---|
 | Plain 300092935, P8 | The port that a NAT drew again, as above | Between Homing's ends, a port is proven only by a response that comes to that port |
 | Dense 301220875, a photo that never finished | A round trip rose from 5 to 600 ms, and the pace fell to 600 bytes a second. Five pings a second passed the pacer but were charged to it, so its debt grew for ever. With no bulk packet sent, the pace could not recover | Only one burst of such messages is charged in each pause. A seeded test gives bulk data a fifth of the rate under any messages |
+
+With those two mended, 300,000 plain seeds from 302,000,000 passed, and one of 400,000 dense ones from 303,000,000 failed. **It is not mended.**
+
+Dense 303320433 breaks P4 for 9 ms. The fleet rotates its key nine times in 5 s. Then one balancer loses its disk, the other is cut off, and a new balancer and a wiped backend start. Those three take themselves for a new
+fleet, and are ready 12 ms before the one backend that knows the epoch is heard. A balancer drops that backend's ID meanwhile. Waiting a whole heartbeat before trusting a peer that started from nothing would mend this seed, but not
+the new balancer, of which the old backend has never heard.

@@ -192,3 +192,8 @@ in that, since fewer sockets hold what comes during a stall. We have not found w
 - **Several packets in one tunnel datagram.** A balancer thread has about one run for each worker in a turn, so there is little to join. The other way it might save 3%, and XDP could not unpack it.
 - **Fewer soundings.** They are about 2% of the slice, most of it in waking a balancer's control thread, but they are how a worker learns of a queue in time.
 - **A lone backend's upload.** The kernel has 57% of it, and the cipher 11%. The loop that only receives and decrypts took 0.52 of Homing's time in the same run.
+
+## Narrowing onto another process's sockets
+
+The kernel's program picks a socket by its place among all that share the address. With direct return on one machine, backends' sockets share it too, and a balancer that restarted came after them. It then
+lost every packet for 4 s in the audit, until a backend left. A balancer now narrows only if its address was vacant when it started.

@@ -22,3 +22,12 @@ Balancers could remember too, but they start with no state, and a fleet of one m
 
 **A wrong guess.** We checked a folder's identity only before a receipt. The audit swapped a running backend's folder, and got a final
 `Conflict` from a photo that was only in the wrong one. Every answer now needs the check, and so does every write.
+
+## A witness for the wrong folder
+
+The audit mounted a clone of the folder over the store of two running backends. 17 deliveries then got receipts for two photos each. One backend noticed the clone, doubted it, and wrote a new mark there.
+The other looks only every 2 s and had not noticed. Its photos were refused, because each is checked against the folder's identity, but its witnesses were not. So it vouched for the first in the clone, and the first then vouched for it.
+Earlier runs of that story had passed, since the two must look a few hundred milliseconds apart.
+
+A witness's file is now made, then the identity is checked, and then the file is renamed into place. A folder that is mounted after the check lacks that file, so the rename fails.
+Putting the inode in the witness's name would have been simpler, but would shut out file systems whose inode numbers differ between machines.
