@@ -29,7 +29,9 @@ pub fn read_back(
     at: Duration,
     receipts: &[Receipt],
 ) -> anyhow::Result<Results> {
-    let give_up_at = Instant::now() + PATIENCE;
+    // Only a service can be away for a while. A folder that fails stays failed.
+    let is_bucket = plan.all_settings().any(|it| it.contains("s3://"));
+    let give_up_at = Instant::now() + PATIENCE * u32::from(is_bucket);
     let check = |receipts: &[Receipt]| {
         let mut results = Results::default();
         for receipt in receipts {
