@@ -287,3 +287,16 @@ wiped earlier, and was still refusing handshakes from its peers. That points to 
 
 A short `faults` at 87ff28a was `VOID` on `any_balancer_routes`: balancers' public sockets dropped 258 of 18,708 packets under a light load, and nothing ran over 86 ms late.
 Two earlier runs had lost 13 and none. The audit cannot tell a full buffer from a balancer's own shedding, so the cause is open.
+
+## The last two runs of release 0.2
+
+A short run of e0665b5 passed 13 of 19 stories, on a machine that was also building. It found two faults of the product, and both are mended:
+[two receipts from a cloned folder](proving-a-shared-store.md#a-witness-for-the-wrong-folder), and [a restarted balancer that lost its traffic](fewer-cores.md#narrowing-onto-another-processs-sockets).
+`recoveries` lost 3 packets of 9,177, and that was not explained. Three more stories failed or were void on timing while the machine ran late.
+
+The full run of 350c820 passed 18 of 22, five of those six among them. [The results](../docs/results.md#random-scenarios-and-the-audit) list the other four, none of which is mended.
+
+- In `faults`, every packet of a stock client was raced, so each original was a duplicate, and a duplicate never moves the way back. Its replies stayed on a balancer that was cut off for 12 s. The audit's balancers
+  have different public addresses, so the worker had no other to use. Following a duplicate while the present way is known to be dead might mend it.
+- In `trials`, two backends' trial writes of 512 KiB probably did not fit beside 600 kB of photos, so a store of 1 MiB stayed full for 16 s.
+- In `overload`, the check's "peak" is only half of the link, so it lets a halving pass.

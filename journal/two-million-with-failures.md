@@ -54,3 +54,29 @@ Only the store's claims and some checks changed after it.
   One more attempt between them started no phone, because its start time had passed.
 - **Phones sent in circles.** Garage on those machines stores fewer photos than were offered once a node fails. Each backend then finds it stalled every 10 to 30 s,
   and sends its phones to whichever has not yet. [A later rule](whose-trouble.md) ended that.
+
+## A second series
+
+### Tracing the first
+
+Nearly all of the product's late handovers had lost a packet inside the fleet, and they clustered by balancer. A sixteenth of the load on four machines, with the kernel's counters logged, showed three things.
+
+- A balancer's machine drops bursts at its network card, and the soundings are too few to see them. The simulator now reads that counter, so such handovers are put down to the link. That can also hide bursts of our own making.
+- Backends' machines were 75 to 85% busy, and balancers' and phones' were not. The 400 cores were dealt again: 16 × 5 for balancers, 26 × 8 for backends, and 16 × 7 for phones.
+- Workers at an eighth of a core called themselves full, and stopped sending copies. [That is mended](stalls.md).
+
+So the gain below comes from the product, the layout and the machines' weather together. They were not measured apart.
+
+### The runs
+
+All are of 350c820, and [the results](../docs/results.md#at-scale) have their figures. The first series had 341 to 461 at p99.9, 82 to 176 late handovers of the product's, and 3,600 to 4,000 for a ping at a fault.
+
+- **The misses at p99.9.** The bound allows 4,056 handovers over 200. Only 126, 503 and 211 were over it without meeting trouble. In the third run nearly all came in the storm's four seconds. Fourteen of the 16 balancers' machines
+  then dropped packets at their cards, two of them over 120,000 each, at 104,000 to 147,000 packets a second. Some workers called the fleet full, so a move that lost a packet took up to 4 s.
+- **The product's eleven.** Each had lost one to five packets inside the fleet, and none had been told of a full fleet. In the second run, balancers' counters were logged through the storm. Both of that storm's cases fall in half seconds when their own
+  balancer's socket dropped 1,700 to 2,700 packets, or within a second of one. A balancer sheds for a moment after its thread or the edge stalls, and a narrowed one has a single socket to overflow. Which of the two it was is not known, and the other nine were not matched to a counter.
+- **All photos.** 1,421 of the 1,881 handovers over 200 met no trouble. The networks force 139 at p99.9, and a handover is 77 at the median where the slice on one machine has 50. The likely cause is that with replies through the balancers, each of its four legs crosses two real links and waits in a bundle.
+- **Pings at a fault.** A second port meets the dead balancer one time in 16, and the run also kills a backend, whose pings wait a second for a new session. The report does not part the two.
+- **A third lost.** The P4 counts that were read came 4 to 7 s after the fault, through surviving balancers, while the flood fell on four balancers in place of six. They were not matched to a counter. The balancers' sockets dropped 2.9 million packets, paused ones included.
+- **The store.** A rehearsal reported 16 photos as missing. They were the first two reads of each of eight readers, made while Garage's gateway still waited for a destroyed node, and the check had taken any failed read for a lost photo. That was inferred, since the machines were gone.
+  The check now tells the two apart. Two runs of e0665b5 then read back all 3,420 and 1,747 photos. The audit's fixes came after them, so two more were made. Few photos are stored once a store node is destroyed, because Garage stalls for about 40 s.
