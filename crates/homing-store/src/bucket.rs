@@ -85,7 +85,7 @@ impl Bucket {
             let client = builder.clone().with_retry(retry(retries)).build()?;
             io::Result::Ok(Arc::new(PrefixStore::new(client, layout::path(prefix)?)))
         };
-        Ok(Objects(client(3)?, client(0)?))
+        Ok(Objects(client(3)?, client(0)?, None))
     }
 }
 

@@ -5,9 +5,10 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
+use rustix::process::geteuid;
 use tempfile::NamedTempFile;
 
 use crate::StoreError;
@@ -33,11 +34,41 @@ impl Folder {
     pub fn create(&self) -> io::Result<()> {
         let photos = self.root.join(PHOTOS);
         let missing = photos.ancestors().position(Path::exists).unwrap_or(0);
-        for area in [PHOTOS, INCOMING] {
-            private().recursive(true).create(self.root.join(area))?;
-        }
+        private().recursive(true).create(&photos)?;
+        self.expect_owner()?;
+        self.make_directory(&self.root.join(INCOMING))?;
         photos.ancestors().take(missing + 1).try_for_each(sync)?;
         self.label(self.inode()?)
+    }
+
+    /// What another user makes here is closed to the backends, so a tool must not write as one.
+    pub fn expect_owner(&self) -> io::Result<()> {
+        let (user, owner) = (geteuid(), fs::metadata(self.root.join(PHOTOS))?.uid());
+        if user.is_root() || user.as_raw() == owner {
+            return Ok(());
+        }
+        let remedy =
+            format!("the store belongs to user {owner}: run this as that user, or as root");
+        Err(io::Error::new(ErrorKind::PermissionDenied, remedy))
+    }
+
+    /// Gives the store's owner what root has made, here or in a run that was cut short.
+    fn hand_over(&self, path: &Path) -> io::Result<()> {
+        if geteuid().is_root() {
+            let store = fs::metadata(self.root.join(PHOTOS))?;
+            if store.uid() != 0 && path.symlink_metadata()?.uid() == 0 {
+                lchown(path, Some(store.uid()), Some(store.gid()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks first, because making a directory locks its parent even if it is there already.
+    fn make_directory(&self, path: &Path) -> io::Result<()> {
+        match (!path.exists()).then(|| private().create(path)) {
+            Some(Err(error)) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => self.hand_over(path),
+        }
     }
 
     /// Tells this folder from one that was put in its place.
@@ -119,12 +150,12 @@ impl Folder {
             .root
             .join(INCOMING)
             .join(fastrand::u8(..LANES).to_string());
-        make_directory(&lane)?;
+        self.make_directory(&lane)?;
         loop {
             let file = NamedTempFile::new_in(&lane)?;
             file.as_file().lock()?;
             if file.path().try_exists()? {
-                return Ok(file);
+                return self.hand_over(file.path()).map(|()| file);
             }
         }
     }
@@ -139,7 +170,7 @@ impl Folder {
     fn make_parents(&self, key: &str) -> io::Result<()> {
         let wanted = self.parents(key).rev().skip(1);
         let mut wanted = wanted.filter(|parent| *parent != self.root.join(PHOTOS));
-        wanted.try_for_each(|parent| make_directory(&parent))
+        wanted.try_for_each(|parent| self.make_directory(&parent))
     }
 
     fn sync_parents(&self, key: &str) -> io::Result<()> {
@@ -169,14 +200,6 @@ fn private() -> DirBuilder {
     let mut builder = DirBuilder::new();
     builder.mode(0o700);
     builder
-}
-
-/// Looks first, because making a directory locks its parent even if it is there already.
-fn make_directory(path: &Path) -> io::Result<()> {
-    match (!path.exists()).then(|| private().create(path)) {
-        Some(Err(error)) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => Ok(()),
-    }
 }
 
 fn sync(directory: &Path) -> io::Result<()> {

@@ -1,9 +1,20 @@
-//! Copies the photos of one store into another, as when each backend had a folder of its own.
+//! Copies one store into another, as for a move, or when each backend had a folder of its own.
 
 use std::io;
+use std::path::PathBuf;
 
-use crate::layout::{self, CONFLICTS};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+
+use crate::claims::Storage;
+use crate::folder::Folder;
+use crate::layout::{self, CONFLICTS, MARKS, PHOTOS};
+use crate::listing::Object;
 use crate::{Entry, PhotoStore, StoreError};
+
+/// The parts of a store that cannot be made again.
+const KEPT: [&str; 3] = [MARKS, CONFLICTS, PHOTOS];
+const AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Imported {
@@ -11,29 +22,84 @@ pub enum Imported {
     Present,
     /// The delivery has a different photo, which stays. The imported one is kept at this key.
     Conflict(String),
+    /// A photo that the source had set aside, which stays so.
+    SetAside,
+    /// One of the application's marks, such as a revocation.
+    Mark,
 }
 
 impl PhotoStore {
+    /// Copies all that `source` keeps, and gives each file's path and outcome. Nothing is left
+    /// behind without an error. Poll it inside a tokio runtime.
+    pub fn import_all(
+        &self,
+        source: &Self,
+    ) -> io::Result<impl Stream<Item = (PathBuf, Result<Imported, StoreError>)>> {
+        self.0
+            .shelf
+            .folder
+            .iter()
+            .try_for_each(Folder::expect_owner)?;
+        let objects = stream::iter(KEPT).flat_map(|area| source.0.shelf.objects.under(area));
+        // Dots in names are escaped, so these are a file manager's or NFS's.
+        let is_litter =
+            |object: &Object| object.key.rsplit('/').take(1).any(|it| it.starts_with('.'));
+        let objects =
+            objects.filter(move |it| std::future::ready(!it.as_ref().is_ok_and(is_litter)));
+        let copies = objects.map(async |object| match object {
+            Ok(object) => (source.place(&object.key), self.copy(source, object).await),
+            Err(error) => (source.place(""), Err(error.into())),
+        });
+        // A source that was unmounted meanwhile would look like one with nothing more.
+        let end = stream::once(source.0.shelf.identify())
+            .filter_map(async |found| Some((source.place(""), Err(found.err()?.into()))));
+        Ok(copies.buffer_unordered(AT_ONCE).chain(end))
+    }
+
+    async fn copy(&self, source: &Self, object: Object) -> Result<Imported, StoreError> {
+        let outcome = match object.photo() {
+            Some(photo) => return self.import(source, &photo).await,
+            None if object.key.starts_with(MARKS) => Imported::Mark,
+            None if object.key.starts_with(CONFLICTS) => Imported::SetAside,
+            None => {
+                let stray = "it is not named as a photo is: rename it, or move it away";
+                return Err(io::Error::other(stray).into());
+            }
+        };
+        let bytes = source.whole(object.key.clone()).await?;
+        self.keep(object.key, bytes).await?;
+        Ok(outcome)
+    }
+
     /// Copies one photo from `source`, which is left as it was. Doing so again changes nothing.
     pub async fn import(&self, source: &Self, photo: &Entry) -> Result<Imported, StoreError> {
         let (driver, delivery) = (&photo.driver, &photo.delivery);
-        let bytes = source.read(driver, delivery).await?;
-        let bytes = bytes.ok_or(io::Error::from(io::ErrorKind::NotFound))?;
-        let outcome = match self.read(driver, delivery).await? {
-            Some(stored) if stored == bytes => return Ok(Imported::Present),
-            Some(_) => Err(StoreError::Conflict),
-            None => self.put(driver, delivery, bytes.clone()).await,
+        let bytes = source.whole(layout::key(driver, delivery)).await?;
+        let found = match self.read(driver, delivery).await? {
+            Some(_) => Imported::Present,
+            None => Imported::New,
         };
-        let Err(StoreError::Conflict) = outcome else {
-            return outcome.map(|()| Imported::New);
-        };
+        // A photo that is there may not be durable yet, if an earlier import was killed.
+        match self.put(driver, delivery, bytes.clone()).await {
+            Err(StoreError::Conflict) => {}
+            outcome => return outcome.map(|()| found),
+        }
         let parent = layout::under(CONFLICTS, driver, delivery);
         let key = format!("{parent}/{}", layout::digest([&bytes]));
-        self.run(async move |it| {
-            if !it.0.shelf.objects.exists(&key).await? {
-                it.0.shelf.write(&key, bytes).await?;
-            }
-            Ok(Imported::Conflict(key))
+        self.keep(key.clone(), bytes).await?;
+        Ok(Imported::Conflict(key))
+    }
+
+    async fn whole(&self, key: String) -> io::Result<Bytes> {
+        let bytes = self.run(async move |it| it.0.shelf.objects.get(&key).await);
+        bytes.await?.ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// Durably writes something whose key settles its contents.
+    async fn keep(&self, key: String, bytes: Bytes) -> io::Result<()> {
+        self.run(async move |it| match &it.0.shelf {
+            shelf if shelf.folder.is_some() => shelf.write(&key, bytes).await,
+            shelf => shelf.objects.put_new(&key, bytes).await,
         })
         .await
     }

@@ -13,6 +13,8 @@ pub(crate) const INCOMING: &str = "v1/incoming";
 pub(crate) const CLAIMS: &str = "v1/claims";
 /// Holds imported photos whose delivery already had another.
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
+/// Holds pointers to the photos that a bucket's listing may hide.
+pub(crate) const HIDDEN: &str = "v1/hidden";
 /// Holds what backends write to test the store and to prove that they share it.
 pub(crate) const CHECKS: &str = "v1/checks";
 /// Holds the application's empty markers.

@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
 use crate::folder::{self, Folder};
+use crate::listing::Object;
 use crate::registry::Registry;
 use crate::threads::blocking;
 use crate::{StoreError, layout};
@@ -80,7 +81,8 @@ impl Shelf {
                 let folder = Folder::new(root)?;
                 let local = LocalFileSystem::new();
                 let rooted = Arc::new(PrefixStore::new(local, prefix_of(&folder.root)?));
-                (Objects(rooted.clone(), rooted), Some(folder))
+                let objects = Objects(rooted.clone(), rooted, Some(folder.root.clone()));
+                (objects, Some(folder))
             }
         };
         Ok(Self {
@@ -185,6 +187,7 @@ impl Shelf {
         };
         let delivery = self.deliveries.get(&key, Mutex::default);
         let _turn = delivery.lock().await;
+        self.objects.point_to(names).await?;
         let Some(Draft::Spooled(mut spool)) = draft else {
             return races
                 .put(&self.objects, names, pieces.into_iter().collect())
@@ -241,11 +244,25 @@ pub(crate) struct Objects(
     pub Arc<dyn ObjectStore>,
     /// The same objects, through a client that never repeats a request.
     pub Arc<dyn ObjectStore>,
+    /// Where they are, if they are a folder's.
+    pub Option<PathBuf>,
 );
 
 impl Objects {
+    pub async fn head(&self, key: &str) -> io::Result<Option<Object>> {
+        Ok(found(self.0.head(&layout::path(key)?).await)?.map(Object::from))
+    }
+
     pub async fn exists(&self, key: &str) -> io::Result<bool> {
-        Ok(found(self.0.head(&layout::path(key)?).await)?.is_some())
+        Ok(self.head(key).await?.is_some())
+    }
+
+    /// Leaves an object that is there alone, since on Garage an interrupted put can erase it.
+    pub async fn put_new(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        if !self.exists(key).await? {
+            self.put(key, bytes.into()).await?;
+        }
+        Ok(())
     }
 }
 
@@ -277,9 +294,8 @@ impl Storage for Objects {
     }
 
     async fn names(&self, parent: &str) -> io::Result<Vec<String>> {
-        let objects = self.0.list(Some(&layout::path(parent)?));
-        let names = objects.map_ok(|object| object.location.filename().unwrap_or("").to_owned());
-        Ok(names.try_collect().await?)
+        let name = |object: Object| object.key.rsplit('/').take(1).collect();
+        self.under(parent).map_ok(name).try_collect().await
     }
 }
 

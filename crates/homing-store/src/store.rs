@@ -4,16 +4,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures_util::{Stream, TryStreamExt, future, stream};
 
 use crate::budget::Budget;
 use crate::claims::Storage;
 use crate::folder::Folder;
 use crate::health::{Health, Stats, Trouble};
-use crate::layout::{self, MARKS, PHOTOS};
+use crate::layout::{self, MARKS};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
 use crate::{Races, StoreError, Upload};
@@ -27,16 +25,6 @@ pub(crate) struct Inner {
     pub shelf: Shelf,
     pub health: Health,
     pub budget: Budget,
-}
-
-/// A photo in a listing.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    pub driver: String,
-    pub delivery: String,
-    pub bytes: u64,
-    /// When it was written, by the store's clock.
-    pub stored: SystemTime,
 }
 
 impl PhotoStore {
@@ -121,11 +109,15 @@ impl PhotoStore {
 
     /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
     pub fn path(&self, driver: &str, delivery: &str) -> PathBuf {
+        self.place(&layout::key(driver, delivery))
+    }
+
+    pub(crate) fn place(&self, key: &str) -> PathBuf {
         let root = match self.location() {
             Location::Folder(root) => root,
             Location::Bucket(bucket) => Path::new(&bucket.url),
         };
-        root.join(layout::key(driver, delivery))
+        root.join(key)
     }
 
     /// Begins a photo that arrives in pieces.
@@ -145,27 +137,6 @@ impl PhotoStore {
         let key = layout::key(driver, delivery);
         self.run(async move |it| it.0.shelf.objects.get(&key).await)
             .await
-    }
-
-    /// Every photo, or one driver's, in no set order. Poll it inside a tokio runtime.
-    pub fn list(&self, driver: Option<&str>) -> impl Stream<Item = io::Result<Entry>> + use<> {
-        let parent = format!(
-            "{PHOTOS}/{}",
-            driver.map(layout::escape).unwrap_or_default()
-        );
-        let objects =
-            layout::path(&parent).map(|parent| self.0.shelf.objects.0.list(Some(&parent)));
-        let objects = objects.map(TryStreamExt::err_into::<io::Error>);
-        let entries = stream::once(future::ready(objects)).try_flatten();
-        entries.try_filter_map(|object| {
-            let entry = layout::names(object.location.as_ref()).map(|(driver, delivery)| Entry {
-                driver,
-                delivery,
-                bytes: object.size,
-                stored: object.last_modified.into(),
-            });
-            future::ok(entry)
-        })
     }
 
     /// Durably records `name` in a set that the whole fleet shares. Both are file names.

@@ -22,7 +22,7 @@ pub struct ConfigArgs {
     )]
     pub config: PathBuf,
     /// Override a key of the file, as in backend.drain=5s (repeatable)
-    #[arg(long, global = true, value_name = "KEY=VALUE")]
+    #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<Override>,
 }
 

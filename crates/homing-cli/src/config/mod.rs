@@ -1,6 +1,7 @@
 //! The settings in `homing.toml`, as `docs/configuration.md` lists them.
 
 mod load;
+mod nested;
 mod resolve;
 mod values;
 
@@ -13,6 +14,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 pub use load::{ConfigArgs, Origin, Override};
+pub use nested::Nested;
 pub use values::{HostPort, Level, NatsServers, PortRange, parse_duration};
 
 #[derive(Clone, Debug, Deserialize)]

@@ -10,22 +10,16 @@ use serde::Serialize;
 
 use super::NotYet;
 use super::link::Link;
-use crate::config::{Config, ConfigArgs};
+use crate::config::{Config, Nested};
 use crate::files;
 
 const SPREAD_LIMIT: Duration = Duration::from_secs(5);
 const NEXT_STEP: &str = "Install that file on every node and send each SIGHUP";
 
-#[derive(clap::Args)]
-pub struct KeysArgs {
-    #[command(flatten)]
-    config: ConfigArgs,
-    #[command(subcommand)]
-    command: KeysCommand,
-}
+pub type KeysArgs = Nested<KeysCommand>;
 
 #[derive(clap::Subcommand)]
-enum KeysCommand {
+pub enum KeysCommand {
     /// Show the key epoch, and how far a change of secret has got
     Status {
         /// Print JSON

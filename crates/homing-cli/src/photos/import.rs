@@ -6,13 +6,12 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use homing_store::{Imported, Location, PhotoStore};
 
 use crate::operator::NotYet;
 use crate::report;
 
-const AT_ONCE: usize = 16;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -21,6 +20,8 @@ struct Tally {
     present: u64,
     conflicts: u64,
     failed: u64,
+    revocations: u64,
+    set_aside: u64,
 }
 
 pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
@@ -28,7 +29,7 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
     for folder in folders {
         let source = PhotoStore::connect(Location::Folder(folder.clone())).await;
         let fault = || format!("{} is not a folder that holds v1/photos", folder.display());
-        sources.push(source.ok().with_context(fault)?);
+        sources.push(source.with_context(fault)?);
     }
     let mut tally = Tally::default();
     for (source, folder) in sources.iter().zip(folders) {
@@ -38,7 +39,7 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
     crate::print(tally.to_string())?;
     ensure!(
         tally.failed == 0,
-        "some photos were not imported: run this again"
+        "some files were not imported: mend the causes above, and run this again"
     );
     if tally.conflicts > 0 {
         return Err(NotYet("some deliveries had two photos, and both are kept".into()).into());
@@ -52,21 +53,21 @@ async fn import(
     folder: &Path,
     tally: &mut Tally,
 ) -> Result<()> {
-    let copy = async |photo| Ok((store.import(source, &photo).await, photo));
-    let mut copies = pin!(source.list(None).map_ok(copy).try_buffer_unordered(AT_ONCE));
+    let mut copies = pin!(store.import_all(source)?);
     let mut reported = Instant::now();
-    while let Some((outcome, photo)) = copies.try_next().await? {
-        let file = || source.path(&photo.driver, &photo.delivery);
+    while let Some((file, outcome)) = copies.next().await {
         match outcome {
             Ok(Imported::New) => tally.new += 1,
             Ok(Imported::Present) => tally.present += 1,
+            Ok(Imported::Mark) => tally.revocations += 1,
+            Ok(Imported::SetAside) => tally.set_aside += 1,
             Ok(Imported::Conflict(key)) => {
                 tally.conflicts += 1;
-                crate::print(format!("conflict: {} is kept as {key}", file().display()))?;
+                crate::print(format!("conflict: {} is kept as {key}", file.display()))?;
             }
             Err(error) => {
                 tally.failed += 1;
-                report(format_args!("cannot import {}: {error}", file().display()));
+                report(format_args!("cannot import {}: {error}", file.display()));
             }
         }
         if reported.elapsed() >= REPORT_EVERY {
@@ -83,6 +84,14 @@ impl fmt::Display for Tally {
             f,
             "{} imported, {} already there, {} in conflict, {} failed",
             self.new, self.present, self.conflicts, self.failed
-        )
+        )?;
+        if self.revocations + self.set_aside > 0 {
+            write!(
+                f,
+                "; also {} revocations or lifts, and {} photos that were set aside",
+                self.revocations, self.set_aside
+            )?;
+        }
+        Ok(())
     }
 }

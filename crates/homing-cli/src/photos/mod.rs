@@ -9,27 +9,24 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
-use futures_util::TryStreamExt;
+use anyhow::{Result, ensure};
+use futures_util::StreamExt;
 use homing_courier::Name;
 use homing_store::{PhotoStore, Races};
 use humantime_serde::re::humantime;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
-use crate::config::{self, ConfigArgs};
+use crate::config::{self, Nested};
 use crate::operator::NotYet;
+use crate::report;
 pub use keeper::Keeper;
 pub use settings::{S3, connect, create};
 
-#[derive(clap::Args)]
-pub struct PhotosArgs {
-    #[command(flatten)]
-    config: ConfigArgs,
-    #[command(subcommand)]
-    command: PhotosCommand,
-}
+pub type PhotosArgs = Nested<PhotosCommand>;
 
 #[derive(clap::Subcommand)]
-enum PhotosCommand {
+pub enum PhotosCommand {
     /// Make the store that courier.photos names, or accept a copy of one as the store
     Create,
     /// Print a line of JSON for each photo, in no set order
@@ -37,13 +34,13 @@ enum PhotosCommand {
         /// Only this driver's
         #[arg(long)]
         driver: Option<Name>,
-        /// Only those stored since a time in UTC, such as 2027-01-06T10:00:00Z, or in the last 2h
+        /// Only those stored since a time, such as 2027-01-06T10:00:00Z, or in the last 2h
         #[arg(long, value_name = "TIME", value_parser = parse_since)]
         since: Option<SystemTime>,
     },
     /// Write one photo to standard output
     Read { driver: Name, delivery: Name },
-    /// Copy into the store the photos of folders that backends had to themselves
+    /// Copy into the store the photos and revocations of other stores' folders
     Import {
         #[arg(required = true, value_name = "FOLDER")]
         folders: Vec<PathBuf>,
@@ -83,7 +80,13 @@ pub fn describe(store: &PhotoStore) -> String {
 async fn list(store: &PhotoStore, driver: Option<Name>, since: Option<SystemTime>) -> Result<()> {
     let mut photos = pin!(store.list(driver.as_ref().map(Name::as_str)));
     let mut output = BufWriter::new(io::stdout());
-    while let Some(photo) = photos.try_next().await.context("cannot list the store")? {
+    let mut is_whole = true;
+    while let Some(photo) = photos.next().await {
+        let Ok(photo) = photo.inspect_err(|error| report(format_args!("cannot list: {error}")))
+        else {
+            is_whole = false;
+            continue;
+        };
         if since.is_some_and(|since| photo.stored < since) {
             continue;
         }
@@ -98,13 +101,21 @@ async fn list(store: &PhotoStore, driver: Option<Name>, since: Option<SystemTime
             return crate::written(error);
         }
     }
-    crate::written(output.flush())
+    crate::written(output.flush())?;
+    ensure!(
+        is_whole,
+        "this list may lack photos: mend the causes above, and run this again"
+    );
+    Ok(())
 }
 
+/// A time with no offset is in UTC.
 fn parse_since(text: &str) -> Result<SystemTime, String> {
-    humantime::parse_rfc3339_weak(text).or_else(|_| {
-        let ago = config::parse_duration(text)
-            .map_err(|error| format!("not a time in UTC, nor a duration: {error}"))?;
+    let parse = |text: &str| OffsetDateTime::parse(text, &Rfc3339).map(SystemTime::from);
+    (parse(text).or_else(|_| parse(&format!("{text}Z")))).or_else(|_| {
+        let ago = config::parse_duration(text).map_err(|error| {
+            format!("not a time like 2027-01-06T10:00:00Z, nor a duration: {error}")
+        })?;
         Ok(SystemTime::now()
             .checked_sub(ago)
             .unwrap_or(SystemTime::UNIX_EPOCH))

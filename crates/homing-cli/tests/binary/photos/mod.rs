@@ -1,6 +1,8 @@
 //! A fleet and its photo store. `release/` is a fleet's folder as release 393e0ae wrote it, at key
 //! epoch 1 and without its certificates, which would expire.
 
+mod commands;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
