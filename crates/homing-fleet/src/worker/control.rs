@@ -10,8 +10,9 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Worker;
 use super::impairment::Impairment;
+use super::presence::{Attendance, Presence};
 use crate::admin::{Request, Response, Status};
-use crate::message::{Beat, Body, Message, Outlook};
+use crate::message::{Beat, Body, Message, Outlook, Stamp};
 use crate::node::Contact;
 use crate::probe::{Hop, Probe};
 use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED};
@@ -39,6 +40,7 @@ pub(super) struct Control {
     note: Option<Note>,
     /// The fullest recent account of the fleet, and when it came.
     outlook: Option<(Time, Outlook)>,
+    attendance: Attendance,
     pub impairment: Impairment,
 }
 
@@ -51,6 +53,7 @@ impl Control {
             former: None,
             note: None,
             outlook: None,
+            attendance: Attendance::default(),
             impairment: Impairment::default(),
         }
     }
@@ -101,6 +104,11 @@ impl Worker {
     /// The other backends. `None` unless a ready balancer has described them in the last 3 s.
     pub fn neighbours(&self, now: Time) -> Option<Neighbours> {
         Some(self.control.outlook(now)?.neighbours.clone())
+    }
+
+    /// `None` while the balancers do not know this worker, or may have taken it for dead.
+    pub fn presence(&self, now: Time) -> Option<Presence> {
+        (self.control.attendance).presence(now, self.control.answered)
     }
 
     /// What this worker's heartbeats say of it.
@@ -185,13 +193,13 @@ impl Worker {
                         beat.extras.shedding,
                     );
                 }
-                self.hear_beat(now, link, beat);
+                self.hear_beat(now, link, message.stamp, beat);
             }
             None => self.beat_one(now, link),
         }
     }
 
-    fn hear_beat(&mut self, now: Time, link: u16, beat: &Beat) {
+    fn hear_beat(&mut self, now: Time, link: u16, stamp: Stamp, beat: &Beat) {
         for quiet in self.links.answered(now, link, beat) {
             self.beat_one(now, quiet);
         }
@@ -211,6 +219,11 @@ impl Worker {
         let condemned =
             (beat.condemned).is_some_and(|it| it == present || Some(it) == self.control.former);
         let silence = now - std::mem::replace(&mut self.control.answered, now);
+        self.control.attendance.answered(now, silence, condemned);
+        if let Some(outlook) = &beat.extras.outlook {
+            let backends = outlook.neighbours.backends.saturating_add(1);
+            self.control.attendance.count(now, stamp, backends);
+        }
         if condemned && self.state() != State::Stopped {
             self.control.former = None;
             // Its reset tokens are out, so anyone could end its sessions.

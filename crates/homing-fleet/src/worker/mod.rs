@@ -7,6 +7,7 @@ mod impairment;
 mod intake;
 mod issuer;
 mod links;
+mod presence;
 mod queues;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use rand_chacha::rand_core::RngCore;
 
 pub use self::drain::DRAINED;
 pub use self::issuer::Issuer;
+pub use self::presence::Presence;
 use self::{control::Control, drain::Drain, intake::Intake, links::Links};
 use crate::keys::Keys;
 use crate::node::Node;

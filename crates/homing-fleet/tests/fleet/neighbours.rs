@@ -88,3 +88,39 @@ fn an_impaired_backend_keeps_its_phones_unless_it_is_emptied() {
     assert!(rig.workers[1].core.is_any_impaired(rig.now));
     assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_none()));
 }
+
+fn count(rig: &Rig) -> Option<u32> {
+    rig.workers[0].core.presence(rig.now)?.backends
+}
+
+#[test]
+fn the_count_of_backends_is_complete_or_absent_while_balancers_restart() {
+    let mut rig = Rig::new(2, 3);
+    assert_eq!(count(&rig), None);
+    rig.until(secs(15), "a count", |rig| count(rig) == Some(3));
+    rig.cut_off([worker(2)]);
+    for index in 0..2 {
+        rig.start_balancer(index, Disk::Kept);
+        rig.run(secs(2));
+    }
+    for _ in 0..4 {
+        rig.run(secs(1));
+        assert_ne!(count(&rig), Some(2));
+    }
+    rig.heal();
+    rig.until(secs(15), "a count", |rig| count(rig) == Some(3));
+}
+
+#[test]
+fn a_worker_that_may_have_been_taken_for_dead_is_counted_anew() {
+    let mut rig = Rig::new(2, 3);
+    let counted_for = |rig: &Rig| Some(rig.workers[0].core.presence(rig.now)?.counted_for);
+    for (cut_s, is_a_break) in [(8, false), (16, true)] {
+        rig.cut_off([worker(0)]);
+        rig.run(secs(cut_s));
+        assert_eq!(counted_for(&rig).is_none(), is_a_break);
+        rig.heal();
+        rig.run(secs(3));
+        assert_eq!(counted_for(&rig).unwrap() <= secs(3), is_a_break);
+    }
+}
