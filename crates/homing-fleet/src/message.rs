@@ -130,7 +130,13 @@ impl Message {
     pub fn parse(payload: &[u8]) -> Option<Self> {
         let (mut message, rest): (Self, _) =
             postcard::take_from_bytes(payload.strip_prefix(&[VERSION])?).ok()?;
-        let (impaired, extras): (Vec<usize>, _) = postcard::from_bytes(rest).unwrap_or_default();
+        let ((impaired, mut extras), rest): ((Vec<usize>, Extras), _) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        // Older releases end the trailer sooner, so each later part is read by itself.
+        let (greatest, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+        if let Some(Outlook { neighbours, .. }) = &mut extras.outlook {
+            (neighbours.greatest, neighbours.greatest_silent) = greatest;
+        }
         let mut reports = message.body.reports();
         for index in impaired {
             reports.get_mut(index)?.state = State::Impaired;
@@ -157,10 +163,12 @@ impl Message {
             Body::Beat(beat) => std::mem::take(&mut beat.extras),
             _ => Extras::default(),
         };
+        let neighbours = extras.outlook.as_ref().map(|it| &it.neighbours);
+        let greatest = neighbours.map_or((&None, &None), |it| (&it.greatest, &it.greatest_silent));
         let mut datagram = Vec::with_capacity(256);
         datagram.resize(HEADER_LEN, 0);
         datagram.push(VERSION);
-        let datagram = postcard::to_extend(&(self, impaired, extras), datagram)
+        let datagram = postcard::to_extend(&(self, impaired, &extras, greatest), datagram)
             .expect("plain data always encodes");
         let keys = std::iter::once(keys.current).chain(keys.other);
         keys.map(move |key| {

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 /// A few bytes that a backend's application publishes to the other backends. The fleet
-/// authenticates a note, and neither reads nor encrypts it.
+/// authenticates a note, and does not encrypt it.
+///
+/// Notes are ordered by their bytes from the second on, and the second is a note's *kind*.
+/// The first is free for flags.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Note(Vec<u8>);
 
@@ -13,6 +16,10 @@ impl Note {
     /// `None` if `bytes` is longer than [`Note::MAX_LEN`].
     pub fn new(bytes: &[u8]) -> Option<Self> {
         (bytes.len() <= Self::MAX_LEN).then(|| Self(bytes.to_vec()))
+    }
+
+    pub(crate) fn rank(&self) -> &[u8] {
+        self.get(1..).unwrap_or_default()
     }
 }
 
@@ -31,9 +38,17 @@ pub struct Neighbours {
     pub backends: u32,
     /// How many of those have a note.
     pub noted: u32,
-    /// Up to [`Neighbours::SAMPLE`] of their notes, drawn afresh for each heartbeat. Only a backend
-    /// that has a note itself is sent any.
+    /// Up to [`Neighbours::SAMPLE`] of their notes, drawn afresh for each heartbeat from the backends
+    /// that are heard. Only a backend that has a note itself is sent any.
     pub notes: Vec<Note>,
+    /// What no sample can show: the greatest note of each kind, for the greatest
+    /// [`Neighbours::SAMPLE`] kinds, among the backends that the balancer hears now.
+    /// `None` if the balancer did not say.
+    #[serde(skip)]
+    pub greatest: Option<Vec<Note>>,
+    /// The greatest note among the backends that have fallen silent, and are not yet known to be dead.
+    #[serde(skip)]
+    pub greatest_silent: Option<Note>,
 }
 
 impl Neighbours {

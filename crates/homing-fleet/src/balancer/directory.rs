@@ -1,6 +1,7 @@
 //! The living backends and their notes, as a balancer describes them to each worker.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::members::{Member, Members};
@@ -15,6 +16,10 @@ pub(super) struct Directory {
     /// Every living backend, and the place of its note in `notes`.
     backends: BTreeMap<Backend, Option<usize>>,
     notes: Vec<Note>,
+    /// For each kind of note, the places of the two greatest, since one may be the asker's own.
+    greatest: BTreeMap<u8, Vec<usize>>,
+    /// The places of the notes whose backends have no worker that is heard.
+    silent: BTreeSet<usize>,
     ready_workers: u32,
     impaired_workers: u32,
 }
@@ -22,7 +27,12 @@ pub(super) struct Directory {
 impl Directory {
     pub fn new(members: &Members) -> Self {
         let mut directory = Self::default();
-        for (worker, member) in &members.by_address {
+        let workers = |is_heard| {
+            let all = members.by_address.iter();
+            all.filter(move |(_, member)| member.is_heard() == is_heard)
+        };
+        // A backend's note is taken from a worker that is heard, if it has one.
+        for (worker, member) in workers(true).chain(workers(false)) {
             directory.add(*worker, member);
         }
         directory
@@ -34,8 +44,16 @@ impl Directory {
         };
         let place = self.backends.entry(backend).or_default();
         if let (None, Some(note)) = (&place, &member.note) {
-            *place = Some(self.notes.len());
+            let place = *place.insert(self.notes.len());
             self.notes.push(note.clone());
+            if !member.is_heard() {
+                self.silent.insert(place);
+            } else if let Some(&kind) = note.rank().first() {
+                let greatest = self.greatest.entry(kind).or_default();
+                greatest.push(place);
+                greatest.sort_by_key(|&place| Reverse(self.notes[place].rank()));
+                greatest.truncate(2);
+            }
         }
         if member.is_heard() {
             self.ready_workers += u32::from(report.state == State::Ready);
@@ -50,13 +68,24 @@ impl Directory {
         let (first, count) = (random as usize, self.notes.len());
         let notes = (0..count)
             .map(|step| (first % count + step) % count)
-            .filter(|place| Some(*place) != own_note)
+            .filter(|place| Some(*place) != own_note && !self.silent.contains(place))
             .take(Neighbours::SAMPLE * usize::from(member.note.is_some()));
+        let other = |place: &usize| (Some(*place) != own_note).then(|| &self.notes[*place]);
+        let kinds = self.greatest.values().rev();
+        let greatest = kinds.filter_map(|places| places.iter().find_map(other));
+        let silent = self.silent.iter().filter_map(other);
+        // The heartbeat to a worker that is starting has no room for these.
+        let is_told =
+            member.note.is_some() && member.report.is_some_and(|it| it.state != State::Starting);
         Outlook {
             neighbours: Neighbours {
                 backends: self.backends.len() as u32 - u32::from(own.is_some()),
                 noted: count as u32 - u32::from(own_note.is_some()),
                 notes: notes.map(|place| self.notes[place].clone()).collect(),
+                greatest: is_told.then(|| greatest.take(Neighbours::SAMPLE).cloned().collect()),
+                greatest_silent: (silent.filter(|_| is_told))
+                    .max_by_key(|note| note.rank())
+                    .cloned(),
             },
             ready_workers: self.ready_workers,
             impaired_workers: self.impaired_workers,

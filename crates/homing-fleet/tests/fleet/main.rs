@@ -9,6 +9,7 @@ mod floods;
 mod forgery;
 mod formats;
 mod neighbours;
+mod notes;
 mod partitions;
 mod placement;
 mod relays;

@@ -1,0 +1,30 @@
+//! What a backend is told of all the other backends' notes, beyond a sample.
+
+use homing_fleet::Note;
+
+use crate::rig::*;
+
+#[test]
+fn every_heartbeat_brings_the_greatest_note_of_each_kind_and_sets_silent_backends_apart() {
+    let mut rig = Rig::new(2, 12);
+    // The flags fall as the rank rises, and count for nothing.
+    let note = |index: u8| Note::new(&[12 - index, u8::from(index < 2), index]).unwrap();
+    for index in 0..12 {
+        let worker = &mut rig.workers[usize::from(index)].core;
+        worker.set_note(rig.now, Some(note(index)));
+    }
+    let told = |rig: &Rig, index: usize| {
+        let neighbours = rig.workers[index].core.neighbours(rig.now).unwrap();
+        (neighbours.greatest.unwrap(), neighbours.greatest_silent)
+    };
+    rig.run(secs(2));
+    for _ in 0..5 {
+        rig.run(secs(1));
+        assert_eq!(told(&rig, 5), (vec![note(1), note(11)], None));
+        assert_eq!(told(&rig, 1), (vec![note(0), note(11)], None));
+        assert_eq!(told(&rig, 11), (vec![note(1), note(10)], None));
+    }
+    rig.cut_off([worker(1)]);
+    rig.run(secs(5));
+    assert_eq!(told(&rig, 5), (vec![note(0), note(11)], Some(note(1))));
+}
