@@ -119,8 +119,27 @@ impl Races {
                 break;
             }
         }
+        races.try_longest_key(objects).await?;
         objects.put(LABEL, races.label().into()).await?;
         Ok(races)
+    }
+
+    /// A service limits a key's length, and the store's prefix uses some of that.
+    async fn try_longest_key(self, objects: &Objects) -> io::Result<()> {
+        // No name has these bytes, since they are not UTF-8.
+        let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
+        let key = match self {
+            Self::CreateIfAbsent => format!("{CHECKS}/{names}"),
+            Self::Claims => format!("{CHECKS}/{names}/{}", claims::longest_name()),
+        };
+        let fault = |error| {
+            let remedy = "if the service finds it too long, give the store a shorter prefix";
+            io::Error::other(format!(
+                "cannot write the longest key that a photo needs; {remedy}: {error}"
+            ))
+        };
+        objects.put(&key, PutPayload::new()).await.map_err(fault)?;
+        objects.delete(&key).await
     }
 
     /// Tests what this way relies on, given a key that was just written under `CHECKS`.
@@ -155,7 +174,8 @@ impl Races {
             // A service may refuse a repeat by hanging up, or because it is full.
             Err(error) => error,
         };
-        claims::compare(&objects.get(&key).await?.ok_or(failure)?, &photo)
+        let is_same = objects.holds(&key, &photo).await?.ok_or(failure)?;
+        is_same.then_some(()).ok_or(StoreError::Conflict)
     }
 }
 

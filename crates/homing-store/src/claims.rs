@@ -1,18 +1,19 @@
 //! One photo for each delivery, on a service that cannot refuse to overwrite.
 //!
 //! All that is asked of the service is that a confirmed write shows in every later read and list.
-//! A writer stores its photo as a *claim*, under a key that nobody else uses, and then lists the
-//! delivery's claims. If every claim that stands is for the same bytes, it copies its claim to the
-//! photo's key. Otherwise it marks its claim *void*, and tries again later.
+//! Writers choose the photo by numbered ballots, as in Disk Paxos, and each step is a write to a key
+//! that nobody else uses, and then a list:
 //!
-//! Of two writers with different photos, the one whose claim was confirmed last sees the other's.
-//! A claim is voided only by a writer that will never copy it. So only one photo is ever copied,
-//! however long a writer pauses and wherever it dies. No clock takes part in that.
+//! 1. A writer opens a *ballot*, and looks for the *claim* with the highest ballot.
+//! 2. It claims that photo under its own ballot, or its own photo if there was no claim.
+//! 3. If it has seen no higher ballot, the photo is chosen, and it copies the claim to the photo's key.
 //!
-//! A claim holds the photo, so the next writer can finish the work of one that died. Only the
-//! claims of two different photos, both left by dead writers, hold a delivery up.
+//! A higher ballot that the writer did not see was opened after its claim was confirmed, so it finds
+//! that claim and carries the same photo on. Only one photo is ever copied, however long a writer
+//! pauses, and a later writer finishes the work of any that died. No clock takes part in that.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod names;
+
 use std::io;
 use std::time::Duration;
 
@@ -20,24 +21,32 @@ use bytes::Bytes;
 use object_store::PutPayload;
 use tokio::time::sleep;
 
-use crate::{StoreError, layout};
+use crate::StoreError;
+pub(crate) use names::longest_name;
+use names::{Ballot, Digest, Listing, VOID};
 
-const VOID: &str = ".void";
 const ROUNDS: u64 = 10;
-/// Until this round, the writer of another photo's claim is taken to be alive and about to finish.
-const PATIENT_ROUNDS: u64 = 4;
 
 /// The calls that claims are made of. A write that fails may still take effect, at any later time.
 ///
 /// A `put` that fails may also erase what its key held, as Garage 2's does. So a photo's key is only
-/// ever written by `copy`, and a claim's by one request.
+/// ever written by `copy`, and a ballot's or a claim's by one request.
 pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn put(&self, key: &str, bytes: PutPayload) -> impl Future<Output = io::Result<()>> + Send;
     /// Like `put`, but the request is never repeated.
     fn put_once(&self, key: &str, bytes: PutPayload)
     -> impl Future<Output = io::Result<()>> + Send;
     fn copy(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
+    /// Reads `from` and puts it once at `to`, unless it is absent. Unlike a copy, it is safe with
+    /// a source whose write may yet be undone.
+    fn relay(&self, from: &str, to: &str) -> impl Future<Output = io::Result<bool>> + Send;
     fn get(&self, key: &str) -> impl Future<Output = io::Result<Option<Bytes>>> + Send;
+    /// Whether the object has these bytes, if there is one. It is never held in memory.
+    fn holds(
+        &self,
+        key: &str,
+        bytes: &PutPayload,
+    ) -> impl Future<Output = io::Result<Option<bool>>> + Send;
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
     /// The last parts of the keys under `parent`.
     fn names(&self, parent: &str) -> impl Future<Output = io::Result<Vec<String>>> + Send;
@@ -50,134 +59,106 @@ pub(crate) async fn put(
     claims: &str,
     photo: PutPayload,
 ) -> Result<(), StoreError> {
-    let delivery = Delivery {
+    let mut writer = Writer {
         storage,
         key,
         claims,
+        digest: Digest::of(&photo),
+        photo,
+        seen: Listing::default(),
     };
-    let digest = layout::digest(&photo);
     for round in 0..ROUNDS {
         if round > 0 {
             sleep(Duration::from_millis(fastrand::u64(..100 * round))).await;
         }
-        let standing = delivery.standing().await?;
-        if !standing.is_empty()
-            && let Some(stored) = storage.get(key).await?
-        {
-            return delivery.repeat(&stored, &digest, photo).await;
-        }
-        let mut rivals = standing.iter().filter(|(rival, _)| **rival != digest);
-        match (rivals.next(), standing.len()) {
-            (None, _) => match delivery.claim(&digest, photo.clone()).await? {
-                Claim::Copied => return Ok(()),
-                Claim::Late(stored) => return delivery.repeat(&stored, &digest, photo).await,
-                Claim::Contested => {}
-            },
-            (Some((rival, claim)), 1) if round >= PATIENT_ROUNDS => {
-                if let Some(theirs) = storage.get(claim).await? {
-                    delivery.claim(rival, theirs.into()).await?;
-                }
-            }
-            _ => {}
+        if writer.try_ballot().await? {
+            return Ok(());
         }
     }
-    Err(io::Error::other(format!("different photos are contending under {claims}")).into())
+    let remedy = match writer.seen.choice() {
+        Ok(_) => "the next try can settle it",
+        Err(_) => "if that lasts once no backend runs release 0.2.0, delete those claims",
+    };
+    Err(io::Error::other(format!(
+        "different photos are contending under {claims}: {remedy}"
+    ))
+    .into())
 }
 
-/// Gives `Conflict` unless the two hold the same bytes.
-pub(crate) fn compare(stored: &[u8], photo: &PutPayload) -> Result<(), StoreError> {
-    let mut pieces = photo.iter();
-    match pieces.try_fold(stored, |rest, piece| rest.strip_prefix(&piece[..])) {
-        Some([]) => Ok(()),
-        _ => Err(StoreError::Conflict),
-    }
-}
-
-struct Delivery<'a, S> {
+struct Writer<'a, S> {
     storage: &'a S,
     key: &'a str,
     claims: &'a str,
+    photo: PutPayload,
+    digest: Digest,
+    /// The latest list of the delivery's ballots and claims.
+    seen: Listing,
 }
 
-enum Claim {
-    Copied,
-    /// The delivery has this photo already.
-    Late(Bytes),
-    Contested,
-}
-
-impl<S: Storage> Delivery<'_, S> {
-    /// The digest of each photo that has a claim standing, with the key of one such claim.
-    async fn standing(&self) -> io::Result<BTreeMap<String, String>> {
-        let names = self.storage.names(self.claims).await?;
-        let voided = BTreeSet::from_iter(names.iter().filter_map(|name| name.strip_suffix(VOID)));
-        let stands = |name: &&String| !name.ends_with(VOID) && !voided.contains(name.as_str());
-        let describe = |name: &String| {
-            let (digest, _) = name.split_once('.')?;
-            Some((digest.into(), format!("{}/{name}", self.claims)))
-        };
-        Ok(names.iter().filter(stands).filter_map(describe).collect())
-    }
-
-    fn fresh_claim(&self, digest: &str) -> String {
-        format!("{}/{digest}.{}", self.claims, layout::fresh_name())
-    }
-
-    async fn claim(&self, digest: &str, photo: PutPayload) -> io::Result<Claim> {
-        let claim = self.fresh_claim(digest);
-        let obstacle = async {
-            self.storage.put_once(&claim, photo).await?;
-            if self.standing().await?.keys().any(|other| other != digest) {
-                return Ok(Some(Claim::Contested));
+impl<S: Storage> Writer<'_, S> {
+    /// Says whether the photo is stored. If not, another ballot is needed.
+    async fn try_ballot(&mut self) -> Result<bool, StoreError> {
+        let ballot = self.seen.next_ballot();
+        let opening = self.place(ballot);
+        self.storage.put_once(&opening, PutPayload::new()).await?;
+        self.look().await?;
+        if self.seen.has_claims() && self.is_stored().await? {
+            return self.repeat(ballot).await;
+        }
+        let rival = match self.seen.choice() {
+            Ok(choice) if !self.seen.outbids(ballot) => {
+                choice.filter(|it| it.digest != self.digest)
             }
-            // Reading the photo after the list lets an operator delete the claims of stored photos.
-            Ok(self.storage.get(self.key).await?.map(Claim::Late))
+            _ => return Ok(false),
         };
-        let (storage, key) = (self.storage.clone(), self.key.to_owned());
-        if let Some(obstacle) = obstacle.await.transpose() {
-            tokio::spawn(insist(storage, Ending::Void(claim + VOID)));
-            return obstacle;
+        let digest = rival.map_or(self.digest, |rival| rival.digest);
+        let claim = self.place(digest.claimed_in(ballot));
+        match rival.map(|rival| self.place(&rival.name)) {
+            None => self.storage.put_once(&claim, self.photo.clone()).await?,
+            Some(theirs) if self.storage.relay(&theirs, &claim).await? => {}
+            Some(_) => return Ok(false),
         }
-        let copied = storage.copy(&claim, &key).await;
-        if copied.is_err() {
-            tokio::spawn(insist(storage, Ending::Copy(claim, key)));
+        self.look().await?;
+        if !self.seen.allows(ballot, digest) {
+            // A claim that stays only makes the next writer carry its photo on.
+            _ = self.storage.put(&(claim + VOID), PutPayload::new()).await;
+            return Ok(false);
         }
-        copied.map(|()| Claim::Copied)
+        // Reading the photo after the list lets an operator delete the claims of stored photos.
+        if self.is_stored().await? && digest != self.digest {
+            return Ok(false);
+        }
+        self.storage.copy(&claim, self.key).await?;
+        (digest == self.digest)
+            .then_some(true)
+            .ok_or(StoreError::Conflict)
+    }
+
+    /// Gives `Conflict` if the delivery has another photo.
+    async fn is_stored(&self) -> Result<bool, StoreError> {
+        match self.storage.holds(self.key, &self.photo).await? {
+            Some(false) => Err(StoreError::Conflict),
+            same => Ok(same.is_some()),
+        }
     }
 
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
     /// Writing the same bytes again is the only way to have the service confirm them.
-    async fn repeat(
-        &self,
-        stored: &[u8],
-        digest: &str,
-        photo: PutPayload,
-    ) -> Result<(), StoreError> {
-        compare(stored, &photo)?;
+    async fn repeat(&self, ballot: Ballot) -> Result<bool, StoreError> {
         // The claim stays, since a try at the copy that timed out may still be reading it.
-        let claim = self.fresh_claim(digest);
-        self.storage.put_once(&claim, photo).await?;
-        Ok(self.storage.copy(&claim, self.key).await?)
+        let claim = self.place(self.digest.claimed_in(ballot));
+        self.storage.put_once(&claim, self.photo.clone()).await?;
+        self.storage.copy(&claim, self.key).await?;
+        Ok(true)
     }
-}
 
-/// The last write of a claim.
-enum Ending {
-    Void(String),
-    Copy(String, String),
-}
+    async fn look(&mut self) -> io::Result<()> {
+        self.seen = Listing::of(&self.storage.names(self.claims).await?);
+        Ok(())
+    }
 
-/// Keeps trying through an outage of an hour, since a claim that is left may hold up another photo.
-async fn insist(storage: impl Storage, ending: Ending) {
-    for _ in 0..1800 {
-        let outcome = match &ending {
-            Ending::Void(key) => storage.put(key, PutPayload::new()).await,
-            Ending::Copy(from, to) => storage.copy(from, to).await,
-        };
-        if outcome.is_ok() {
-            return;
-        }
-        sleep(Duration::from_secs(2)).await;
+    fn place(&self, name: impl std::fmt::Display) -> String {
+        format!("{}/{name}", self.claims)
     }
 }
 

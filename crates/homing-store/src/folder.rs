@@ -12,11 +12,14 @@ use rustix::process::geteuid;
 use tempfile::NamedTempFile;
 
 use crate::StoreError;
+use crate::directory::{self, Directory, is_in_doubt};
 use crate::layout::{INCOMING, LABEL, PHOTOS};
 use crate::shelf::Identity;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
 const LANES: u8 = 64;
+/// Each other writer that finds a new directory in doubt can remove it once.
+const TRIES: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
@@ -106,7 +109,7 @@ impl Folder {
     /// Removes the half-written files of dead processes.
     pub fn sweep(&self) -> io::Result<()> {
         // A backup may have left out the directory, for being empty.
-        self.make_parents(&format!("{INCOMING}/"))?;
+        self.make_directory(&self.root.join(INCOMING))?;
         sweep(&self.root.join(INCOMING))
     }
 
@@ -126,16 +129,14 @@ impl Folder {
     fn finish(&self, mut file: NamedTempFile, key: &str, bytes: &[u8]) -> io::Result<()> {
         file.as_file_mut().write_all(bytes)?;
         file.as_file().sync_all()?;
-        self.make_parents(key)?;
-        file.persist(self.root.join(key))?;
-        self.sync_parents(key)
+        self.in_parent(key, |parent, name| parent.replace(&mut file, name))
     }
 
     pub fn begin(&self, key: String) -> io::Result<Draft> {
         let target = match File::open(self.root.join(&key)) {
-            Ok(stored) => Target::Stored(Comparison(stored)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Target::New(self.new_file()?),
-            Err(error) => return Err(error),
+            Ok(stored) if !is_in_doubt(&stored)? => Target::Stored(Comparison(stored)),
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => Target::New(self.new_file()?),
         };
         Ok(Draft {
             folder: self.clone(),
@@ -152,7 +153,7 @@ impl Folder {
             .join(fastrand::u8(..LANES).to_string());
         self.make_directory(&lane)?;
         loop {
-            let file = NamedTempFile::new_in(&lane)?;
+            let file = directory::new_file(&lane)?;
             file.as_file().lock()?;
             if file.path().try_exists()? {
                 return self.hand_over(file.path()).map(|()| file);
@@ -160,21 +161,39 @@ impl Folder {
         }
     }
 
-    /// The directories that hold `key`, innermost first, up to but without the root.
-    fn parents(&self, key: &str) -> impl DoubleEndedIterator<Item = PathBuf> {
-        key.rmatch_indices('/')
-            .map(|(end, _)| self.root.join(&key[..end]))
-    }
-
-    /// Leaves out `v1`, so that a store that is gone stays gone.
-    fn make_parents(&self, key: &str) -> io::Result<()> {
-        let wanted = self.parents(key).rev().skip(1);
-        let mut wanted = wanted.filter(|parent| *parent != self.root.join(PHOTOS));
-        wanted.try_for_each(|parent| self.make_directory(&parent))
-    }
-
-    fn sync_parents(&self, key: &str) -> io::Result<()> {
-        self.parents(key).try_for_each(|parent| sync(&parent))
+    /// Calls `write` with the directory that holds `key`, and the last part of `key`. The directories
+    /// on the way are on the disk. Neither `v1` nor `v1/photos` is made, so a store that is gone stays gone.
+    fn in_parent<T>(
+        &self,
+        key: &str,
+        mut write: impl FnMut(&Directory, &str) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let top = if key.starts_with(PHOTOS) {
+            PHOTOS
+        } else {
+            "v1"
+        };
+        let parts = Vec::from_iter(key[top.len() + 1..].split('/'));
+        let (name, parents) = parts.split_last().expect("a split gives a part");
+        let top = Directory::open(&self.root.join(top))?;
+        let mut attempt = |renew| {
+            let mut parent = None;
+            for part in parents {
+                let child = parent.as_ref().unwrap_or(&top).child(part, renew)?;
+                self.hand_over(&child.path)?;
+                parent = Some(child);
+            }
+            write(parent.as_ref().unwrap_or(&top), name)
+        };
+        let mut outcome = attempt(true);
+        for _ in 1..TRIES {
+            match outcome {
+                Err(error) if error.kind() == ErrorKind::NotFound => outcome = attempt(false),
+                _ => break,
+            }
+        }
+        // Release 0.2.0 marks no doubt, and may have died before it synced a directory that it made.
+        outcome.and_then(|value| top.sync().map(|()| value))
     }
 }
 
@@ -231,32 +250,34 @@ impl Draft {
 
     /// Once this returns, the photo survives a power loss.
     pub fn commit(self) -> Result<(), StoreError> {
+        let (folder, key) = (&self.folder, &self.key);
         match self.target {
-            Target::New(file) => publish(file, &self.folder, &self.key)?,
-            Target::Stored(stored) => stored.expect_end()?,
+            Target::New(mut file) => {
+                file.as_file().sync_all()?;
+                let is_stored = folder.in_parent(key, |to, name| publish(&mut file, to, name))?;
+                is_stored.then_some(()).ok_or(StoreError::Conflict)
+            }
+            Target::Stored(stored) => {
+                stored.expect_end()?;
+                Ok(folder.in_parent(key, |parent, _| parent.sync())?)
+            }
         }
-        // For a repeat too: whoever stored it may have died, or still be, short of this step.
-        let mut parents = self.folder.parents(&self.key).take(2);
-        Ok(parents.try_for_each(|parent| sync(&parent))?)
     }
 }
 
-fn publish(file: NamedTempFile, folder: &Folder, key: &str) -> Result<(), StoreError> {
-    file.as_file().sync_all()?;
-    folder.make_parents(key)?;
-    let path = folder.root.join(key);
-    match file.persist_noclobber(&path) {
-        Ok(_) => Ok(()),
-        Err(lost_race) if lost_race.error.kind() == ErrorKind::AlreadyExists => {
-            let (mut stored, mut ours) = (Comparison(File::open(path)?), lost_race.file.reopen()?);
-            let mut piece = vec![0; 64 * 1024];
-            while let length @ 1.. = ours.read(&mut piece)? {
-                stored.expect(&piece[..length])?;
-            }
-            stored.expect_end()
-        }
-        Err(failure) => Err(failure.error.into()),
+/// Says whether `name` durably holds the file's bytes. If not, it holds others.
+fn publish(file: &mut NamedTempFile, directory: &Directory, name: &str) -> io::Result<bool> {
+    if directory.add(file, name)? {
+        return Ok(true);
     }
+    let stored = directory.read(name)?;
+    match Comparison(stored.try_clone()?).expect_file(file.reopen()?) {
+        Err(StoreError::Conflict) => return Ok(false),
+        Err(StoreError::Io(error)) => return Err(error),
+        Ok(()) if is_in_doubt(&stored)? => directory.replace(file, name)?,
+        Ok(()) => directory.sync()?,
+    }
+    Ok(true)
 }
 
 #[derive(Debug)]
@@ -269,6 +290,14 @@ impl Comparison {
             .take(bytes.len() as u64)
             .read_to_end(&mut stored)?;
         (stored == bytes).then_some(()).ok_or(StoreError::Conflict)
+    }
+
+    fn expect_file(mut self, mut ours: File) -> Result<(), StoreError> {
+        let mut piece = vec![0; 64 * 1024];
+        while let length @ 1.. = ours.read(&mut piece)? {
+            self.expect(&piece[..length])?;
+        }
+        self.expect_end()
     }
 
     fn expect_end(mut self) -> Result<(), StoreError> {

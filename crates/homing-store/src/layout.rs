@@ -60,7 +60,15 @@ pub(crate) fn digest<'a>(pieces: impl IntoIterator<Item = &'a bytes::Bytes>) -> 
 
 /// A name that nobody has used, whatever disk or clock this process started with.
 pub(crate) fn fresh_name() -> String {
-    let mut name = [0; 12];
-    aws_lc_rs::rand::fill(&mut name).expect("the system has random numbers");
-    hex::encode(name)
+    hex::encode(random::<12>())
+}
+
+pub(crate) fn random<const BYTES: usize>() -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    // The models of races repeat from a seed.
+    #[cfg(test)]
+    fastrand::fill(&mut bytes);
+    #[cfg(not(test))]
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has random numbers");
+    bytes
 }

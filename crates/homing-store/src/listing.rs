@@ -13,7 +13,7 @@ use walkdir::WalkDir;
 
 use crate::PhotoStore;
 use crate::layout::{self, HIDDEN, PHOTOS};
-use crate::shelf::Objects;
+use crate::objects::Objects;
 use crate::threads::blocking;
 
 /// How many of a folder's entries are read on one trip to a blocking thread.
@@ -164,14 +164,15 @@ fn is_absent(path: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use object_store::memory::InMemory;
-
     use super::*;
+    use crate::shelf::{Location, Shelf};
 
     #[tokio::test]
     async fn names_that_minio_hides_are_asked_for_and_so_are_those_it_shows_instead() {
-        let bucket = Arc::new(InMemory::new());
-        let objects = Objects(bucket.clone(), bucket, None);
+        let root = tempfile::tempdir().unwrap();
+        let objects = Shelf::new(Location::Folder(root.path().into()))
+            .unwrap()
+            .objects;
         for (driver, delivery) in [
             ("ann", "a.d/__XLDIR__"),
             ("b.p__XLDIR__", "2"),

@@ -1,23 +1,21 @@
 //! What is common to a folder and a bucket, and the one place that chooses between them.
 
 use std::fmt;
-use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
 use crate::folder::{self, Folder};
-use crate::listing::Object;
+pub(crate) use crate::objects::Objects;
 use crate::registry::Registry;
+use crate::spool::Spool;
 use crate::threads::blocking;
 use crate::{StoreError, layout};
 
@@ -68,8 +66,7 @@ impl Identity {
 #[derive(Debug)]
 pub(crate) enum Draft {
     InFolder(folder::Draft),
-    /// A local file with no name, which goes when it is closed.
-    Spooled(File),
+    Spooled(Spool),
 }
 
 impl Shelf {
@@ -188,18 +185,14 @@ impl Shelf {
         let delivery = self.deliveries.get(&key, Mutex::default);
         let _turn = delivery.lock().await;
         self.objects.point_to(names).await?;
-        let Some(Draft::Spooled(mut spool)) = draft else {
+        let Some(Draft::Spooled(spool)) = draft else {
             return races
                 .put(&self.objects, names, pieces.into_iter().collect())
                 .await;
         };
-        let kib = (spool.stream_position()? / 1024).min(SENDING_KIB.into());
+        let kib = (spool.bytes / 1024).min(SENDING_KIB.into());
         let _room = self.sending.acquire_many(kib as u32).await;
-        let first = blocking(move || {
-            let mut bytes = Vec::new();
-            spool.rewind()?;
-            spool.read_to_end(&mut bytes).map(|_| Bytes::from(bytes))
-        });
+        let first = blocking(move || spool.read());
         let photo = [first.await?].into_iter().chain(pieces).collect();
         races.put(&self.objects, names, photo).await
     }
@@ -226,83 +219,14 @@ impl Draft {
         let mut draft = match (draft, folder) {
             (Some(draft), _) => draft,
             (None, Some(folder)) => Self::InFolder(folder.begin(key)?),
-            (None, None) => Self::Spooled(tempfile::tempfile()?),
+            (None, None) => Self::Spooled(Spool::new()?),
         };
         for piece in pieces {
             match &mut draft {
                 Self::InFolder(draft) => draft.write(&piece)?,
-                Self::Spooled(spool) => spool.write_all(&piece)?,
+                Self::Spooled(spool) => spool.write(&piece)?,
             }
         }
         Ok(draft)
-    }
-}
-
-/// A store's contents by key.
-#[derive(Clone, Debug)]
-pub(crate) struct Objects(
-    pub Arc<dyn ObjectStore>,
-    /// The same objects, through a client that never repeats a request.
-    pub Arc<dyn ObjectStore>,
-    /// Where they are, if they are a folder's.
-    pub Option<PathBuf>,
-);
-
-impl Objects {
-    pub async fn head(&self, key: &str) -> io::Result<Option<Object>> {
-        Ok(found(self.0.head(&layout::path(key)?).await)?.map(Object::from))
-    }
-
-    pub async fn exists(&self, key: &str) -> io::Result<bool> {
-        Ok(self.head(key).await?.is_some())
-    }
-
-    /// Leaves an object that is there alone, since on Garage an interrupted put can erase it.
-    pub async fn put_new(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        if !self.exists(key).await? {
-            self.put(key, bytes.into()).await?;
-        }
-        Ok(())
-    }
-}
-
-impl Storage for Objects {
-    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
-        Ok(self.0.put(&layout::path(key)?, bytes).await.map(drop)?)
-    }
-
-    async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
-        Ok(self.1.put(&layout::path(key)?, bytes).await.map(drop)?)
-    }
-
-    async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
-        Ok(self
-            .0
-            .copy(&layout::path(from)?, &layout::path(to)?)
-            .await?)
-    }
-
-    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
-        match found(self.0.get(&layout::path(key)?).await)? {
-            Some(object) => Ok(Some(object.bytes().await?)),
-            None => Ok(None),
-        }
-    }
-
-    async fn delete(&self, key: &str) -> io::Result<()> {
-        found(self.0.delete(&layout::path(key)?).await).map(drop)
-    }
-
-    async fn names(&self, parent: &str) -> io::Result<Vec<String>> {
-        let name = |object: Object| object.key.rsplit('/').take(1).collect();
-        self.under(parent).map_ok(name).try_collect().await
-    }
-}
-
-fn found<T>(outcome: object_store::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Ok(value) => Ok(Some(value)),
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        Err(error) => Err(error.into()),
     }
 }

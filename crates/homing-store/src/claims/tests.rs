@@ -1,12 +1,13 @@
 //! Writers race on a model of the weakest service that claims are meant for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use super::*;
+use crate::layout;
 
 const PHOTO: &str = "photo";
 
@@ -113,6 +114,18 @@ impl Storage for Client {
         .await
     }
 
+    async fn relay(&self, from: &str, to: &str) -> io::Result<bool> {
+        let Some(bytes) = self.get(from).await? else {
+            return Ok(false);
+        };
+        self.put_once(to, bytes.into()).await.map(|()| true)
+    }
+
+    async fn holds(&self, key: &str, bytes: &PutPayload) -> io::Result<Option<bool>> {
+        let ours = Bytes::from(bytes.clone());
+        Ok(self.get(key).await?.map(|stored| stored == ours))
+    }
+
     async fn delete(&self, key: &str) -> io::Result<()> {
         let key = key.to_owned();
         self.request(move |model, _| _ = model.objects.remove(&key))
@@ -142,6 +155,21 @@ async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
     Ok(())
 }
 
+/// One round of a writer of release 0.2.0, which knows no ballots.
+async fn store_without_ballots(client: Client, photo: &'static str) -> Result<(), StoreError> {
+    let digest = layout::digest([&Bytes::from(photo)]);
+    let claim = format!("claims/{digest}.{}", layout::fresh_name());
+    client.put_once(&claim, photo.into()).await?;
+    let names = client.names("claims").await?;
+    let is_void = |name: &str| name.ends_with(VOID) || names.contains(&format!("{name}{VOID}"));
+    let is_rival =
+        |name: &String| name.contains('.') && !name.starts_with(&digest) && !is_void(name);
+    if names.iter().any(is_rival) || client.get(PHOTO).await?.is_some() {
+        return Ok(client.put(&(claim + VOID), PutPayload::new()).await?);
+    }
+    Ok(client.copy(&claim, PHOTO).await?)
+}
+
 fn seeded<T>(seed: u64, test: impl Future<Output = T>) -> T {
     fastrand::seed(seed);
     let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -151,6 +179,14 @@ fn seeded<T>(seed: u64, test: impl Future<Output = T>) -> T {
 
 /// Up to six writers of three photos race. Requests fail and dawdle, and `deaths` writers die.
 async fn storm(lists_lag: bool, deaths: usize) -> Arc<Mutex<Model>> {
+    storm_of(store, lists_lag, deaths).await
+}
+
+async fn storm_of<W: Future<Output = Result<(), StoreError>> + Send + 'static>(
+    store: fn(Client, &'static str) -> W,
+    lists_lag: bool,
+    deaths: usize,
+) -> Arc<Mutex<Model>> {
     let model = Arc::new(Mutex::new(Model {
         is_stormy: true,
         lists_lag,
@@ -219,10 +255,56 @@ fn the_model_shows_two_photos_on_a_service_whose_lists_lag() {
 }
 
 #[test]
-fn after_one_death_any_other_photo_gets_a_final_answer() {
-    for seed in 0..5000 {
+fn only_one_photo_is_ever_written_while_a_fleet_is_upgraded() {
+    async fn either(client: Client, photo: &'static str) -> Result<(), StoreError> {
+        match fastrand::bool() {
+            true => store(client, photo).await,
+            false => store_without_ballots(client, photo).await,
+        }
+    }
+    let mut decided = 0;
+    for seed in 0..20_000 {
+        let model = seeded(seed, storm_of(either, false, seed as usize % 3));
+        let photos = model.lock().photos.len();
+        assert!(photos <= 1, "seed {seed}");
+        decided += photos;
+    }
+    assert!(decided > 10_000, "only {decided} races had a winner");
+}
+
+#[test]
+fn a_dead_writers_claim_with_no_ballot_is_carried_on() {
+    seeded(0, async {
+        let model = Arc::<Mutex<Model>>::default();
+        store_without_ballots(Client::new(&model), "a")
+            .await
+            .unwrap();
+        model.lock().objects.remove(PHOTO);
+        let second = store(Client::new(&model), "b").await;
+        assert!(matches!(second, Err(StoreError::Conflict)));
+        assert_eq!(model.lock().objects[PHOTO].0, "a");
+    });
+}
+
+#[test]
+fn the_longest_names_leave_room_for_a_prefix_in_garages_479_bytes() {
+    seeded(0, async {
+        let model = storm(false, 0).await;
+        let name = "\u{444}".repeat(32);
+        let parent = layout::under(layout::CLAIMS, &name, &name);
+        let longest = model.lock().objects.keys().map(String::len).max().unwrap();
+        assert!(longest - "claims/".len() <= longest_name().len());
+        assert!(
+            "a-prefix-of-up-to-29-letters/".len() + parent.len() + 1 + longest_name().len() <= 479
+        );
+    });
+}
+
+#[test]
+fn after_any_number_of_deaths_another_photo_gets_a_final_answer() {
+    for seed in 0..10_000 {
         seeded(seed, async {
-            let model = storm(false, 1).await;
+            let model = storm(false, 1 + seed as usize / 5000 * (1 + seed as usize % 5)).await;
             // A write that failed but arrived has spread by now.
             (model.lock().objects.values_mut()).for_each(|object| object.1 = true);
             let outcome = store(Client::new(&model), "d").await;
@@ -252,6 +334,12 @@ fn no_claim_that_was_copied_is_deleted() {
             store(Client::new(&model), "a").await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(model.lock().objects.len(), 6);
+        let copies = model
+            .lock()
+            .objects
+            .values()
+            .filter(|it| it.0 == "a")
+            .count();
+        assert_eq!(copies, 6);
     });
 }

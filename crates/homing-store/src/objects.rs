@@ -1,0 +1,193 @@
+//! A store's contents by key. No error reads as "absent".
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{GetResult, ObjectStore, ObjectStoreExt, PutPayload};
+use tokio::sync::Semaphore;
+
+use crate::claims::Storage;
+use crate::layout;
+use crate::listing::Object;
+
+/// Another writer's photo is outside every upload's budget, so a process holds one at a time.
+static RELAYS: Semaphore = Semaphore::const_new(1);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Objects(
+    pub Arc<dyn ObjectStore>,
+    /// The same objects, through a client that never repeats a request.
+    pub Arc<dyn ObjectStore>,
+    /// Where they are, if they are a folder's.
+    pub Option<PathBuf>,
+);
+
+impl Objects {
+    /// Begins to read an object. A missing bucket or a proxy also answers 404, so only the service's
+    /// own word for a missing key is believed. The answer to a `HEAD` would have no words.
+    async fn open(&self, key: &str) -> io::Result<Option<GetResult>> {
+        match self.0.get(&layout::path(key)?).await {
+            Err(object_store::Error::NotFound { source, .. })
+                if self.2.is_some() || source.to_string().contains("<Code>NoSuchKey<") =>
+            {
+                Ok(None)
+            }
+            opened => Ok(Some(opened?)),
+        }
+    }
+
+    pub async fn head(&self, key: &str) -> io::Result<Option<Object>> {
+        Ok(self.open(key).await?.map(|object| object.meta.into()))
+    }
+
+    pub async fn exists(&self, key: &str) -> io::Result<bool> {
+        Ok(self.head(key).await?.is_some())
+    }
+
+    /// Leaves an object that is there alone, since on Garage an interrupted put can erase it.
+    pub async fn put_new(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        if !self.exists(key).await? {
+            self.put(key, bytes.into()).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Storage for Objects {
+    async fn put(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        Ok(self.0.put(&layout::path(key)?, bytes).await.map(drop)?)
+    }
+
+    async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        Ok(self.1.put(&layout::path(key)?, bytes).await.map(drop)?)
+    }
+
+    async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
+        let (from, to) = (layout::path(from)?, layout::path(to)?);
+        Ok(self.0.copy(&from, &to).await?)
+    }
+
+    async fn relay(&self, from: &str, to: &str) -> io::Result<bool> {
+        let _turn = RELAYS.acquire().await;
+        match self.get(from).await? {
+            Some(bytes) => self.put_once(to, bytes.into()).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        match self.open(key).await? {
+            Some(object) => Ok(Some(object.bytes().await?)),
+            None => Ok(None),
+        }
+    }
+
+    async fn holds(&self, key: &str, bytes: &PutPayload) -> io::Result<Option<bool>> {
+        let Some(object) = self.open(key).await? else {
+            return Ok(None);
+        };
+        if object.meta.size != bytes.content_length() as u64 {
+            return Ok(Some(false));
+        }
+        let (mut stored, mut ours) = (object.into_stream(), bytes.iter().flatten());
+        while let Some(piece) = stored.try_next().await? {
+            if !piece.iter().eq(ours.by_ref().take(piece.len())) {
+                return Ok(Some(false));
+            }
+        }
+        match ours.next() {
+            Some(_) => Err(io::ErrorKind::UnexpectedEof.into()),
+            None => Ok(Some(true)),
+        }
+    }
+
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        match self.0.delete(&layout::path(key)?).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            deleted => Ok(deleted?),
+        }
+    }
+
+    async fn names(&self, parent: &str) -> io::Result<Vec<String>> {
+        let name = |object: Object| object.key.rsplit('/').take(1).collect();
+        self.under(parent).map_ok(name).try_collect().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Bucket, Credentials, Races, StoreError};
+
+    /// A service that answers each request as `answer` does its first line, and keeps the connection open.
+    fn service(answer: fn(&str) -> String) -> Objects {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let bucket = Bucket {
+            url: "s3://photos".into(),
+            endpoint: format!("http://{}", listener.local_addr().unwrap()),
+            region: "test".into(),
+            credentials: Credentials {
+                key_id: "id".into(),
+                secret: "secret".into(),
+            },
+        };
+        std::thread::spawn(move || {
+            let mut open = Vec::new();
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                _ = stream.write_all(answer(&head[0]).as_bytes());
+                open.push(stream);
+            }
+        });
+        bucket.connect().unwrap()
+    }
+
+    fn reply(status: u16, length: usize, body: &str) -> String {
+        let date = "last-modified: Thu, 07 Jan 2027 00:00:00 GMT\r\netag: \"1\"";
+        format!(
+            "HTTP/1.1 {status} X\r\n{date}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+    }
+
+    #[tokio::test]
+    async fn only_the_services_word_for_a_missing_key_means_absent() {
+        let objects = service(|request| {
+            let code = request.split(['/', ' ']).nth(3).unwrap();
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            reply(404, body.len(), &body)
+        });
+        assert_eq!(objects.get("NoSuchKey").await.unwrap(), None);
+        objects.get("NoSuchBucket").await.unwrap_err();
+        objects.exists("AProxysPage").await.unwrap_err();
+    }
+
+    /// The stored photo's body never comes, so a writer that reads it never answers.
+    #[tokio::test]
+    async fn a_photo_of_another_size_is_a_conflict_without_being_read() {
+        let objects = service(|request| match request.starts_with("PUT") {
+            true => reply(412, 0, ""),
+            false => reply(200, 32_000_000, ""),
+        });
+        let names = ("ann".into(), "1".into());
+        let put = Races::CreateIfAbsent.put(&objects, &names, "x".into());
+        let outcome = tokio::time::timeout(Duration::from_secs(25), put).await;
+        assert!(matches!(outcome, Ok(Err(StoreError::Conflict))));
+    }
+
+    #[tokio::test]
+    async fn a_photo_of_the_same_size_is_compared_to_its_end() {
+        let objects = service(|_| reply(200, 5, "porch"));
+        for (pieces, same) in [(["por", "ch"], true), (["por", "ck"], false)] {
+            let photo = pieces.into_iter().map(Bytes::from).collect();
+            assert_eq!(objects.holds("1", &photo).await.unwrap(), Some(same));
+        }
+    }
+}
