@@ -54,10 +54,10 @@ suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): Strin
 }
 
 fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
-    val (address, folder, tokenFile) = arguments
+    val (address, folder, tokenFile, driver) = arguments
     val networks = Networks()
     val settings = Settings(address, serverName = "localhost")
-    val courier = Courier(settings, folder, Login(File(tokenFile)), networks)
+    val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
     untilShutdown { println("update ${courier.nextUpdate().decodeToString()}") }
     untilShutdown {

@@ -72,7 +72,8 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
         let networks = Networks()
         let settings = Settings(address: arguments[1], serverName: "localhost")
         let courier = try Courier(
-            settings: settings, folder: arguments[2], tokens: Login(file: arguments[3]), networks: networks)
+            settings: settings, folder: arguments[2], tokens: Login(file: arguments[3]), networks: networks,
+            driver: arguments[4])
 
         let readers = [
             untilShutdown { say("update \(String(decoding: try await courier.nextUpdate(), as: UTF8.self))") },

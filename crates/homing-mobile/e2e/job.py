@@ -118,7 +118,7 @@ class Job:
         self.token.write_text("not a token")
         # The courier is given no roots, so it must find the fleet's among the platform's.
         launch = f"{self.make_networks()} env SSL_CERT_FILE={self.files}/ca.pem"
-        arguments = ["fleet.test:443", str(folder / "phone"), str(self.token)]
+        arguments = ["fleet.test:443", str(folder / "phone"), str(self.token), DRIVER]
         self.phone = Program("phone", *shlex.split(launch), *app, *arguments)
 
     def start_services(self) -> None:

@@ -29,7 +29,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let networks = Arc::new(Networks::new(true));
     arguments.try_for_each(|name| networks.interface_up(name, 0))?;
 
-    let courier = Courier::new(settings, folder, token, Some(networks))?;
+    let courier = Courier::new(settings, folder, token, Some(networks), None)?;
     courier
         .queue_photo("parcel".into(), vec![7; 2_000_000])
         .await?;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use homing_courier::{ALPN, ClientError, ClientOptions, CourierClient, Name, TokenSource, Updates};
-use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+use homing_courier::{ALPN, ClientOptions, CourierClient, Name, TokenSource, Updates};
+use tokio::sync::Mutex;
 
 use crate::link::Link;
 use crate::runtime::RUNTIME;
@@ -14,7 +14,7 @@ use crate::{HomingError, LinkEvent, Networks, PhotoRefusal, Settings};
 #[async_trait::async_trait]
 pub trait TokenProvider: Send + Sync {
     /// It is called at the start, shortly before the token expires, and after a refusal. If it
-    /// throws, it is called again after a pause.
+    /// throws, it is called again after a pause, which a new network or `Networks.wake` ends.
     async fn token(&self) -> Result<String, HomingError>;
 }
 
@@ -30,21 +30,24 @@ pub struct PhotoOutcome {
 #[derive(uniffi::Object)]
 pub struct Courier {
     link: Arc<Link>,
-    /// Both are `None` after a shutdown, which waits for every call to let go and so frees the folder.
-    client: RwLock<Option<CourierClient>>,
-    updates: Mutex<Option<Updates>>,
+    client: Arc<CourierClient>,
+    updates: Mutex<Updates>,
 }
 
 #[uniffi::export]
 impl Courier {
     /// `folder` holds this driver's queued photos, and which updates were read. Photos that an
     /// earlier run left there are sent. Without `networks`, it uses the default route.
-    #[uniffi::constructor(default(networks = None))]
+    ///
+    /// `driver` is the name in this driver's tokens. With it, another driver's folder is refused at
+    /// once, and photos can be queued before `tokens` has answered.
+    #[uniffi::constructor(default(networks = None, driver = None))]
     pub fn new(
         settings: Settings,
         folder: String,
         tokens: Arc<dyn TokenProvider>,
         networks: Option<Arc<Networks>>,
+        driver: Option<String>,
     ) -> Result<Self, HomingError> {
         let link = Link::open(settings, ALPN, networks)?;
         let source = TokenSource::new(move || {
@@ -57,24 +60,33 @@ impl Courier {
             folder: Some(folder.into()),
         };
         let _entered = RUNTIME.enter();
-        let opened = CourierClient::with_options(link.client()?, options);
+        let opened = match driver {
+            Some(driver) => {
+                let driver = driver.parse().map_err(HomingError::invalid)?;
+                CourierClient::for_driver(link.client()?, driver, options)
+            }
+            None => CourierClient::with_options(link.client()?, options),
+        };
         let (client, updates) = opened.map_err(|error| HomingError::Storage {
             reason: error.to_string(),
         })?;
+        let client = Arc::new(client);
+        let waking = Arc::downgrade(&client);
+        let wake = move || _ = waking.upgrade().inspect(|client| client.wake());
+        link.on_wake.get_or_init(|| Box::new(wake));
         Ok(Self {
             link,
-            client: Some(client).into(),
-            updates: Some(updates).into(),
+            client,
+            updates: updates.into(),
         })
     }
 
-    /// The next route update. Dispatch is told that it was read when this returns it, and it is
-    /// not returned again, even by a later run.
+    /// The next route update. Once this has returned it, dispatch is told that it was read, at the
+    /// next call or within 200 ms. It is not returned again, even by a later run.
     pub async fn next_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
             .run(async {
                 let mut updates = self.updates.lock().await;
-                let updates = updates.as_mut().ok_or(HomingError::ShutDown)?;
                 updates.recv().await.ok_or(HomingError::ShutDown)
             })
             .await
@@ -82,39 +94,32 @@ impl Courier {
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has it.
     pub async fn ping(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        self.link
-            .run(async { self.client().await?.ping(&data).await })
-            .await
+        self.link.run(self.client.ping(&data)).await
     }
 
     /// Like `ping`, but returns only when a backend has the ping.
     pub async fn ping_confirmed(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        self.link
-            .run(async { self.client().await?.ping_confirmed(&data).await })
-            .await
+        self.link.run(self.client.ping_confirmed(&data)).await
     }
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.
+    /// It throws `Storage` while the provider gives another driver's tokens. If the courier was not
+    /// told its `driver`, it first waits for the provider's answer, and in a new folder for a token.
     pub async fn queue_photo(&self, delivery: String, photo: Vec<u8>) -> Result<(), HomingError> {
         let delivery: Name = delivery.parse().map_err(HomingError::invalid)?;
-        self.link
-            .run(async { self.client().await?.enqueue(delivery, photo).await })
-            .await
+        self.link.run(self.client.enqueue(delivery, photo)).await
     }
 
     /// The deliveries whose photos have no outcome yet, oldest first.
     pub fn queued_photos(&self) -> Result<Vec<String>, HomingError> {
-        let client = self.client.try_read().map_err(|_| HomingError::ShutDown)?;
-        let queued = client.as_ref().ok_or(HomingError::ShutDown)?.queued();
+        self.link.client()?;
+        let queued = self.client.queued();
         Ok(queued.iter().map(|name| name.as_str().into()).collect())
     }
 
     /// The next outcome of a queued photo, which may be one that an earlier run queued.
     pub async fn next_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
-        let (delivery, outcome) = self
-            .link
-            .run(async { self.client().await?.next_outcome().await })
-            .await?;
+        let (delivery, outcome) = self.link.run(self.client.next_outcome()).await?;
         Ok(PhotoOutcome {
             delivery: delivery.as_str().into(),
             refusal: outcome.err().map(Into::into),
@@ -126,19 +131,10 @@ impl Courier {
         self.link.next_event().await
     }
 
-    /// Ends every call that is waiting, closes the session and frees the folder.
+    /// Ends every call that is waiting, closes the session and frees the folder. It does so on any
+    /// thread, and even in a coroutine that is cancelled.
     pub async fn shutdown(&self) {
-        let release = async {
-            self.client.write().await.take();
-            self.updates.lock().await.take();
-        };
-        self.link.shutdown(release).await;
-    }
-}
-
-impl Courier {
-    async fn client(&self) -> Result<RwLockReadGuard<'_, CourierClient>, ClientError> {
-        let client = RwLockReadGuard::try_map(self.client.read().await, Option::as_ref);
-        client.map_err(|_| ClientError::ShutDown)
+        self.client.close();
+        self.link.shutdown().await;
     }
 }

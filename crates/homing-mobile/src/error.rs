@@ -20,7 +20,7 @@ pub enum HomingError {
     PhotoRefused { refusal: PhotoRefusal },
     #[error("the ping was dropped to make room for newer ones")]
     PingDropped,
-    /// The courier's folder cannot be used, or another courier has it.
+    /// The courier's folder cannot be used, another courier has it, or it is another driver's.
     #[error("{reason}")]
     Storage { reason: String },
     /// The backend reset or stopped the stream.
@@ -64,7 +64,7 @@ pub enum PhotoRefusal {
     TooLarge,
     /// A different photo is already stored for the delivery.
     Conflict,
-    /// The upload was damaged.
+    /// The upload or the queued file was damaged.
     Malformed,
     /// The store failed or is full. A queued photo is sent again instead.
     StoreFailed,

@@ -1,6 +1,6 @@
 //! What a courier and a stream client have in common: a client, its paths and its events.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use homing::{Client, ClientEvent, PathEvent, PathId};
@@ -46,6 +46,8 @@ pub(crate) struct Link {
     client: watch::Sender<Option<Client>>,
     paths: Mutex<Vec<(String, PathId)>>,
     events: tokio::sync::Mutex<broadcast::Receiver<ClientEvent>>,
+    /// Hears that the phone has woken, or has a new network.
+    pub on_wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Link {
@@ -64,6 +66,7 @@ impl Link {
             events: client.events().into(),
             client: watch::Sender::new(Some(client)),
             paths: Mutex::default(),
+            on_wake: OnceLock::new(),
         });
         networks.inspect(|networks| networks.attach(&link));
         Ok(link)
@@ -71,6 +74,13 @@ impl Link {
 
     pub fn client(&self) -> Result<Client, HomingError> {
         self.client.borrow().clone().ok_or(HomingError::ShutDown)
+    }
+
+    pub fn wake(&self) {
+        if let Ok(client) = self.client() {
+            client.wake();
+            self.on_wake.get().inspect(|hear| hear());
+        }
     }
 
     /// Moves to the first of `up`. What is gone is reported last, so that a move has somewhere to go.
@@ -82,7 +92,10 @@ impl Link {
             paths.push(
                 match gone.iter().position(|(name, _)| *name == network.name) {
                     Some(index) => gone.swap_remove(index),
-                    None => (network.name.clone(), client.add_network(network.clone())),
+                    None => {
+                        self.on_wake.get().inspect(|hear| hear());
+                        (network.name.clone(), client.add_network(network.clone()))
+                    }
                 },
             );
         }
@@ -125,10 +138,9 @@ impl Link {
         .await
     }
 
-    /// Ends every call, runs `release`, which drops what else holds the client, and says goodbye.
-    pub async fn shutdown(&self, release: impl Future<Output = ()>) {
+    /// Ends every call, and says goodbye. Only the wait for that is lost if it is cancelled.
+    pub async fn shutdown(&self) {
         let client = self.client.send_replace(None);
-        release.await;
         if let Some(client) = client {
             let goodbye = async { tokio::time::timeout(GOODBYE, client.shutdown()).await };
             let _ = in_place(goodbye).await;

@@ -80,10 +80,7 @@ impl Networks {
     /// The phone or the application has woken, so sessions may have expired or lost their sockets.
     pub fn wake(&self) {
         let links = self.state.lock().links.clone();
-        let clients = links
-            .iter()
-            .filter_map(|link| link.upgrade()?.client().ok());
-        clients.for_each(|client| client.wake());
+        (links.iter().filter_map(Weak::upgrade)).for_each(|link| link.wake());
     }
 }
 

@@ -80,7 +80,7 @@ impl StreamClient {
 
     /// Ends every call that is waiting. The session closes once its streams are released too.
     pub async fn shutdown(&self) {
-        self.0.shutdown(async {}).await;
+        self.0.shutdown().await;
     }
 }
 

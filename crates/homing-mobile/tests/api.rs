@@ -62,11 +62,14 @@ impl NetworkAccess for Loopback {
     }
 }
 
-struct NoToken;
+/// A provider that counts its calls.
+#[derive(Default)]
+struct NoToken(AtomicU32);
 
 #[async_trait::async_trait]
 impl TokenProvider for NoToken {
     async fn token(&self) -> Result<String, HomingError> {
+        self.0.fetch_add(1, Ordering::Relaxed);
         Err(HomingError::ShutDown)
     }
 }
@@ -192,8 +195,9 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
         Courier::new(
             settings.clone(),
             folder,
-            Arc::new(NoToken),
+            Arc::<NoToken>::default(),
             Some(offline.clone()),
+            Some("ann".into()),
         )
     };
     let first = open().unwrap();
@@ -203,25 +207,48 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
         .unwrap();
     assert!(matches!(open().err(), Some(HomingError::Storage { .. })));
 
-    // The calls are under way before the shutdown, and are polled again only after it has begun.
+    // The calls are under way before the shutdown, which is polled once as in a cancelled coroutine.
     let (mut update, mut outcome) = (pin!(first.next_update()), pin!(first.next_photo_outcome()));
     for _ in 0..2 {
         assert!(is_pending(update.as_mut()) && is_pending(outcome.as_mut()));
     }
-    let reopen = async {
-        first.shutdown().await;
-        open().unwrap().queued_photos()
-    };
-    let calls = async {
-        tokio::time::sleep(Duration::from_millis(2500)).await;
-        (update.await.err(), outcome.await.err())
-    };
-    let (queued, errors) = tokio::join!(reopen, calls);
+    is_pending(pin!(first.shutdown()));
+    assert_eq!(open().unwrap().queued_photos(), Ok(vec!["parcel".into()]));
     assert_eq!(
-        errors,
+        (update.await.err(), outcome.await.err()),
         (Some(HomingError::ShutDown), Some(HomingError::ShutDown))
     );
-    assert_eq!(queued, Ok(vec!["parcel".into()]));
+}
+
+/// The pauses after 20 failures would add up to a quarter of an hour.
+#[tokio::test]
+async fn a_provider_that_throws_is_called_again_on_waking_and_on_a_new_network() {
+    let ((_server, settings), folder) = (start_server(), tempfile::tempdir().unwrap());
+    let (networks, tokens) = (Arc::new(Networks::new(true)), Arc::<NoToken>::default());
+    let folder = folder.path().to_str().unwrap().into();
+    let _courier = Courier::new(
+        settings,
+        folder,
+        tokens.clone(),
+        Some(networks.clone()),
+        None,
+    );
+    let reconnect = || {
+        networks.down("cell".into());
+        networks.up("cell".into(), 1, Arc::new(Loopback::default()));
+    };
+    let changes: [(u32, &dyn Fn()); 2] = [(20, &|| networks.wake()), (40, &reconnect)];
+    for (calls, change) in changes {
+        let repeat = async {
+            while tokens.0.load(Ordering::Relaxed) < calls {
+                change();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), repeat)
+            .await
+            .unwrap();
+    }
 }
 
 /// Kotlin polls a call once even if its coroutine is cancelled already.

@@ -21,7 +21,9 @@ use crate::{Fault, Name};
 /// Keeps a handshake that fails at once from being waited for in a tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
-pub(super) type Reply = oneshot::Sender<Result<(), ClientError>>;
+pub(super) type Reply<T = ()> = oneshot::Sender<Result<T, ClientError>>;
+/// Those who wait for photos, by ticket.
+type Uploads = BTreeMap<u64, (Persistence, Reply)>;
 type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 
 #[derive(Debug)]
@@ -29,6 +31,8 @@ pub(super) enum Command {
     Upload(Name, Bytes, Persistence, Reply),
     Ping(Bytes, Option<Reply>),
     Token(String, Reply),
+    /// Asks whose a photo is that the application wants to queue.
+    Photographer(Reply<Name>),
 }
 
 pub(super) struct Driver {
@@ -39,15 +43,16 @@ pub(super) struct Driver {
     links: Links,
     /// It is `None` only while there is no token to greet a backend with.
     next_session: Option<Dial>,
-    /// Those who wait for photos, by ticket.
-    uploads: BTreeMap<u64, (Persistence, Reply)>,
+    uploads: Uploads,
     next_ticket: u64,
     /// Those who wait for pings, with the pings' numbers.
     pings: VecDeque<(u64, Reply)>,
+    /// Those who wait to learn whose photo they are queueing.
+    inquiries: Vec<Reply<Name>>,
     started: Instant,
 }
 
-/// The sessions that the phone holds. The oldest is first.
+/// The sessions that the phone holds. The oldest is first. They close with the client's task.
 #[derive(Default)]
 struct Links {
     held: Vec<Link>,
@@ -73,6 +78,7 @@ impl Driver {
             uploads: BTreeMap::new(),
             next_ticket: 0,
             pings: VecDeque::new(),
+            inquiries: Vec::new(),
             started: Instant::now(),
         }
     }
@@ -84,6 +90,7 @@ impl Driver {
             let deadline = deadline.map(|us| sleep_until(self.started + Duration::from_micros(us)));
             tokio::select! {
                 biased;
+                () = poll_fn(|cx| poll_abandoned(&mut self.uploads, cx)) => {}
                 (number, event) = poll_fn(|cx| self.links.poll(cx)) => self.handle(number, event),
                 session = when(self.next_session.as_mut()) => self.dialled(session),
                 was_read = self.updates.emptied() => self.phone.finish_update(&mut self.links, was_read),
@@ -117,6 +124,11 @@ impl Driver {
                 let outcome = self.credentials.set(token).map(|()| self.renew());
                 _ = reply.send(outcome.map_err(ClientError::from));
             }
+            Command::Photographer(reply) => {
+                self.inquiries.retain(|reply| !reply.is_closed());
+                self.inquiries.push(reply);
+                self.credentials.inquire();
+            }
         }
     }
 
@@ -147,7 +159,14 @@ impl Driver {
             (Ok(session), Some(token)) => {
                 let number = self.links.add(session, token);
                 let opened = self.phone.open(&mut self.links, number, token, None);
-                opened.expect("the credentials hold only tokens that name a driver");
+                // The token is well formed, so the session is another courier's.
+                if let Some(taken) = opened.err().and_then(|_| self.links.take_back(number)) {
+                    let client = self.client.clone();
+                    self.next_session = Some(Box::pin(async move {
+                        taken.closed().await;
+                        client.session().await
+                    }));
+                }
             }
             (Ok(_), None) => {}
             (Err(reason), _) => {
@@ -198,6 +217,13 @@ impl Driver {
             }
             events.into_iter().for_each(|event| self.act_on(event));
         }
+        if !self.inquiries.is_empty()
+            && let Some(photographer) = self.credentials.photographer()
+        {
+            for reply in self.inquiries.drain(..) {
+                _ = reply.send(photographer.clone());
+            }
+        }
         if let Some(fault) = self.credentials.rejection() {
             self.fail_waiting(&fault.into());
         }
@@ -210,11 +236,7 @@ impl Driver {
 
     fn act_on(&mut self, event: PhoneEvent) {
         match event {
-            PhoneEvent::Session(number, Event::Welcomed(_)) => {
-                if let Some(link) = self.links.get(number) {
-                    self.credentials.welcome(&link.token);
-                }
-            }
+            PhoneEvent::Session(_, Event::Welcomed(_)) => self.credentials.welcome(),
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }
@@ -274,6 +296,12 @@ impl Links {
         self.opened
     }
 
+    /// Undoes [`Self::add`].
+    fn take_back(&mut self, number: u32) -> Option<Session> {
+        self.opened = self.opened.wrapping_sub(1);
+        self.remove(number).map(|link| link.session)
+    }
+
     fn get(&self, number: u32) -> Option<&Link> {
         self.held.iter().find(|link| link.number == number)
     }
@@ -295,6 +323,13 @@ impl Links {
     }
 }
 
+impl Drop for Links {
+    /// Dropping a session would leave it open if the application has kept its [`Client`].
+    fn drop(&mut self) {
+        self.held.iter().for_each(|link| link.session.close(0, ""));
+    }
+}
+
 impl Sessions for Links {
     fn with<R>(&mut self, session: u32, act: impl FnOnce(&mut Connection) -> R) -> R {
         let link = self
@@ -302,6 +337,12 @@ impl Sessions for Links {
             .expect("the phone names only what it holds");
         link.session.with_connection(act)
     }
+}
+
+/// Is ready once the caller of some upload has stopped waiting.
+fn poll_abandoned(uploads: &mut Uploads, cx: &mut Context<'_>) -> Poll<()> {
+    let mut polls = uploads.values_mut().map(|(_, reply)| reply.poll_closed(cx));
+    polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
 }
 
 /// Waits for the future, or for ever if there is none.

@@ -9,27 +9,28 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
+use super::gate::Gate;
 use super::queue::Queue;
-use super::update_log::UpdateLog;
-use crate::{Name, UpdateId};
+use super::update_log::{Logged, UpdateLog};
+use crate::Name;
 
+/// Once it is open, it is touched only through its gate.
+#[derive(Debug)]
 pub(super) struct Folder {
-    pub lock: File,
+    pub gate: Arc<Gate>,
     pub queue: Arc<Queue>,
-    pub owner: Owner,
-    pub update_log: UpdateLog,
-    /// The oldest is first.
-    pub read_updates: Vec<UpdateId>,
-}
-
-/// The driver to whom the folder belongs, once there is one.
-pub(super) struct Owner {
-    path: PathBuf,
-    pub driver: Option<Name>,
+    pub update_log: Mutex<UpdateLog>,
+    owner_file: PathBuf,
+    /// The driver whom that file names.
+    owner: Mutex<Option<Name>>,
 }
 
 impl Folder {
-    pub fn open(root: &Path) -> io::Result<Self> {
+    /// Also gives the updates that earlier runs handed over, oldest first. It fails if the folder
+    /// belongs to another than `driver`.
+    pub fn open(root: &Path, driver: Option<&Name>) -> io::Result<(Self, Vec<Logged>)> {
         let layout = root.join("v1");
         let photos = layout.join("photos");
         (DirBuilder::new().recursive(true).mode(0o700)).create(&photos)?;
@@ -38,33 +39,55 @@ impl Folder {
             let text = format!("cannot lock {}: {error}", root.display());
             io::Error::new(io::Error::from(error).kind(), text)
         })?;
-        let (update_log, read_updates) = UpdateLog::open(&layout.join("updates"))?;
+        let owner_file = layout.join("driver");
+        let owner = match fs::read(&owner_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            read => Name::from_bytes(&read?).ok(),
+        };
+        if let (Some(owner), Some(driver)) = (&owner, driver) {
+            check_driver(owner, driver)?;
+        }
+        let (update_log, logged) = UpdateLog::open(&layout.join("updates"))?;
         for folder in [root, &layout] {
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self {
-            lock,
-            queue: Arc::new(Queue::open(photos)?),
-            owner: Owner::read(layout.join("driver"))?,
-            update_log,
-            read_updates,
+        let gate = Arc::new(Gate::new(Some(lock)));
+        let folder = Self {
+            queue: Arc::new(Queue::open(photos, gate.clone())?),
+            gate,
+            update_log: update_log.into(),
+            owner_file,
+            owner: owner.into(),
+        };
+        // A full disk must not keep the photos that fill it from being sent. None is added before
+        // the claim has been made.
+        _ = driver.map(|driver| folder.claim(driver));
+        Ok((folder, logged))
+    }
+
+    pub fn owner(&self) -> Option<Name> {
+        self.owner.lock().clone()
+    }
+
+    /// Returns once the disk says that the folder is this driver's.
+    pub fn claim(&self, driver: &Name) -> io::Result<()> {
+        self.gate.pass_io(|| match &mut *self.owner.lock() {
+            Some(owner) => check_driver(owner, driver),
+            unowned => write_whole(&self.owner_file, driver.as_bytes())
+                .map(|()| *unowned = Some(driver.clone())),
         })
     }
 }
 
-impl Owner {
-    fn read(path: PathBuf) -> io::Result<Self> {
-        let driver = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            read => Name::from_bytes(&read?).ok(),
-        };
-        Ok(Self { path, driver })
-    }
-
-    /// If the write fails, the next run of the application makes it.
-    pub fn claim(self, driver: Name) {
-        tokio::task::spawn_blocking(move || write_whole(&self.path, driver.as_bytes()));
-    }
+pub(super) fn check_driver(owner: &Name, driver: &Name) -> io::Result<()> {
+    let mismatch = || {
+        let text = format!(
+            "this courier is for {owner}, and not for {driver}: give each driver a courier and a \
+             folder of their own"
+        );
+        io::Error::new(io::ErrorKind::PermissionDenied, text)
+    };
+    (owner == driver).then_some(()).ok_or_else(mismatch)
 }
 
 /// Makes a file durable under its name, whole or not at all.
@@ -73,8 +96,12 @@ pub(super) fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let written = File::create(&draft).and_then(|mut file| {
         file.write_all(bytes)?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        rename_durably(&draft, path)
     });
-    written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    File::open(path.parent().unwrap_or(path))?.sync_all()
+    written.inspect_err(|_| drop(fs::remove_file(&draft)))
+}
+
+pub(super) fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    File::open(to.parent().unwrap_or(to))?.sync_all()
 }

@@ -3,49 +3,60 @@
 mod credentials;
 mod driver;
 mod folder;
+mod gate;
 mod queue;
 mod update_log;
 mod updates;
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use homing::{Client, CloseReason};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::AbortHandle;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::{AbortHandle, spawn_blocking};
 
 use self::credentials::Credentials;
 pub use self::credentials::TokenSource;
 use self::driver::{Command, Driver, Reply};
-use self::folder::Folder;
-use self::queue::Queue;
+use self::folder::{Folder, check_driver};
+use self::gate::Gate;
+use self::update_log::Logged;
 pub use self::updates::Updates;
 use crate::protocol::{MAX_MESSAGE_BYTES, Persistence, Phone};
-use crate::{Fault, Name, Refusal};
+use crate::{Fault, Name, Refusal, token};
 
 const COMMAND_BACKLOG: usize = 64;
 
-/// One driver's courier. Clones share it, and its sessions close when the last is dropped.
+/// One driver's courier. Clones share it, and it [closes](Self::close) when the last is dropped.
+///
+/// Its driver is the one who is named when it opens, or else its folder's, or else the one whom its
+/// first token names. It never serves another.
 #[derive(Clone, Debug)]
-pub struct CourierClient {
-    commands: mpsc::Sender<Command>,
-    disk: Option<Arc<Disk>>,
-}
+pub struct CourierClient(Arc<Shared>);
 
-/// The queue on disk, with the task that sends it and the lock that keeps other clients out.
 #[derive(Debug)]
-struct Disk {
-    queue: Arc<Queue>,
-    sender: AbortHandle,
-    _lock: File,
+struct Shared {
+    commands: mpsc::Sender<Command>,
+    gate: Arc<Gate>,
+    folder: Option<Arc<Folder>>,
+    tasks: Vec<AbortHandle>,
+    hurry_source: Arc<Notify>,
 }
 
-impl Drop for Disk {
+impl Shared {
+    fn close(&self) {
+        let folder = self.folder.as_deref();
+        (self.gate).shut(|| _ = folder.inspect(|folder| folder.update_log.lock().finish()));
+        self.tasks.iter().for_each(AbortHandle::abort);
+        folder.inspect(|folder| folder.queue.wake_readers());
+    }
+}
+
+impl Drop for Shared {
     fn drop(&mut self) {
-        self.sender.abort();
+        self.close();
     }
 }
 
@@ -55,7 +66,7 @@ pub struct ClientOptions {
     pub token: Option<String>,
     pub token_source: Option<TokenSource>,
     /// Where to keep what must survive the application: queued photos, and which updates were read.
-    /// It is made if need be, and belongs to the first driver who is welcomed with it.
+    /// It is made if need be, and belongs for good to the driver of the first client that has it.
     pub folder: Option<PathBuf>,
 }
 
@@ -75,24 +86,42 @@ pub enum ClientError {
     PingDropped,
     #[error("cannot use the photo queue: {0}")]
     Queue(String),
-    #[error("the client's runtime has shut down")]
+    #[error("the client has closed, or its runtime has shut down")]
     ShutDown,
 }
 
+impl ClientError {
+    fn queue(error: io::Error) -> Self {
+        Self::Queue(error.to_string())
+    }
+}
+
 impl CourierClient {
-    /// `client` must speak [`ALPN`](crate::ALPN). Keep a clone of it to tell it of new paths.
+    /// `client` must speak [`ALPN`](crate::ALPN). Keep a clone of it to tell it of new paths. It
+    /// carries one courier at a time, so a second waits for the first to close.
     pub fn new(client: Client, token: &str) -> (Self, Updates) {
-        Self::start(client, Some(token.to_owned()), None, None)
+        Self::start(client, None, Some(token.to_owned()), None, None)
     }
 
     /// Like [`Self::new`]. It reads the folder before it returns, and starts to send what it finds.
     ///
     /// # Errors
-    /// If the folder cannot be used, or another client has it.
+    /// If the folder cannot be used, another client has it, or it is not the token's driver's.
     pub fn with_options(client: Client, options: ClientOptions) -> io::Result<(Self, Updates)> {
-        let folder = options.folder.as_deref().map(Folder::open).transpose()?;
-        let (token, source) = (options.token, options.token_source);
-        Ok(Self::start(client, token, source, folder))
+        Self::open(client, None, options)
+    }
+
+    /// Like [`Self::with_options`], for an application that knows its driver before it has a token.
+    /// Photos can then be queued however long the token source is silent.
+    ///
+    /// # Errors
+    /// Also if the folder or the token is another driver's.
+    pub fn for_driver(
+        client: Client,
+        driver: Name,
+        options: ClientOptions,
+    ) -> io::Result<(Self, Updates)> {
+        Self::open(client, Some(driver), options)
     }
 
     /// Returns once the photo is in the fleet's store, however many sessions that takes, and however
@@ -106,24 +135,41 @@ impl CourierClient {
 
     /// Returns once the photo is on the phone's disk. It is sent from there until it has a receipt
     /// or a lasting refusal, by this client or by the next one that is given the folder.
+    ///
+    /// Unless a token or [`Self::for_driver`] has named the driver, it first waits for the token
+    /// source's answer. In a folder that is nobody's yet, it waits until there is a token.
+    ///
+    /// # Errors
+    /// If the disk fails, or the source gives another driver's tokens.
     pub async fn enqueue(
         &self,
         delivery: Name,
         photo: impl Into<Bytes>,
     ) -> Result<(), ClientError> {
-        let pushed = self.queue()?.push(delivery, photo.into()).await;
-        pushed.map_err(|error| ClientError::Queue(error.to_string()))
+        let (folder, photo) = (self.folder()?.clone(), photo.into());
+        let driver = self.ask(Command::Photographer).await?;
+        let push = move || {
+            let pushed = (folder.claim(&driver)).and_then(|()| folder.queue.push(delivery, &photo));
+            pushed.map_err(|error| match folder.gate.is_shut() {
+                true => ClientError::ShutDown,
+                false => ClientError::queue(error),
+            })
+        };
+        let pushed = spawn_blocking(push).await;
+        pushed.unwrap_or(Err(ClientError::ShutDown))
     }
 
     /// The deliveries that [`Self::enqueue`] has taken and that have no outcome yet, oldest first.
     pub fn queued(&self) -> Vec<Name> {
-        self.queue().map_or(Vec::new(), |queue| queue.deliveries())
+        self.folder().map_or(Vec::new(), |it| it.queue.deliveries())
     }
 
     /// Waits for the next outcome of a queued photo. Outcomes stay in the folder until they are
-    /// taken: every refusal, with its photo, and the latest 1,024 receipts. It is cancel-safe.
+    /// taken: every refusal, with its photo, and the latest 1,024 receipts. A photo whose file is
+    /// damaged or gone is refused as `Malformed`. It is cancel-safe.
     pub async fn next_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
-        Ok(self.queue()?.next_outcome().await)
+        let outcome = self.folder()?.queue.next_outcome().await;
+        outcome.ok_or(ClientError::ShutDown)
     }
 
     /// Queues a ping, which is sent on one session after another until a backend has it. Past
@@ -141,50 +187,95 @@ impl CourierClient {
     /// Renews the open sessions, and serves for later ones.
     ///
     /// # Errors
-    /// If the token names another driver than the one whose photos this client may be holding.
+    /// If the token names another driver than this client's.
     pub async fn set_token(&self, token: &str) -> Result<(), ClientError> {
         self.ask(|reply| Command::Token(token.to_owned(), reply))
             .await
     }
 
+    /// Says that the phone has woken or has a new network, so a token source that has been failing
+    /// is asked again at once.
+    pub fn wake(&self) {
+        self.0.hurry_source.notify_one();
+    }
+
+    /// Ends this client and its clones: waiting calls fail, no further update is shown and its
+    /// sessions close. The folder is free when it returns, so it waits for a write that has begun.
+    pub fn close(&self) {
+        self.0.close();
+    }
+
+    fn open(
+        client: Client,
+        driver: Option<Name>,
+        options: ClientOptions,
+    ) -> io::Result<(Self, Updates)> {
+        let (token, source) = (options.token, options.token_source);
+        let bearer = token.as_deref().and_then(token::claim).map(|(it, _)| it);
+        if let (Some(driver), Some(bearer)) = (&driver, &bearer) {
+            check_driver(driver, bearer)?;
+        }
+        let driver = driver.or(bearer);
+        let folder = (options.folder).map(|root| Folder::open(&root, driver.as_ref()));
+        Ok(Self::start(
+            client,
+            driver,
+            token,
+            source,
+            folder.transpose()?,
+        ))
+    }
+
     fn start(
         client: Client,
+        driver: Option<Name>,
         token: Option<String>,
         source: Option<TokenSource>,
-        folder: Option<Folder>,
+        folder: Option<(Folder, Vec<Logged>)>,
     ) -> (Self, Updates) {
         let (commands, received) = mpsc::channel(COMMAND_BACKLOG);
-        let mut phone = Phone::new(crate::random_number());
-        let (mut disk, mut owner, mut log) = (None, None, None);
-        if let Some(folder) = folder {
-            (folder.read_updates.into_iter()).for_each(|id| phone.remember_update(id));
-            let sender = tokio::spawn(folder.queue.clone().send_all(commands.downgrade()));
-            disk = Some(Arc::new(Disk {
-                queue: folder.queue,
-                sender: sender.abort_handle(),
-                _lock: folder.lock,
-            }));
-            (owner, log) = (Some(folder.owner), Some(folder.update_log));
-        }
-        let (updates, reader) = updates::channel(log);
-        let credentials = Credentials::new(token, source, owner);
-        tokio::spawn(Driver::new(client, phone, credentials, updates).run(received));
-        (Self { commands, disk }, reader)
+        let (mut phone, mut tasks) = (Phone::new(crate::random_number()), Vec::new());
+        let folder = folder.map(|(folder, logged)| {
+            logged.into_iter().for_each(|it| match it.is_doubtful {
+                true => phone.doubt_update(it.id),
+                false => phone.remember_update(it.id),
+            });
+            let sender = folder.queue.clone().send_all(commands.clone());
+            tasks.push(tokio::spawn(sender).abort_handle());
+            Arc::new(folder)
+        });
+        let gate = (folder.as_ref()).map_or_else(|| Gate::new(None).into(), |it| it.gate.clone());
+        let (updates, reader) = updates::channel(gate.clone(), folder.clone());
+        let credentials = Credentials::new(driver, token, source, folder.clone());
+        let hurry_source = credentials.hurry.clone();
+        let task = Driver::new(client, phone, credentials, updates).run(received);
+        tasks.push(tokio::spawn(task).abort_handle());
+        let shared = Shared {
+            commands,
+            gate,
+            folder,
+            tasks,
+            hurry_source,
+        };
+        (Self(Arc::new(shared)), reader)
     }
 
-    fn queue(&self) -> Result<&Arc<Queue>, ClientError> {
+    fn folder(&self) -> Result<&Arc<Folder>, ClientError> {
         let missing = || ClientError::Queue("the client was given no folder".into());
-        Ok(&self.disk.as_ref().ok_or_else(missing)?.queue)
+        self.0.folder.as_ref().ok_or_else(missing)
     }
 
-    async fn ask(&self, command: impl FnOnce(Reply) -> Command) -> Result<(), ClientError> {
+    async fn ask<T>(&self, command: impl FnOnce(Reply<T>) -> Command) -> Result<T, ClientError> {
         let (reply, outcome) = oneshot::channel();
         self.send(command(reply)).await?;
         outcome.await.map_err(|_| ClientError::ShutDown)?
     }
 
     async fn send(&self, command: Command) -> Result<(), ClientError> {
-        let sent = self.commands.send(command).await;
+        if self.0.gate.is_shut() {
+            return Err(ClientError::ShutDown);
+        }
+        let sent = self.0.commands.send(command).await;
         sent.map_err(|_| ClientError::ShutDown)
     }
 }

@@ -1,16 +1,19 @@
 //! The photos that wait on the phone's disk for their receipts.
 //!
-//! Each is a file named `NUMBER-DELIVERY`, with the delivery in hexadecimal. Its outcome is added to
-//! the name as `.CODE`, where 0 is a receipt. Every step is one rename, so the application may die
-//! at any point: at worst a stored photo is sent again, and gets its receipt again.
+//! Each is a file named `NUMBER-DELIVERY-CHECKSUM`. The delivery is in hexadecimal, and so is the
+//! checksum, which is the first 8 bytes of the photo's SHA-256. A file without one is sent unchecked.
+//! Its outcome is added to the name as `.CODE`, where 0 is a receipt. Every step is one rename, so
+//! the application may die at any point: at worst a stored photo is sent again, and gets its receipt
+//! again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -18,7 +21,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::ClientError;
 use super::driver::Command;
-use super::folder::write_whole;
+use super::folder::{rename_durably, write_whole};
+use super::gate::Gate;
 use crate::protocol::Persistence;
 use crate::{Name, Refusal};
 
@@ -35,6 +39,7 @@ type Outcome = Result<(), Refusal>;
 #[derive(Debug)]
 pub(super) struct Queue {
     folder: PathBuf,
+    gate: Arc<Gate>,
     state: Mutex<State>,
     pushed: Notify,
     settled: Notify,
@@ -45,8 +50,11 @@ struct State {
     next_number: u64,
     /// The photos that have no outcome, by number.
     waiting: BTreeMap<u64, Name>,
-    /// Those of them that have not been read into memory.
+    /// Those of them that may be read into memory. Only a delivery's oldest photo is ever here or
+    /// in memory, because only their order ties a delivery's outcomes to its photos.
     unloaded: VecDeque<Entry>,
+    /// For each delivery that has a photo waiting, the photos behind that one.
+    retakes: HashMap<Name, VecDeque<Entry>>,
     outcomes: VecDeque<(Entry, Outcome)>,
 }
 
@@ -54,10 +62,11 @@ struct State {
 struct Entry {
     number: u64,
     delivery: Name,
+    checksum: Option<String>,
 }
 
 impl Queue {
-    pub fn open(folder: PathBuf) -> io::Result<Self> {
+    pub fn open(folder: PathBuf, gate: Arc<Gate>) -> io::Result<Self> {
         let mut found = Vec::new();
         for file in fs::read_dir(&folder)? {
             let path = file?.path();
@@ -78,53 +87,77 @@ impl Queue {
         }
         Ok(Self {
             folder,
+            gate,
             state: Mutex::new(state),
             pushed: Notify::new(),
             settled: Notify::new(),
         })
     }
 
-    pub async fn push(self: &Arc<Self>, delivery: Name, photo: Bytes) -> io::Result<()> {
+    /// Waits for the disk.
+    pub fn push(&self, delivery: Name, photo: &[u8]) -> io::Result<()> {
         let number = {
             let next = &mut self.state.lock().next_number;
             std::mem::replace(next, next.saturating_add(1))
         };
-        let (queue, entry) = (self.clone(), Entry { number, delivery });
-        let write = move || {
-            write_whole(&queue.path(&entry, None), &photo)?;
-            queue.state.lock().add(entry);
-            queue.pushed.notify_one();
-            Ok(())
+        let entry = Entry {
+            number,
+            delivery,
+            checksum: Some(checksum(photo)),
         };
-        spawn_blocking(write).await?
+        (self.gate).pass_io(|| write_whole(&self.path(&entry, None), photo))?;
+        self.state.lock().add(entry);
+        self.pushed.notify_one();
+        Ok(())
     }
 
     pub fn deliveries(&self) -> Vec<Name> {
         self.state.lock().waiting.values().cloned().collect()
     }
 
-    pub async fn next_outcome(&self) -> (Name, Outcome) {
+    /// It gives `None` once the gate is shut.
+    pub async fn next_outcome(&self) -> Option<(Name, Outcome)> {
+        let take = || {
+            let (entry, outcome) = self.state.lock().outcomes.pop_front()?;
+            // If this fails, the next run of the application hears of the outcome again.
+            _ = fs::remove_file(self.path(&entry, Some(outcome)));
+            Some((entry.delivery, outcome))
+        };
         loop {
             let settled = self.settled.notified();
-            let next = self.state.lock().outcomes.pop_front();
-            if let Some((entry, outcome)) = next {
-                // If this fails, the next run of the application hears of the outcome again.
-                _ = fs::remove_file(self.path(&entry, Some(outcome)));
-                return (entry.delivery, outcome);
+            if let Some(next) = self.gate.pass(take)? {
+                return Some(next);
             }
             settled.await;
         }
     }
 
+    pub fn wake_readers(&self) {
+        self.settled.notify_waiters();
+    }
+
     /// Hands the photos to the client's task, oldest first, for as long as it takes them.
-    pub async fn send_all(self: Arc<Self>, commands: mpsc::WeakSender<Command>) {
+    pub async fn send_all(self: Arc<Self>, commands: mpsc::Sender<Command>) {
         let (mut uploads, mut loaded_bytes) = (JoinSet::new(), 0);
+        let mut unreadable = JoinSet::new();
         loop {
             let has_room = loaded_bytes < MAX_LOADED_BYTES && uploads.len() < MAX_LOADED_PHOTOS;
             tokio::select! {
                 entry = self.next_unloaded(), if has_room => {
-                    let Some(photo) = self.load(&entry).await else { continue };
-                    let Some(commands) = commands.upgrade() else { return };
+                    let photo = match self.load(&entry).await {
+                        Ok(Some(photo)) => photo,
+                        Ok(None) => {
+                            self.settle(entry, Err(Refusal::Malformed)).await;
+                            continue;
+                        }
+                        Err(_) => {
+                            unreadable.spawn(async {
+                                tokio::time::sleep(READ_PAUSE).await;
+                                entry
+                            });
+                            continue;
+                        }
+                    };
                     let (size, (reply, outcome)) = (photo.len(), oneshot::channel());
                     let delivery = entry.delivery.clone();
                     let upload = Command::Upload(delivery, photo, Persistence::Brief, reply);
@@ -132,6 +165,7 @@ impl Queue {
                     loaded_bytes += size;
                     uploads.spawn(async move { (entry, size, outcome.await) });
                 }
+                Some(Ok(entry)) = unreadable.join_next() => self.state.lock().unloaded.push_back(entry),
                 Some(Ok((entry, size, outcome))) = uploads.join_next() => {
                     loaded_bytes -= size;
                     match outcome {
@@ -157,35 +191,48 @@ impl Queue {
         }
     }
 
-    /// A photo that cannot be read goes to the back, and one that is gone is refused.
-    async fn load(self: &Arc<Self>, entry: &Entry) -> Option<Bytes> {
+    /// It gives `None` for a photo that is damaged or gone, and an error if it cannot tell.
+    async fn load(self: &Arc<Self>, entry: &Entry) -> io::Result<Option<Bytes>> {
+        let (queue, entry) = (self.clone(), entry.clone());
+        spawn_blocking(move || queue.gate.pass_io(|| queue.read(&entry))).await?
+    }
+
+    fn read(&self, entry: &Entry) -> io::Result<Option<Bytes>> {
         let path = self.path(entry, None);
-        match spawn_blocking(|| fs::read(path)).await {
-            Ok(Ok(photo)) => return Some(photo.into()),
-            Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => {
-                self.settle(entry.clone(), Err(Refusal::Malformed)).await
+        match fs::read(&path) {
+            Ok(photo) => {
+                let is_whole = (entry.checksum.as_ref()).is_none_or(|it| *it == checksum(&photo));
+                Ok(is_whole.then(|| photo.into()))
             }
-            _ => {
-                self.state.lock().unloaded.push_back(entry.clone());
-                tokio::time::sleep(READ_PAUSE).await;
+            // The whole folder may be away for a moment. Only its listing shows that a file is gone.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                for file in fs::read_dir(&self.folder)? {
+                    if file?.path() == path {
+                        return Err(error);
+                    }
+                }
+                Ok(None)
             }
+            Err(error) => Err(error),
         }
-        None
     }
 
     /// If a step fails, the next run of the application sends the photo again or repeats the outcome.
     async fn settle(self: &Arc<Self>, entry: Entry, outcome: Outcome) {
         let queue = self.clone();
         let record = move || {
-            let settled = queue.path(&entry, Some(outcome));
-            if fs::rename(queue.path(&entry, None), &settled).is_ok() && outcome.is_ok() {
-                _ = File::create(settled);
-            }
-            let forgotten = queue.state.lock().settle(entry, outcome);
-            queue.settled.notify_waiters();
-            if let Some(entry) = forgotten {
-                _ = fs::remove_file(queue.path(&entry, Some(Ok(()))));
-            }
+            queue.gate.pass(|| {
+                let settled = queue.path(&entry, Some(outcome));
+                // A loss of power must not leave an emptied file under the name of a waiting photo.
+                if rename_durably(&queue.path(&entry, None), &settled).is_ok() && outcome.is_ok() {
+                    _ = File::create(settled);
+                }
+                let forgotten = queue.state.lock().settle(entry, outcome);
+                if let Some(entry) = forgotten {
+                    _ = fs::remove_file(queue.path(&entry, Some(Ok(()))));
+                }
+            });
+            queue.wake_readers();
         };
         _ = spawn_blocking(record).await;
     }
@@ -194,19 +241,41 @@ impl Queue {
         let delivery = hex::encode(entry.delivery.as_bytes());
         let code = outcome.map(|outcome| outcome.err().map_or(0, Refusal::code));
         let ending = code.map(|code| format!(".{code}")).unwrap_or_default();
-        (self.folder).join(format!("{}-{delivery}{ending}", entry.number))
+        let checksum = entry.checksum.as_ref().map(|it| format!("-{it}"));
+        let checksum = checksum.unwrap_or_default();
+        (self.folder).join(format!("{}-{delivery}{checksum}{ending}", entry.number))
     }
+}
+
+fn checksum(photo: &[u8]) -> String {
+    hex::encode(&digest(&SHA256, photo).as_ref()[..8])
 }
 
 impl State {
     fn add(&mut self, entry: Entry) {
         self.waiting.insert(entry.number, entry.delivery.clone());
-        self.unloaded.push_back(entry);
+        match self.retakes.get_mut(&entry.delivery) {
+            Some(retakes) => retakes.push_back(entry),
+            None => {
+                self.retakes.insert(entry.delivery.clone(), VecDeque::new());
+                self.unloaded.push_back(entry);
+            }
+        }
     }
 
     /// Returns a receipt that must make room.
     fn settle(&mut self, entry: Entry, outcome: Outcome) -> Option<Entry> {
         self.waiting.remove(&entry.number);
+        match (self.retakes.get_mut(&entry.delivery)).and_then(VecDeque::pop_front) {
+            Some(next) => {
+                let older = self
+                    .unloaded
+                    .iter()
+                    .take_while(|it| it.number < next.number);
+                self.unloaded.insert(older.count(), next);
+            }
+            None => _ = self.retakes.remove(&entry.delivery),
+        }
         self.outcomes.push_back((entry, outcome));
         let is_receipt = |(_, outcome): &(Entry, Outcome)| outcome.is_ok();
         let receipts = self.outcomes.iter().filter(|it| is_receipt(it)).count();
@@ -223,10 +292,12 @@ impl Entry {
             Some((name, "0")) => (name, Some(Ok(()))),
             Some((name, code)) => (name, Some(Err(Refusal::from_code(code.parse().ok()?)))),
         };
-        let (number, delivery) = name.split_once('-')?;
+        let mut fields = name.splitn(3, '-');
+        let (number, delivery) = (fields.next()?, fields.next()?);
         let entry = Self {
             number: number.parse().ok()?,
             delivery: Name::from_bytes(&hex::decode(delivery).ok()?).ok()?,
+            checksum: fields.next().map(str::to_owned),
         };
         Some((entry, outcome))
     }

@@ -2,7 +2,7 @@
 //!
 //! Each ID takes one record, which is reused once the memory has given that ID up.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -10,11 +10,23 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::UpdateId;
-use crate::protocol::Memory;
+use crate::protocol::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 
-/// A record is a `u64` that counts the updates from 1, an update's ID, and padding. Its size keeps it
-/// inside one sector, so a loss of power cannot tear it.
+/// A record is a `u64` that counts the updates from 1, an update's ID, padding, and a last byte that
+/// is 1 while the update is being handed over. Its size keeps it inside one sector, so a loss of
+/// power cannot tear it.
 const RECORD_BYTES: usize = 32;
+const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * RECORD_BYTES;
+
+type Record = [u8; RECORD_BYTES];
+
+/// An update that an earlier run of the application handed over.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Logged {
+    pub id: UpdateId,
+    /// That run died before it could tell whether the application got it.
+    pub is_doubtful: bool,
+}
 
 #[derive(Debug)]
 pub(super) struct UpdateLog {
@@ -25,15 +37,24 @@ pub(super) struct UpdateLog {
     offsets: HashMap<UpdateId, u64>,
     free: Vec<u64>,
     end: u64,
+    /// The record of the update that is being handed over, and its offset.
+    handing_over: Option<(u64, Record)>,
+    /// Records that the disk has not taken, by offset. Each write tries them again.
+    unwritten: BTreeMap<u64, Record>,
 }
 
 impl UpdateLog {
-    /// Also gives the IDs in the log, oldest first.
-    pub fn open(path: &Path) -> io::Result<(Self, Vec<UpdateId>)> {
+    /// Also gives the updates in the log, oldest first.
+    pub fn open(path: &Path) -> io::Result<(Self, Vec<Logged>)> {
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).open(path)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
+        // Queued photos may fill the disk, so the log takes all its room at once, if there is any.
+        let room = vec![0; LOG_BYTES.saturating_sub(bytes.len())];
+        if file.write_all_at(&room, bytes.len() as u64).is_ok() {
+            bytes.extend(room);
+        }
         // An earlier run may have died short of this step, and its updates will be called read.
         file.sync_data()?;
         let records = bytes.as_chunks::<RECORD_BYTES>().0;
@@ -44,6 +65,8 @@ impl UpdateLog {
             offsets: HashMap::new(),
             free: Vec::new(),
             end: size_of_val(records) as u64,
+            handing_over: None,
+            unwritten: BTreeMap::new(),
         };
         let offsets = (0..).step_by(RECORD_BYTES);
         let mut records: Vec<_> = records.iter().map(decode).zip(offsets).collect();
@@ -51,10 +74,10 @@ impl UpdateLog {
         let mut ids = Vec::new();
         for (record, offset) in records {
             match record {
-                Some((count, id)) => {
+                Some((count, logged)) => {
                     log.count = count;
-                    log.place(id, offset);
-                    ids.push(id);
+                    log.place(logged.id, offset);
+                    ids.push(logged);
                 }
                 None => log.free.push(offset),
             }
@@ -62,14 +85,29 @@ impl UpdateLog {
         Ok((log, ids))
     }
 
-    pub fn record(&mut self, id: UpdateId) -> io::Result<()> {
+    /// Says that the application is about to get this update, so that no later run shows it.
+    pub fn begin(&mut self, id: UpdateId) {
         let offset = self.free.pop().unwrap_or(self.end);
         self.end = self.end.max(offset + RECORD_BYTES as u64);
         self.count = self.count.saturating_add(1);
         self.place(id, offset);
-        let mut record = [&self.count.to_be_bytes()[..], &id.encode()].concat();
-        record.resize(RECORD_BYTES, 0);
-        self.file.write_all_at(&record, offset)
+        let mut record = [0; RECORD_BYTES];
+        let fields = [&self.count.to_be_bytes()[..], &id.encode()].concat();
+        record[..fields.len()].copy_from_slice(&fields);
+        self.handing_over = Some((offset, record));
+        record[RECORD_BYTES - 1] = 1;
+        self.unwritten.insert(offset, record);
+        self.write();
+    }
+
+    /// Says that the application has outlived the hand-over, so that a later run calls it read.
+    pub fn finish(&mut self) {
+        self.unwritten.extend(self.handing_over.take());
+        self.write();
+    }
+
+    fn write(&mut self) {
+        (self.unwritten).retain(|offset, record| self.file.write_all_at(record, *offset).is_err());
     }
 
     fn place(&mut self, id: UpdateId, offset: u64) {
@@ -79,16 +117,42 @@ impl UpdateLog {
     }
 }
 
-fn decode(record: &[u8; RECORD_BYTES]) -> Option<(u64, UpdateId)> {
+fn decode(record: &Record) -> Option<(u64, Logged)> {
     let (count, id) = record.split_first_chunk()?;
     let count = u64::from_be_bytes(*count);
-    (count > 0).then_some((count, UpdateId::decode(id).ok()?))
+    let logged = Logged {
+        id: UpdateId::decode(id).ok()?,
+        is_doubtful: record[RECORD_BYTES - 1] != 0,
+    };
+    (count > 0).then_some((count, logged))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::{REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+
+    #[test]
+    fn a_record_that_the_disk_refused_is_written_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("updates");
+        let (mut log, _) = UpdateLog::open(&path).unwrap();
+        let read_only = Arc::new(File::open(&path).unwrap());
+        let writable = std::mem::replace(&mut log.file, read_only);
+        let id = UpdateId {
+            sender: 1,
+            sequence: 2,
+        };
+        log.begin(id);
+        log.finish();
+        assert_eq!(UpdateLog::open(&path).unwrap().1, []);
+        log.file = writable;
+        log.finish();
+        let is_doubtful = false;
+        assert_eq!(
+            UpdateLog::open(&path).unwrap().1,
+            [Logged { id, is_doubtful }]
+        );
+    }
 
     #[test]
     fn a_reopened_log_recalls_what_an_unbroken_memory_does_and_stays_bounded() {
@@ -105,7 +169,8 @@ mod tests {
             for run in ids.chunks(900) {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
-                    log.record(id).unwrap();
+                    log.begin(id);
+                    log.finish();
                     unbroken.remember(id);
                 }
             }

@@ -1,74 +1,91 @@
 //! The hand-over of updates to the application, one at a time, so that "read" means read.
 
-use std::fs::File;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::mpsc::{self, error::TryRecvError};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
-use super::update_log::UpdateLog;
+use super::folder::Folder;
+use super::gate::Gate;
 use crate::UpdateId;
 
+/// An application may die between taking an update and seeing it. It has surely seen it once it asks
+/// for the next. One that is busy with it instead is believed when it has lived this long.
+const HAND_OVER: Duration = Duration::from_millis(200);
+
 type Offer = (Option<UpdateId>, Vec<u8>);
+/// It ends when the application comes back for another update.
+type Absence = oneshot::Receiver<()>;
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
 #[derive(Debug)]
 pub struct Updates {
     offers: mpsc::Receiver<Offer>,
-    taken: mpsc::Sender<()>,
-    log: Option<UpdateLog>,
+    taken: mpsc::Sender<Absence>,
+    away: Option<oneshot::Sender<()>>,
+    gate: Arc<Gate>,
+    folder: Option<Arc<Folder>>,
 }
 
 /// The end of [`Updates`] that the client's task holds.
 pub(super) struct Hatch {
     offers: mpsc::Sender<Offer>,
-    taken: mpsc::Receiver<()>,
+    taken: mpsc::Receiver<Absence>,
     is_occupied: bool,
-    log: Option<Arc<File>>,
-    /// Makes the record of the update that was taken durable.
-    syncing: Option<JoinHandle<()>>,
+    folder: Option<Arc<Folder>>,
+    confirming: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
 }
 
-pub(super) fn channel(log: Option<UpdateLog>) -> (Hatch, Updates) {
+pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, Updates) {
     let (offering, offered) = mpsc::channel(1);
     let (taking, taken) = mpsc::channel(1);
     let hatch = Hatch {
         offers: offering,
         taken,
         is_occupied: false,
-        log: log.as_ref().map(|log| log.file.clone()),
-        syncing: None,
+        folder: folder.clone(),
+        confirming: None,
     };
     let updates = Updates {
         offers: offered,
         taken: taking,
-        log,
+        away: None,
+        gate,
+        folder,
     };
     (hatch, updates)
 }
 
 impl Updates {
-    /// The next update, or `None` once the client is gone. Its sender is told that it was read when
-    /// this returns it. It is cancel-safe.
+    /// The next update, or `None` once the client is gone. Once this has returned it, its sender is
+    /// told that it was read, at the next call or within 200 ms. It is cancel-safe.
     pub async fn recv(&mut self) -> Option<Vec<u8>> {
+        self.away = None;
         let offer = self.offers.recv().await?;
-        Some(self.take(offer))
+        self.take(offer)
     }
 
     /// Like [`Self::recv`], but it does not wait.
-    pub fn try_recv(&mut self) -> Result<Vec<u8>, mpsc::error::TryRecvError> {
+    pub fn try_recv(&mut self) -> Result<Vec<u8>, TryRecvError> {
+        self.away = None;
         let offer = self.offers.try_recv()?;
-        Ok(self.take(offer))
+        self.take(offer).ok_or(TryRecvError::Disconnected)
     }
 
-    fn take(&mut self, (id, update): Offer) -> Vec<u8> {
-        if let (Some(id), Some(log)) = (id, &mut self.log) {
-            // If the disk fails, this run of the application still remembers the update.
-            _ = log.record(id);
-        }
-        _ = self.taken.try_send(());
-        update
+    fn take(&mut self, (id, update): Offer) -> Option<Vec<u8>> {
+        self.gate.pass(|| {
+            if let (Some(id), Some(folder)) = (id, &self.folder) {
+                folder.update_log.lock().begin(id);
+            }
+        })?;
+        let (away, absence) = oneshot::channel();
+        self.away = Some(away);
+        _ = self.taken.try_send(absence);
+        Some(update)
     }
 }
 
@@ -88,13 +105,28 @@ impl Hatch {
         if !self.is_occupied {
             return std::future::pending().await;
         }
-        let was_read = self.syncing.is_some() || self.taken.recv().await.is_some();
-        if let Some(log) = self.log.clone().filter(|_| was_read) {
-            let sync = || spawn_blocking(move || drop(log.sync_data()));
-            _ = self.syncing.get_or_insert_with(sync).await;
-            self.syncing = None;
+        if self.confirming.is_none()
+            && let Some(absence) = self.taken.recv().await
+        {
+            self.confirming = Some(Box::pin(confirm(absence, self.folder.clone())));
+        }
+        if let Some(confirming) = &mut self.confirming {
+            confirming.await;
         }
         self.is_occupied = false;
-        was_read
+        self.confirming.take().is_some()
     }
+}
+
+/// Waits until the update that was taken can be called read, and lets later runs call it so too.
+async fn confirm(absence: Absence, folder: Option<Arc<Folder>>) {
+    let seen = tokio::time::timeout(HAND_OVER, absence);
+    let Some(folder) = folder else {
+        return drop(seen.await);
+    };
+    let (gate, file) = (folder.gate.clone(), folder.update_log.lock().file.clone());
+    _ = spawn_blocking(move || gate.pass(|| file.sync_data())).await;
+    _ = seen.await;
+    // If a loss of power undoes this, a retry is called unknown, and is still not shown.
+    folder.gate.pass(|| folder.update_log.lock().finish());
 }

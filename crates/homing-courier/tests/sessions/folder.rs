@@ -1,22 +1,50 @@
 //! What a client keeps on the phone's disk, across runs of the application.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use homing_courier::protocol::test_photo;
-use homing_courier::{
-    ClientError, ClientOptions, Config, CourierClient, Fault, Name, Refusal, UpdateOutcome, Updates,
-};
+use homing_courier::{ClientOptions, Config, CourierClient, Name, Refusal, UpdateOutcome, Updates};
 
 use crate::depot::{Depot, config, driver, soon, token};
 use crate::dispatch::id;
 
-fn open(depot: &Depot, folder: &Path, token: &str) -> std::io::Result<(CourierClient, Updates)> {
+pub fn open(
+    depot: &Depot,
+    folder: &Path,
+    token: &str,
+) -> std::io::Result<(CourierClient, Updates)> {
     let options = ClientOptions {
         token: Some(token.to_owned()),
         folder: Some(folder.to_owned()),
         ..ClientOptions::default()
     };
     CourierClient::with_options(depot.client(), options)
+}
+
+pub async fn until(mut holds: impl FnMut() -> bool) {
+    soon(async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await
+}
+
+/// A folder in which these deliveries' photos wait, and the file of the first.
+async fn folder_with(depot: &Depot, deliveries: u64) -> (tempfile::TempDir, PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    let (courier, _) = open(depot, folder.path(), &token(1)).unwrap();
+    for delivery in 0..deliveries {
+        courier
+            .enqueue(delivery.into(), vec![7; 1000])
+            .await
+            .unwrap();
+    }
+    let files = fs::read_dir(folder.path().join("v1/photos")).unwrap();
+    let first = files.map(|file| file.unwrap().path()).min().unwrap();
+    (folder, first)
 }
 
 fn photo(delivery: u64) -> Vec<u8> {
@@ -39,13 +67,13 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
     assert!(open(&depot, folder.path(), &token(1)).is_err());
     drop(courier);
     let photos = folder.path().join("v1/photos");
-    std::fs::write(photos.join("40-3430.draft"), b"half a photo").unwrap();
+    fs::write(photos.join("40-3430.draft"), b"half a photo").unwrap();
 
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     assert!(courier.queued().into_iter().eq((0..40).map(Name::from)));
     let mut outcomes = vec![soon(courier.next_outcome()).await.unwrap()];
     while !courier.queued().is_empty() {
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
     drop(courier);
 
@@ -58,20 +86,20 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
         assert!(depot.stored(delivery) == Some(photo(delivery)));
     }
     assert!(outcomes.contains(&(39.into(), Err(Refusal::TooLarge))));
-    assert_eq!(std::fs::read_dir(photos).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(photos).unwrap().count(), 0);
 }
 
 #[tokio::test]
 async fn a_large_queued_photo_that_the_store_never_takes_holds_up_no_other() {
     let (depot, _server) = Depot::start(config()).await;
     let obstacle = depot.store.path(&driver(), &0.into());
-    std::fs::create_dir_all(&obstacle).unwrap();
+    fs::create_dir_all(&obstacle).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     courier.enqueue(0.into(), vec![7; 8_000_000]).await.unwrap();
     courier.enqueue(1.into(), photo(1)).await.unwrap();
     assert_eq!(soon(courier.next_outcome()).await, Ok((1.into(), Ok(()))));
-    std::fs::remove_dir(obstacle).unwrap();
+    fs::remove_dir(obstacle).unwrap();
     assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), Ok(()))));
 }
 
@@ -102,14 +130,216 @@ async fn a_folder_is_never_sent_under_another_drivers_name() {
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     soon(courier.ping_confirmed(b"")).await.unwrap();
-    while !folder.path().join("v1/driver").exists() {
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-    }
     drop(courier);
     let other = config().token_keys[0].sign(&"bob".parse().unwrap(), u64::MAX);
-    let (courier, _) = open(&depot, folder.path(), &other).unwrap();
-    assert_eq!(
-        soon(courier.upload(1.into(), vec![0])).await,
-        Err(ClientError::Rejected(Fault::InvalidToken))
-    );
+    let error = open(&depot, folder.path(), &other).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::PermissionDenied);
+}
+
+#[tokio::test]
+async fn a_retake_never_overtakes_the_first_photo_while_the_store_fails() {
+    let (depot, _server) = Depot::start(config()).await;
+    let obstacle = depot.store.path(&driver(), &0.into());
+    fs::create_dir_all(&obstacle).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    for take in [1, 2] {
+        courier.enqueue(0.into(), vec![take]).await.unwrap();
+    }
+    until(|| depot.store.stats().failures >= 5).await;
+    fs::remove_dir(obstacle).unwrap();
+    for outcome in [Ok(()), Err(Refusal::Conflict)] {
+        assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), outcome)));
+    }
+    assert_eq!(depot.stored(0), Some(vec![1]));
+}
+
+#[tokio::test]
+async fn each_delivery_keeps_its_first_photo_however_often_the_folder_is_reopened() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (folder, mut dice) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(24));
+    let reopen = || open(&depot, folder.path(), &token(u64::MAX)).unwrap().0;
+    let (mut courier, mut takes) = (reopen(), [0_u8; 20]);
+    for _ in 0..60 {
+        let delivery = dice.usize(..takes.len());
+        let queued = courier.enqueue((delivery as u64).into(), vec![takes[delivery]]);
+        queued.await.unwrap();
+        takes[delivery] += 1;
+        if dice.u8(..3) == 0 {
+            tokio::time::sleep(Duration::from_millis(dice.u64(..10))).await;
+            drop(courier);
+            courier = reopen();
+        }
+    }
+    let mut heard = [0_u8; 20];
+    while heard != takes {
+        let (delivery, outcome) = soon(courier.next_outcome()).await.unwrap();
+        let index: usize = delivery.as_str().parse().unwrap();
+        assert_eq!(
+            outcome.err(),
+            (heard[index] > 0).then_some(Refusal::Conflict)
+        );
+        assert_eq!(depot.stored(index as u64), Some(vec![0]));
+        heard[index] += 1;
+    }
+}
+
+#[tokio::test]
+async fn an_unreadable_photo_holds_up_no_other_and_is_sent_once_it_can_be_read() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (folder, first) = folder_with(&depot, 31).await;
+    let aside = folder.path().join("aside");
+    fs::rename(&first, &aside).unwrap();
+    std::os::unix::fs::symlink(folder.path(), &first).unwrap();
+    let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    until(|| courier.queued() == [0.into()]).await;
+    fs::rename(aside, first).unwrap();
+    until(|| depot.stored(0).is_some()).await;
+}
+
+#[tokio::test]
+async fn a_photo_that_is_damaged_or_gone_is_refused_and_not_sent() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mishaps: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |file| fs::write(file, [7; 500]),
+        |file| fs::write(file, [0; 1000]),
+        |file| fs::remove_file(file),
+    ];
+    for mishap in mishaps {
+        let (folder, first) = folder_with(&depot, 1).await;
+        let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        mishap(&first).unwrap();
+        let outcome = soon(courier.next_outcome()).await;
+        assert_eq!(outcome, Ok((0.into(), Err(Refusal::Malformed))));
+        assert_eq!(depot.stored(0), None);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_away_for_a_moment_loses_no_photo() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (folder, _) = folder_with(&depot, 1).await;
+    let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    let [here, away] = ["v1", "away"].map(|name| folder.path().join(name));
+    fs::rename(&here, &away).unwrap();
+    soon(courier.upload(1.into(), vec![1])).await.unwrap();
+    fs::rename(away, here).unwrap();
+    assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), Ok(()))));
+}
+
+#[tokio::test]
+async fn reading_an_update_needs_no_new_room_on_the_disk() {
+    use std::os::unix::fs::MetadataExt;
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    let blocks = || {
+        folder
+            .path()
+            .join("v1/updates")
+            .metadata()
+            .unwrap()
+            .blocks()
+    };
+    let before = blocks();
+    soon(courier.upload(0.into(), vec![0])).await.unwrap();
+    let sent = depot
+        .courier
+        .send_numbered_update(&driver(), id(1), b"route");
+    soon(updates.recv()).await.unwrap();
+    assert_eq!(soon(sent.unwrap()).await, UpdateOutcome::Read);
+    assert_eq!(blocks(), before);
+}
+
+/// A copy of the log stands for what the application's death at that moment would leave.
+#[tokio::test]
+async fn an_update_that_was_being_handed_over_when_the_application_died_is_unknown() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("v1/updates");
+    let send = |it| {
+        (depot
+            .courier
+            .send_numbered_update(&driver(), id(it), &[it as u8]))
+        .unwrap()
+    };
+    let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    soon(courier.upload(0.into(), vec![0])).await.unwrap();
+    let _sent = [send(1), send(2)];
+    for sequence in [1, 2] {
+        assert_eq!(soon(updates.recv()).await, Some(vec![sequence]));
+    }
+    let at_death = fs::read(&log).unwrap();
+    drop(courier);
+    let at_close = fs::read(&log).unwrap();
+
+    for (left, second) in [
+        (at_death, UpdateOutcome::Unknown),
+        (at_close, UpdateOutcome::Read),
+    ] {
+        until(|| depot.courier.present().is_empty()).await;
+        fs::write(&log, left).unwrap();
+        let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        assert_eq!(soon(send(1)).await, UpdateOutcome::Read);
+        assert_eq!(soon(send(2)).await, second);
+        let _third = send(3);
+        assert_eq!(soon(updates.recv()).await, Some(vec![3]));
+    }
+}
+
+#[tokio::test]
+async fn an_update_is_not_called_read_before_the_application_can_have_seen_it() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.upload(0.into(), vec![0])).await.unwrap();
+    let sent = depot.courier.send_update(&driver(), b"route").unwrap();
+    soon(updates.recv()).await.unwrap();
+    let taken = std::time::Instant::now();
+    assert_eq!(soon(sent).await, UpdateOutcome::Read);
+    assert!(taken.elapsed() >= Duration::from_millis(200));
+}
+
+/// These files are as release 0.2.0 writes them. It names the owner only after a first session.
+#[tokio::test]
+async fn a_folder_of_the_last_release_opens_whole() {
+    for is_owned in [true, false] {
+        let (depot, _server) = Depot::start(config()).await;
+        let folder = tempfile::tempdir().unwrap();
+        let layout = folder.path().join("v1");
+        fs::create_dir_all(layout.join("photos")).unwrap();
+        let record = [1_u64, 0, 5, 0].map(u64::to_be_bytes).concat();
+        let files = [
+            ("lock", &b""[..]),
+            ("updates", &record),
+            ("photos/0-31.0", b""),
+            ("photos/1-32.18", b"refused"),
+            ("photos/2-33", b"first"),
+            ("photos/3-33", b"retake"),
+            ("photos/4-34.draft", b"half"),
+        ];
+        for (name, bytes) in files
+            .into_iter()
+            .chain(is_owned.then_some(("driver", &b"ann"[..])))
+        {
+            fs::write(layout.join(name), bytes).unwrap();
+        }
+
+        let (courier, _updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        assert_eq!(courier.queued(), [3.into(), 3.into()]);
+        let conflict = Err(Refusal::Conflict);
+        for (delivery, outcome) in [(1, Ok(())), (2, conflict), (3, Ok(())), (3, conflict)] {
+            assert_eq!(
+                soon(courier.next_outcome()).await,
+                Ok((delivery.into(), outcome))
+            );
+        }
+        assert_eq!(depot.stored(3).unwrap(), b"first");
+        let retry = depot
+            .courier
+            .send_numbered_update(&driver(), id(5), b"route");
+        assert_eq!(soon(retry.unwrap()).await, UpdateOutcome::Read);
+        assert_eq!(fs::read(layout.join("driver")).unwrap(), b"ann");
+        assert_eq!(fs::read_dir(layout.join("photos")).unwrap().count(), 0);
+    }
 }

@@ -6,5 +6,6 @@ mod depot;
 mod dispatch;
 mod folder;
 mod load;
+mod shifts;
 mod tokens;
 mod wire;

@@ -62,18 +62,42 @@ async fn a_source_renews_the_same_session_though_it_fails_once() {
 }
 
 #[tokio::test]
-async fn a_source_that_gives_nothing_fails_the_upload_and_is_asked_again() {
+async fn an_upload_waits_for_a_source_that_gives_nothing_and_then_a_stale_token() {
     let (depot, _server) = Depot::start(config()).await;
-    let mut activities = observe(&depot.courier);
     let courier = client(&depot, |calls| match calls {
         0 => None,
         1 => Some(token(1)),
         _ => Some(token(u64::MAX)),
     });
+    assert_eq!(soon(courier.upload(1.into(), vec![0])).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_refusal_that_the_source_cannot_mend_fails_the_upload_and_it_is_asked_again() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let courier = client(&depot, |calls| match calls {
+        0 => Some(token(1)),
+        1 => None,
+        _ => Some(token(u64::MAX)),
+    });
     let outcome = soon(courier.upload(1.into(), vec![0])).await;
-    assert!(matches!(outcome, Err(ClientError::Rejected(_))));
+    assert_eq!(outcome, Err(ClientError::Rejected(Fault::ExpiredToken)));
     assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
     assert_eq!(soon(courier.upload(1.into(), vec![0])).await, Ok(()));
+}
+
+/// The pauses after 20 failures would add up to a quarter of an hour.
+#[tokio::test]
+async fn waking_ends_the_pause_of_a_source_that_fails() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let courier = client(&depot, |calls| (calls >= 20).then(|| token(u64::MAX)));
+    crate::folder::until(|| {
+        courier.wake();
+        activities.try_recv().is_ok()
+    })
+    .await;
 }
 
 #[tokio::test]

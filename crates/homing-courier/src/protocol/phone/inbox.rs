@@ -21,6 +21,8 @@ const MAX_ORPHAN_BYTES: usize = 4 * 1024 * 1024;
 pub(super) struct Inbox {
     unread: VecDeque<Update>,
     pub read: Memory,
+    /// Those in `read` that the application may never have seen.
+    pub doubted: Vec<UpdateId>,
 }
 
 #[derive(Debug)]
@@ -68,7 +70,7 @@ impl Inbox {
         sessions: &mut impl Sessions,
         links: &mut [Link],
     ) -> Option<(Option<UpdateId>, &[u8])> {
-        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.read.recall(id)) {
+        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
             self.answer(sessions, links, outcome);
         }
         let next = self.unread.front()?;
@@ -83,6 +85,11 @@ impl Inbox {
             self.read.remember(id);
         }
         self.answer(sessions, links, UpdateOutcome::Read);
+    }
+
+    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
+        let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
+        doubt.or_else(|| self.read.recall(id))
     }
 
     /// Removes the first update, and tells its backend.

@@ -7,7 +7,7 @@ mod memory;
 mod photos;
 mod pings;
 
-use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber};
+use homing::quic::{Connection, Dialer, Event as Transport, ReadError, dialer::SessionNumber};
 use smallvec::SmallVec;
 
 use self::inbox::Inbox;
@@ -108,7 +108,8 @@ impl Phone {
         }
     }
 
-    /// Greets the backend of a session that has just connected. It fails on a malformed token.
+    /// Greets the backend of a session that has just connected. It fails on a malformed token, and
+    /// on a session that has been greeted already, which it leaves alone.
     pub fn open(
         &mut self,
         sessions: &mut impl Sessions,
@@ -121,8 +122,12 @@ impl Phone {
             instance: self.instance,
             session: self.sessions_opened,
         };
+        sessions.with(session, |connection| {
+            let is_unused = connection.peek(CONTROL_STREAM) == Err(ReadError::UnknownStream);
+            let greeted = is_unused.then(|| protocol.introduce(connection, origin));
+            greeted.ok_or(Fault::Malformed)
+        })?;
         self.sessions_opened = self.sessions_opened.wrapping_add(1);
-        sessions.with(session, |connection| protocol.introduce(connection, origin));
         self.links.push(Link::new(session, protocol));
         self.photos.resume();
         Ok(())
@@ -227,6 +232,13 @@ impl Phone {
     /// Counts an update as read, because an earlier run of the application read it.
     pub fn remember_update(&mut self, id: UpdateId) {
         self.inbox.get_or_insert_default().read.remember(id);
+    }
+
+    /// Like [`Self::remember_update`], for an update that the earlier run was handing over when it
+    /// died. It is not shown again, and its outcome is unknown.
+    pub fn doubt_update(&mut self, id: UpdateId) {
+        self.remember_update(id);
+        self.inbox.get_or_insert_default().doubted.push(id);
     }
 
     /// Whether a probe waits for its echo, or a photo for its receipt.
