@@ -48,14 +48,11 @@ def results_are_true(record: Record, verdict: Verdict) -> None:
     tries = defaultdict(list)
     for event in record["pushed"]:
         tries[event.text].append(event)
-    kills = [(event.since - 0.2, event.t) for event in record["app_killed"]]
     for text, events in tries.items():
         results, when = [event.result for event in events], record.at(events[0].since)
         read, seen = "read" in results, text in shown
         unshown = results[-1] == "superseded" or set(results) <= set(SENT_NOTHING)
-        if read and not seen and overlaps(kills, events[0].since, events[-1].t):
-            verdict.outside["the app was killed as it took the update"] += 1
-        elif read or unshown:
+        if read or unshown:
             verdict.require(seen == read, f"{text} {when} got {results}, shown={seen}")
 
 

@@ -17,6 +17,8 @@ from .notes import note, note_lateness, until_input_closes
 PATIENCE = 10
 # Updates to one driver go this many at once, so that they can change places.
 BURST = 2
+# An update that an app was taking when it was killed stays `unknown`, and is given up.
+DOUBTS = 4
 # By phone, the backend that gave the last answer, if that was `read`.
 VIA: dict[int, str | None] = {}
 
@@ -33,7 +35,8 @@ async def ask(
 async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
     """Retries under one sequence, as the manual says to."""
     text, headers = f"{phone.number}/{sequence}", {"Homing-Sequence": str(sequence)}
-    while True:
+    doubts = 0
+    while doubts < DOUBTS:
         since = time.time()
         note("pushing", phone=phone.number, text=text)
         via = phone.via and VIA.get(phone.number)
@@ -45,6 +48,9 @@ async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
         note("pushed", phone=phone.number, text=text, since=since, result=result)
         if result not in ("unknown", "backed-up"):
             return
+        at_once = "sequence" in answer and time.time() - since < 1
+        doubted = phone.app == "library" and result == "unknown" and at_once
+        doubts = doubts + 1 if doubted else 0
         await asyncio.sleep(0.5)
 
 
