@@ -52,10 +52,7 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         listener.local_addr()?,
         args.server
     ));
-    tokio::select! {
-        ended = homing_gateway::connect(listener, destination) => Ok(ended?),
-        () = signals.stop() => Ok(()),
-    }
+    Ok(homing_gateway::connect_until(listener, destination, signals.stop()).await?)
 }
 
 impl ConnectArgs {

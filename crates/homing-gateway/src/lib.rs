@@ -10,7 +10,7 @@ mod service;
 mod tcp;
 mod windows;
 
-pub use connect::connect;
+pub use connect::{connect, connect_until};
 pub use http3::{HTTP3_ALPN, HttpGateway};
 pub use relay::StreamCode;
 pub use service::{InvalidService, Service};

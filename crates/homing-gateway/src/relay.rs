@@ -1,17 +1,33 @@
 //! Joins one TCP connection to one stream, at either end of a session.
+//!
+//! One task owns both directions, and watches both ends even while a direction is held back. A
+//! failure at either end resets both. A stream that has arrived whole is owed to the socket, even
+//! after its sender has gone.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use homing::{RecvStream, SendStream};
+use homing::quic::Inflow;
+use homing::{RecvStream, SendStream, Session, StreamId};
 use socket2::SockRef;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 /// The most that one direction holds. An idle connection holds nothing.
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
+
+/// How long a socket may take nothing of what it is owed, once the peer has gone.
+const STALL: Duration = Duration::from_secs(180);
+/// A socket that has taken everything may not have read it, and a close would fail its next write.
+/// So it has a second to close by itself, and the time to read at this rate, up to [`STALL`].
+const SLOW_BYTES_PER_SECOND: u64 = 32 * 1024;
+const PROGRESS_CHECK: Duration = Duration::from_millis(250);
+/// After each chunk that nobody wants, so that an endless feed cannot take a whole core.
+const DISCARD_PAUSE: Duration = Duration::from_millis(1);
 
 /// The error codes of a stream under ALPN `homing/tcp`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,62 +45,26 @@ pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
     SockRef::from(tcp).set_linger(Some(Duration::ZERO))
 }
 
+/// Ends when each end has all that it will get. Dropping it before then resets both.
 /// `tcp` must have been through [`prepare`].
-pub(crate) async fn relay(
-    mut tcp: TcpStream,
-    mut send: SendStream,
-    mut recv: RecvStream,
-) -> io::Result<()> {
-    let (mut reader, mut writer) = tcp.split();
-    let delivered = Notify::new();
-    let inbound = async {
-        stream_to_tcp(&mut recv, &mut writer).await?;
-        delivered.notify_one();
-        io::Result::Ok(())
+pub(crate) async fn relay(tcp: TcpStream, send: SendStream, recv: RecvStream) -> io::Result<()> {
+    let mut stream = Stream(send, recv);
+    let Stream(send, recv) = &mut stream;
+    let socket = Socket {
+        tcp,
+        written: AtomicU64::new(0),
+        is_written: AtomicBool::new(false),
     };
-    let outbound = async {
-        if tcp_to_stream(&mut reader, &mut send).await? == End::Unwanted {
-            // What the peer has sent is still owed to the socket, whose owner may be stuck writing.
-            let mut sink = tokio::io::sink();
-            tokio::select! {
-                biased;
-                () = delivered.notified() => {}
-                discarded = tokio::io::copy(&mut reader, &mut sink) => { discarded?; }
-            }
-        }
-        Ok(())
-    };
-    if let Err(error) = tokio::try_join!(inbound, outbound) {
-        abort(send, recv, StreamCode::Broken);
-        return Err(error);
-    }
-    SockRef::from(&tcp).set_linger(None)
+    socket.carry(send, recv).await?;
+    SockRef::from(&socket.tcp).set_linger(None)?;
+    drop(socket);
+    _ = send.stopped().await;
+    Ok(())
 }
 
-pub(crate) fn abort(mut send: SendStream, mut recv: RecvStream, code: StreamCode) {
+pub(crate) fn abort(send: &mut SendStream, recv: &mut RecvStream, code: StreamCode) {
     send.reset(code as u64);
     recv.stop(code as u64);
-}
-
-async fn stream_to_tcp(recv: &mut RecvStream, tcp: &mut WriteHalf<'_>) -> io::Result<()> {
-    loop {
-        let mut chunk = Vec::new();
-        let read = recv.read_with(|piece| append(&mut chunk, piece, CHUNK_BYTES));
-        let written = match read.await? {
-            Some(_) => tcp.write_all(&chunk).await,
-            // If the socket is gone, reading it will say how it ended.
-            None => return tcp.shutdown().await.or(Ok(())),
-        };
-        match written {
-            Ok(()) => {}
-            // The other end closed in good order, and what it sent first may still be unread.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => {
-                recv.stop(StreamCode::Broken as u64);
-                return Ok(());
-            }
-            Err(error) => return Err(error),
-        }
-    }
 }
 
 /// Fills `chunk` up to `limit`, and returns how much of `piece` that took.
@@ -94,25 +74,165 @@ pub(crate) fn append(chunk: &mut Vec<u8>, piece: &[u8], limit: usize) -> usize {
     length
 }
 
+/// Dropping it aborts each half that has not ended.
+struct Stream(SendStream, RecvStream);
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        abort(&mut self.0, &mut self.1, StreamCode::Broken);
+    }
+}
+
+struct Socket {
+    tcp: TcpStream,
+    written: AtomicU64,
+    /// Nothing more will be written.
+    is_written: AtomicBool,
+}
+
 #[derive(PartialEq)]
 enum End {
     Finished,
     Unwanted,
 }
 
-async fn tcp_to_stream(tcp: &mut ReadHalf<'_>, send: &mut SendStream) -> io::Result<End> {
-    loop {
+impl Socket {
+    async fn carry(&self, send: &mut SendStream, recv: &mut RecvStream) -> io::Result<()> {
+        let (session, id, cut_off) = (recv.session().clone(), recv.id(), recv.cut_off());
+        let unwanted = Notify::new();
+        let inbound = async {
+            self.write_from(recv).await?;
+            self.is_written.store(true, Relaxed);
+            io::Result::Ok(())
+        };
+        let outbound = async {
+            if self.read_into(send).await? == End::Unwanted {
+                unwanted.notify_one();
+                // Its owner may not read what it is owed until it has written.
+                self.discard().await?;
+            }
+            Ok(())
+        };
+        let deserted = async {
+            tokio::select! {
+                () = unwanted.notified() => {}
+                _ = session.closed() => {}
+            }
+            Box::pin(self.see_off(&session, id)).await
+        };
         tokio::select! {
             biased;
-            ready = tcp.readable() => ready?,
-            _ = send.stopped() => return Ok(End::Unwanted),
+            carried = async { tokio::try_join!(inbound, outbound) } => carried.map(drop),
+            cause = cut_off => Err(cause.into()),
+            Err(error) = self.failure() => Err(error),
+            outcome = deserted => outcome,
         }
-        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-        match tcp.try_read_buf(&mut chunk) {
-            Ok(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
-            Ok(_) if send.write_all(&chunk).await.is_err() => return Ok(End::Unwanted),
-            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-            _ => {}
+    }
+
+    async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
+        loop {
+            let mut chunk = Vec::new();
+            let read = recv.read_with(|piece| append(&mut chunk, piece, CHUNK_BYTES));
+            if read.await?.is_none() {
+                // If the socket is gone, reading it will say how it ended.
+                _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);
+                return Ok(());
+            }
+            match self.write_all(&chunk).await {
+                // The other end closed in good order, and what it sent first may still be unread.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    recv.stop(StreamCode::Broken as u64);
+                    return Ok(());
+                }
+                written => written?,
+            }
         }
+    }
+
+    async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            self.tcp.writable().await?;
+            let length = unless_blocked(self.tcp.try_write(bytes))?.unwrap_or(0);
+            self.written.fetch_add(length as u64, Relaxed);
+            bytes = &bytes[length..];
+        }
+        Ok(())
+    }
+
+    async fn read_into(&self, send: &mut SendStream) -> io::Result<End> {
+        loop {
+            tokio::select! {
+                biased;
+                ready = self.tcp.readable() => ready?,
+                _ = send.stopped() => return Ok(End::Unwanted),
+            }
+            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+            match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
+                Some(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
+                Some(_) if send.write_all(&chunk).await.is_err() => return Ok(End::Unwanted),
+                _ => {}
+            }
+        }
+    }
+
+    /// Reads to the socket's end.
+    async fn discard(&self) -> io::Result<()> {
+        loop {
+            self.tcp.readable().await?;
+            let read = self.tcp.try_read_buf(&mut Vec::with_capacity(CHUNK_BYTES));
+            if unless_blocked(read)? == Some(0) {
+                return Ok(());
+            }
+            Box::pin(sleep(DISCARD_PAUSE)).await;
+        }
+    }
+
+    /// Learns of a reset without reading or writing. `Ok` if an orderly close came before it, or if
+    /// a read or a write has had the error.
+    async fn failure(&self) -> io::Result<()> {
+        self.tcp.ready(Interest::ERROR).await?;
+        let error = self.tcp.take_error()?;
+        (error.filter(|error| error.kind() != ErrorKind::BrokenPipe)).map_or(Ok(()), Err)
+    }
+
+    /// Bounds the life of a socket that nobody listens to. `Ok` if it has taken all that it is owed.
+    async fn see_off(&self, session: &Session, id: StreamId) -> io::Result<()> {
+        let (mut progress, mut since) = (None, Instant::now());
+        loop {
+            let (written, queued) = (self.written.load(Relaxed), self.queued()?);
+            if progress.replace((written, queued)) != Some((written, queued)) {
+                since = Instant::now();
+            }
+            if queued == 0 && self.is_written.load(Relaxed) {
+                let reading = Duration::from_secs(1 + written / SLOW_BYTES_PER_SECOND);
+                sleep(reading.min(STALL)).await;
+                return Ok(());
+            }
+            if since.elapsed() >= STALL {
+                // A peer that is still sending can give up for itself.
+                if session.with_connection(|session| session.inflow(id)) != Inflow::Open {
+                    return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
+                }
+                since = Instant::now();
+            }
+            sleep(PROGRESS_CHECK).await;
+        }
+    }
+
+    /// What was written and is not yet acknowledged.
+    fn queued(&self) -> io::Result<libc::c_int> {
+        let mut bytes = 0;
+        // SAFETY: The socket is open, and the request writes one `int`.
+        match unsafe { libc::ioctl(self.tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+            0 => Ok(bytes),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+fn unless_blocked(outcome: io::Result<usize>) -> io::Result<Option<usize>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        outcome => outcome.map(Some),
     }
 }

@@ -47,7 +47,7 @@ impl TcpGateway {
         }
     }
 
-    async fn forward(self, send: SendStream, recv: RecvStream) {
+    async fn forward(self, mut send: SendStream, mut recv: RecvStream) {
         match self.dial(send.session()).await {
             Ok(tcp) => {
                 if let Err(error) = relay::relay(tcp, send, recv).await {
@@ -56,7 +56,7 @@ impl TcpGateway {
             }
             Err(error) => {
                 tracing::warn!(service = %self.service, %error, "cannot connect to the service");
-                relay::abort(send, recv, StreamCode::Unreachable);
+                relay::abort(&mut send, &mut recv, StreamCode::Unreachable);
             }
         }
     }

@@ -42,6 +42,6 @@ pub use id::*;
 #[cfg(feature = "server")]
 pub use listener::*;
 pub use paths::{Path, path_of};
-pub use streams::{Dir, StreamId};
+pub use streams::{Dir, Inflow, Owed, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};

@@ -6,9 +6,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use homing_quic::prefetch::prefetch_bytes;
-use homing_quic::{Connection, Event, StreamId, Time};
+use homing_quic::{Connection, Event, Owed, StreamId, Time};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -19,6 +20,10 @@ use crate::waiters::Waiters;
 /// Past this many unread events, repeats and path events are left out, which bounds the queue by
 /// the number of streams.
 const SHORT_QUEUE: usize = 16;
+
+/// How long, beyond four round trips, a session without handles waits to deliver a reset or a stop.
+/// The close tells the peer nearly as much, so a dead network must not hold up a shutdown for them.
+const CODE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The owner of the connections: a dialer or a listener. A key is good until its `release`.
 pub(crate) trait Core: Send + 'static {
@@ -61,15 +66,23 @@ pub(crate) struct Entry {
     pub companion: (usize, u16),
     pub draining: bool,
     pub closed: bool,
+    parting: Parting,
     started: Time,
 }
 
-/// A stream that was finished. It is listed until the peer has answered and its handle is gone.
+/// The wait of a session without handles for its resets and stops to be acknowledged.
+#[derive(Clone, Copy, PartialEq)]
+enum Parting {
+    NotBegun,
+    Waiting,
+    Over,
+}
+
+/// A stream that was finished. It is listed until its handle is gone.
 pub(crate) struct Finishing {
     pub id: StreamId,
     /// The code, if the peer stopped the stream.
     pub answer: Option<Result<(), u64>>,
-    pub has_handle: bool,
 }
 
 impl<C: Core> Hub<C> {
@@ -103,6 +116,7 @@ impl<C: Core + ?Sized> State<C> {
             companion: (0, 0),
             draining: false,
             closed: false,
+            parting: Parting::NotBegun,
             started: now,
         };
         self.entries.insert(key, entry);
@@ -120,6 +134,7 @@ impl<C: Core + ?Sized> State<C> {
         match event {
             Event::Finished(id) => entry.settle(id, Ok(())),
             Event::Stopped(id, code) => entry.settle(id, Err(code)),
+            Event::Alarm if entry.parting == Parting::Waiting => entry.parting = Parting::Over,
             Event::Draining if entry.draining => return,
             Event::Draining => entry.draining = true,
             Event::Closed if entry.closed => return,
@@ -143,19 +158,35 @@ impl<C: Core + ?Sized> State<C> {
         }
     }
 
-    /// A session without handles stays open until its finished streams are acknowledged, so that
+    /// A session without handles stays open until the ends of its streams are acknowledged, so that
     /// returning from a handler loses nothing.
     pub fn release_if_done(&mut self, now: Time, key: u32) {
-        let entry = self.entry(key);
-        if entry.handles == 0 && (entry.closed || entry.finishing.is_empty()) {
-            let (closed, started) = (entry.closed, entry.started);
-            self.entries.remove(key);
-            if !closed {
-                self.core.ended(key, started, now);
+        let Entry {
+            handles: 0,
+            closed,
+            parting,
+            started,
+            ..
+        } = *self.entry(key)
+        else {
+            return;
+        };
+        let connection = self.core.connection_mut(key);
+        match (connection.watch_ends(), parting) {
+            (Owed::Bytes, _) | (Owed::Code, Parting::Waiting) => {}
+            (Owed::Code, Parting::NotBegun) => {
+                connection.set_alarm(now + 4 * connection.stats().rtt + CODE_PATIENCE);
+                self.entry(key).parting = Parting::Waiting;
             }
-            self.core.release(now, key);
-            self.touch();
+            (Owed::Nothing, _) | (Owed::Code, Parting::Over) => {
+                self.entries.remove(key);
+                if !closed {
+                    self.core.ended(key, started, now);
+                }
+                self.core.release(now, key);
+            }
         }
+        self.touch();
     }
 }
 
@@ -175,11 +206,8 @@ impl Entry {
     }
 
     fn settle(&mut self, id: StreamId, answer: Result<(), u64>) {
-        self.finishing.retain_mut(|stream| {
-            if stream.id == id {
-                stream.answer.get_or_insert(answer);
-            }
-            stream.has_handle || stream.answer.is_none()
-        });
+        if let Some(stream) = self.finishing.iter_mut().find(|stream| stream.id == id) {
+            stream.answer.get_or_insert(answer);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use homing_quic::{ReadError, StreamId};
+use homing_quic::{Inflow, ReadError, StreamId};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::waiters::{Ticket, Topic};
@@ -44,6 +44,23 @@ impl RecvStream {
             let id = self.id;
             self.session
                 .with_connection(|session| session.stop(id, code));
+        }
+    }
+
+    /// Waits, without reading, until the stream is known never to arrive whole. What has arrived
+    /// stays readable. For a stream that does arrive whole it waits for ever, and holds the session.
+    pub fn cut_off(&self) -> impl Future<Output = StreamError> + Send + use<> {
+        let (session, id) = (self.session.clone(), self.id);
+        async move {
+            let cause = session.wait(Topic::Read(id), |state, key, _| {
+                let connection = state.core.connection(key);
+                match connection.inflow(id) {
+                    Inflow::Open => connection.close_reason().cloned().map(StreamError::Closed),
+                    Inflow::Reset(code) => Some(StreamError::Reset(code)),
+                    Inflow::Over => None,
+                }
+            });
+            cause.await
         }
     }
 

@@ -64,11 +64,10 @@ impl SendStream {
         let finished = self.phase.attempt(connection, |it| it.finish(id));
         finished.unwrap_or(Err(StreamError::Ended))?;
         self.phase = Phase::Finished;
-        state.entry(self.session.key).finishing.push(Finishing {
-            id,
-            answer: None,
-            has_handle: true,
-        });
+        state
+            .entry(self.session.key)
+            .finishing
+            .push(Finishing { id, answer: None });
         state.touch();
         Ok(())
     }
@@ -203,9 +202,6 @@ impl Drop for SendStream {
         let mut state = self.session.lock();
         let entry = state.entry(self.session.key);
         entry.waiters.remove(Topic::Write(self.id), Ticket::POLL);
-        entry.finishing.retain_mut(|stream| {
-            stream.has_handle &= stream.id != self.id;
-            stream.has_handle || stream.answer.is_none()
-        });
+        entry.finishing.retain(|stream| stream.id != self.id);
     }
 }

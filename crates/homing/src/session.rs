@@ -17,8 +17,8 @@ use crate::{RecvStream, SendStream};
 
 /// One session, at either end. Clones share it.
 ///
-/// Once every clone and stream is dropped, and every finished stream is acknowledged, it closes
-/// with code 0. A `poll_` method wakes only the task that called it last.
+/// Once every clone and stream is dropped, and the ends of its streams are acknowledged, it
+/// closes with code 0. A `poll_` method wakes only the task that called it last.
 pub struct Session {
     hub: Arc<Hub<dyn Core>>,
     pub(crate) key: u32,
@@ -242,7 +242,7 @@ impl Session {
         Poll::Pending
     }
 
-    fn wait<R>(
+    pub(crate) fn wait<R>(
         &self,
         topic: Topic,
         mut attempt: impl FnMut(&mut State<dyn Core>, u32, Topic) -> Option<R>,

@@ -187,8 +187,10 @@ impl Worker {
         drain.next_notice = now + if done { 5 * STEP } else { NOTICE_STEP };
     }
 
+    /// A closed session counts until it is released, since its acknowledged bytes may be unread.
     fn is_empty(&self) -> bool {
-        self.listener.stats().handshakes_in_progress == 0 && self.open_sessions().next().is_none()
+        self.listener.stats().handshakes_in_progress == 0
+            && self.listener.sessions().next().is_none()
     }
 
     pub(super) fn open_sessions(&self) -> impl Iterator<Item = SessionId> {

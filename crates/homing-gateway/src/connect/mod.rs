@@ -8,27 +8,63 @@ use std::time::Duration;
 
 use homing::{Client, Destination};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::relay;
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// At a stop, how long connections have to end by themselves, and then their resets to leave.
+const LAST_BYTES: Duration = Duration::from_secs(1);
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
 /// Carries each of `listener`'s connections to the service at `destination`, whose ALPN must
 /// be [`TCP_ALPN`](crate::TCP_ALPN). It follows the machine's network changes, and runs until it is
-/// dropped. The session is dialled for the first connection, and again if it has ended.
+/// dropped, which resets its connections. The session is dialled for the first connection, and again if it has ended.
 pub async fn connect(listener: TcpListener, destination: impl Into<Destination>) -> io::Result<()> {
+    connect_until(listener, destination, std::future::pending()).await
+}
+
+/// As [`connect`], for a process that exits after `stop`. Connections that have not ended a second
+/// later are reset at both ends, and it returns within three.
+pub async fn connect_until(
+    listener: TcpListener,
+    destination: impl Into<Destination>,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
     let client = Client::without_path(destination)?;
-    tokio::join!(follow::follow_routes(&client), accept(&client, listener));
+    let mut relays = JoinSet::new();
+    let serve = async {
+        tokio::select! {
+            () = accept(&client, listener, &mut relays) => {}
+            () = stop => {}
+        }
+        _ = timeout(LAST_BYTES, async {
+            while relays.join_next().await.is_some() {}
+        })
+        .await;
+        relays.shutdown().await;
+    };
+    tokio::select! {
+        () = follow::follow_routes(&client) => {}
+        () = serve => {}
+    }
+    _ = timeout(LAST_WORDS, client.shutdown()).await;
     Ok(())
 }
 
-async fn accept(client: &Client, listener: TcpListener) {
+async fn accept(client: &Client, listener: TcpListener, relays: &mut JoinSet<()>) {
     loop {
-        match listener.accept().await {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(_) = relays.join_next() => continue,
+        };
+        match accepted {
             Ok((tcp, local)) => {
                 let client = client.clone();
-                tokio::spawn(async move {
+                relays.spawn(async move {
                     if let Err(error) = carry(client, tcp).await {
                         tracing::warn!(%local, %error, "a connection was reset");
                     }
@@ -44,14 +80,21 @@ async fn accept(client: &Client, listener: TcpListener) {
 
 async fn carry(client: Client, tcp: TcpStream) -> io::Result<()> {
     relay::prepare(&tcp)?;
-    let session = client
+    let mut session = client
         .session()
         .await
         .map_err(|reason| match client.path_error() {
             Some(cause) => io::Error::other(format!("{reason}: {cause}")),
             None => io::Error::other(reason),
         })?;
-    let (send, recv) = session.open_bi().await.map_err(io::Error::other)?;
+    // A connection that waits for a stream takes one of the next session's, if that comes first.
+    let (send, recv) = loop {
+        session = tokio::select! {
+            biased;
+            opened = session.open_bi() => break opened.map_err(io::Error::other)?,
+            next = client.session_after(&session) => next,
+        };
+    };
     // An empty write announces the stream, for services that speak first.
     _ = session.with_connection(|connection| connection.write(send.id(), &[]));
     relay::relay(tcp, send, recv).await

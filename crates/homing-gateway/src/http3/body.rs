@@ -12,39 +12,90 @@ use h3::error::StreamError;
 use h3::server::RequestStream;
 use hyper::body::{Body, Frame};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::transport::Receiver;
 
 pub(super) struct RequestBody {
-    upload: Upload,
+    shared: Arc<Shared>,
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
     next: Option<Bytes>,
     phase: Phase,
-    progress: Arc<Progress>,
+    underway: watch::Receiver<()>,
 }
 
-/// A request's stream. hyper keeps a body for as long as the service neither reads nor closes, so
-/// the exchange needs a handle of its own with which to end it.
-#[derive(Clone)]
-pub(super) struct Upload(Arc<Mutex<Option<Reading>>>);
+/// A request's stream, which its exchange owns. hyper keeps a body for as long as the service
+/// neither reads nor closes, so it only borrows the stream. Dropping this stops it.
+pub(super) struct Upload {
+    shared: Arc<Shared>,
+    /// The body has a receiver, as has each piece that hyper has yet to write.
+    underway: watch::Sender<()>,
+}
+
+struct Shared {
+    reading: Mutex<Option<Reading>>,
+    service_read: AtomicBool,
+    awaiting_client: AtomicBool,
+}
 
 struct Reading {
     stream: RequestStream<Receiver, Bytes>,
     reader: Waker,
 }
 
+struct Piece {
+    bytes: Bytes,
+    _underway: watch::Receiver<()>,
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl Upload {
     pub fn new(stream: RequestStream<Receiver, Bytes>) -> Self {
         let reader = Waker::noop().clone();
-        Self(Arc::new(Mutex::new(Some(Reading { stream, reader }))))
+        let shared = Shared {
+            reading: Mutex::new(Some(Reading { stream, reader })),
+            service_read: AtomicBool::new(false),
+            awaiting_client: AtomicBool::new(false),
+        };
+        Self {
+            shared: Arc::new(shared),
+            underway: watch::Sender::new(()),
+        }
+    }
+
+    pub fn is_underway(&self) -> bool {
+        !self.underway.is_closed()
+    }
+
+    /// Waits until the service's socket has taken all of the body, or will take no more.
+    pub async fn passed_on(&self) {
+        self.underway.closed().await;
+    }
+
+    /// Whether the service, since the last call, has read or has wanted to. That tells a stuck
+    /// service from a slow upload.
+    pub fn has_progressed(&self) -> bool {
+        let shared = &self.shared;
+        shared.service_read.swap(false, Relaxed) || shared.awaiting_client.load(Relaxed)
     }
 
     /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.
     pub fn stop(&self) {
-        if let Some(reading) = self.0.lock().take() {
+        if let Some(reading) = self.shared.reading.lock().take() {
             reading.reader.wake();
         }
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        self.stop();
     }
 }
 
@@ -71,29 +122,15 @@ impl BodyError {
     }
 }
 
-/// Tells a stuck service from a slow upload.
-#[derive(Default)]
-pub(super) struct Progress {
-    service_read: AtomicBool,
-    awaiting_client: AtomicBool,
-}
-
-impl Progress {
-    /// Whether the service, since the last call, has read or has wanted to.
-    pub fn was_made(&self) -> bool {
-        self.service_read.swap(false, Relaxed) || self.awaiting_client.load(Relaxed)
-    }
-}
-
 impl RequestBody {
     /// Where the headers leave it open, waits to see whether there is a body at all.
-    pub async fn begin(upload: Upload, length: Option<u64>) -> Result<Self, BodyError> {
+    pub async fn begin(upload: &Upload, length: Option<u64>) -> Result<Self, BodyError> {
         let mut body = Self {
-            upload,
+            shared: upload.shared.clone(),
             missing: length,
             next: None,
             phase: Phase::Data,
-            progress: Arc::default(),
+            underway: upload.underway.subscribe(),
         };
         if matches!(length, None | Some(0)) {
             poll_fn(|cx| body.poll_fill(cx)).await?;
@@ -105,14 +142,10 @@ impl RequestBody {
         self.phase == Phase::Ended && self.next.is_none()
     }
 
-    pub fn progress(&self) -> Arc<Progress> {
-        self.progress.clone()
-    }
-
     /// The last bytes of a declared length are held until the stream has ended well, because they
     /// would make the request complete.
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BodyError>> {
-        let mut reading = self.upload.0.lock();
+        let mut reading = self.shared.reading.lock();
         let Reading { stream, reader } = reading.as_mut().ok_or(BodyError::Stopped)?;
         reader.clone_from(cx.waker());
         while self.phase == Phase::Data && (self.next.is_none() || self.missing == Some(0)) {
@@ -139,6 +172,12 @@ impl RequestBody {
     }
 }
 
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        self.shared.awaiting_client.store(false, Relaxed);
+    }
+}
+
 impl Body for RequestBody {
     type Data = Bytes;
     type Error = BodyError;
@@ -148,12 +187,13 @@ impl Body for RequestBody {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BodyError>>> {
         let filled = self.poll_fill(cx);
-        self.progress.service_read.store(true, Relaxed);
-        self.progress
-            .awaiting_client
-            .store(filled.is_pending(), Relaxed);
+        self.shared.service_read.store(true, Relaxed);
+        (self.shared.awaiting_client).store(filled.is_pending(), Relaxed);
         ready!(filled)?;
-        Poll::Ready(self.next.take().map(|data| Ok(Frame::data(data))))
+        Poll::Ready(self.next.take().map(|bytes| {
+            let _underway = self.underway.clone();
+            Ok(Frame::data(Bytes::from_owner(Piece { bytes, _underway })))
+        }))
     }
 
     fn is_end_stream(&self) -> bool {

@@ -14,7 +14,7 @@ use hyper::body::Incoming;
 
 use super::body::{BodyError, RequestBody, Upload};
 use super::connector::Used;
-use super::transport::{Receiver, Sender, Transport};
+use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
 
 #[derive(Debug, thiserror::Error)]
@@ -25,13 +25,17 @@ enum Failure {
     Client(#[from] StreamError),
     #[error("the service's response was cut off: {0}")]
     Service(#[from] hyper::Error),
+    #[error("the service stalled in the middle of its response")]
+    Stalled,
 }
 
-/// Ends when the response is acknowledged, the client cancels, or the session ends.
+/// Ends when the response is acknowledged and the request's body has been passed on, or when either
+/// has failed. A request that has arrived whole is passed on even if its session ends.
 pub(super) async fn run(
     gateway: HttpGateway,
     resolver: RequestResolver<Transport, Bytes>,
     watch: Sender,
+    cut_off: impl Future,
     headerless: Arc<AtomicU32>,
 ) {
     let Ok((request, stream)) = resolver.resolve_request().await else {
@@ -39,17 +43,36 @@ pub(super) async fn run(
         return;
     };
     let (mut send, recv) = stream.split();
-    let session = watch.session();
+    let (session, upload) = (watch.session(), Upload::new(recv));
+    let mut upload_over = pin!(async {
+        tokio::select! {
+            biased;
+            () = upload.passed_on() => {}
+            _ = cut_off => {}
+        }
+    });
+    let cancelled = async {
+        if watch.stopped().await.is_err() {
+            upload_over.as_mut().await;
+        }
+    };
     let outcome = tokio::select! {
         biased;
-        outcome = answer(&gateway, &session, request, recv, &mut send) => outcome,
-        () = watch.stopped() => Err(Failure::Cancelled),
+        outcome = answer(&gateway, &session, request, &upload, &mut send) => outcome,
+        () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
-        // A drained session must stay open until the client has all of the response.
-        Ok(()) => watch.stopped().await,
+        Ok(is_success) => {
+            // After a success, the service may still be reading the request.
+            if *is_success {
+                upload_over.await;
+            }
+            upload.stop();
+            // A drained session must stay open until the client has all of the response.
+            _ = watch.stopped().await;
+        }
         Err(failure) => {
-            if let Failure::Service(_) = failure {
+            if let Failure::Service(_) | Failure::Stalled = failure {
                 tracing::warn!(service = %gateway.service, %failure, "reset a response");
             }
             send.stop_stream(Code::H3_INTERNAL_ERROR);
@@ -57,34 +80,16 @@ pub(super) async fn run(
     }
 }
 
+/// Returns whether the status was a success.
 async fn answer(
     gateway: &HttpGateway,
     session: &Session,
     request: Request<()>,
-    recv: RequestStream<Receiver, Bytes>,
+    upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
-) -> Result<(), Failure> {
-    let upload = Upload::new(recv);
-    match ask_service(gateway, session, request, upload.clone()).await {
-        Ok(response) => {
-            let (mut head, mut body) = response.into_parts();
-            let is_refusal = !head.status.is_success();
-            headers::remove_hop_by_hop(&mut head.headers);
-            send.send_response(Response::from_parts(head, ())).await?;
-            while let Some(frame) = body.frame().await {
-                match frame?.into_data() {
-                    Ok(data) => send.send_data(data).await?,
-                    Err(frame) => {
-                        send.send_trailers(frame.into_trailers().unwrap_or_default())
-                            .await?
-                    }
-                }
-            }
-            // After a success, the service may still be reading the request.
-            if is_refusal {
-                upload.stop();
-            }
-        }
+) -> Result<bool, Failure> {
+    let (mut head, mut body) = match ask_service(gateway, session, request, upload).await {
+        Ok(response) => response.into_parts(),
         Err(status) => {
             let mut response = Response::new(());
             *response.status_mut() = status;
@@ -92,17 +97,54 @@ async fn answer(
                 .headers_mut()
                 .insert(header::CONTENT_LENGTH, 0.into());
             send.send_response(response).await?;
-            upload.stop();
+            send.finish().await?;
+            return Ok(false);
+        }
+    };
+    let is_success = head.status.is_success();
+    headers::remove_hop_by_hop(&mut head.headers);
+    // A service that is still owed the request's body may not read on until it has written.
+    let unless_owed = |sent: Result<(), StreamError>| match sent {
+        Err(_) if is_success && upload.is_underway() && session.close_reason().is_some() => Ok(()),
+        sent => sent,
+    };
+    unless_owed(send.send_response(Response::from_parts(head, ())).await)?;
+    while let Some(frame) =
+        (unless_stalled(gateway, upload, body.frame()).await).ok_or(Failure::Stalled)?
+    {
+        unless_owed(match frame?.into_data() {
+            Ok(data) => send.send_data(data).await,
+            Err(frame) => {
+                send.send_trailers(frame.into_trailers().unwrap_or_default())
+                    .await
+            }
+        })?;
+    }
+    unless_owed(send.finish().await)?;
+    Ok(is_success)
+}
+
+/// `None` if the service has neither done this nor read the request for the gateway's timeout.
+async fn unless_stalled<T>(
+    gateway: &HttpGateway,
+    upload: &Upload,
+    step: impl Future<Output = T>,
+) -> Option<T> {
+    let mut step = pin!(step);
+    loop {
+        match tokio::time::timeout(gateway.response_timeout, &mut step).await {
+            Ok(outcome) => return Some(outcome),
+            Err(_) if upload.has_progressed() => {}
+            Err(_) => return None,
         }
     }
-    Ok(send.finish().await?)
 }
 
 async fn ask_service(
     gateway: &HttpGateway,
     session: &Session,
     request: Request<()>,
-    upload: Upload,
+    upload: &Upload,
 ) -> Result<Response<Incoming>, StatusCode> {
     let (mut head, ()) = request.into_parts();
     let length = headers::translate_request(&mut head, &gateway.service, session)?;
@@ -116,9 +158,8 @@ async fn ask_service(
             header::HeaderValue::from_static("chunked"),
         );
     }
-    let progress = body.progress();
     let repeat = (head.method.is_idempotent() && body.is_empty()).then(|| head.clone());
-    let mut response = pin!(async {
+    let response = pin!(async {
         let first = gateway.pool().request(Request::from_parts(head, body));
         match (first.await, repeat) {
             // The service may have closed all its kept connections, so this takes a new one.
@@ -129,15 +170,9 @@ async fn ask_service(
             (outcome, _) => outcome,
         }
     });
-    let outcome = loop {
-        match tokio::time::timeout(gateway.response_timeout, &mut response).await {
-            Ok(outcome) => break outcome,
-            Err(_) if progress.was_made() => {}
-            Err(_) => {
-                tracing::warn!(service = %gateway.service, "the service did not answer in time");
-                return Err(StatusCode::GATEWAY_TIMEOUT);
-            }
-        }
+    let Some(outcome) = unless_stalled(gateway, upload, response).await else {
+        tracing::warn!(service = %gateway.service, "the service did not answer in time");
+        return Err(StatusCode::GATEWAY_TIMEOUT);
     };
     match outcome {
         // HTTP/3 has no upgrades, and none was asked for.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use h3::error::{Code, ConnectionError};
+use h3::error::ConnectionError;
 use h3::frame::FrameStream;
 use h3::stream::BufRecvStream;
 use homing::Session;
@@ -39,7 +39,8 @@ const POOL_IDLE: Duration = Duration::from_secs(1);
 /// How long a drained session stays open, for its GOAWAY to arrive.
 const GOAWAY_LINGER: Duration = Duration::from_secs(1);
 
-/// `h3` never forgets a stream that ended before its headers, so a session may have only so many.
+/// `h3` never forgets a stream that ended before its headers, so after this many a session is
+/// sent away.
 const MAX_HEADERLESS_STREAMS: u32 = 1000;
 
 /// Clones share their connections to the service.
@@ -60,8 +61,8 @@ impl HttpGateway {
         }
     }
 
-    /// A service that neither reads the request nor begins its response for this long (a minute by
-    /// default) is given up on, with a 504.
+    /// A service that neither reads the request nor goes on with its response for this long (a minute
+    /// by default) is given up on, with a 504 or a reset.
     pub fn with_response_timeout(self, response_timeout: Duration) -> Self {
         Self {
             response_timeout,
@@ -88,35 +89,29 @@ impl HttpGateway {
         // Each request holds a clone. Joining requests instead would wake this task once more for each.
         let headerless = Arc::new(AtomicU32::new(0));
         let mut draining = pin!(session.draining());
-        let (mut accepting, mut peer_done) = (true, false);
+        let (mut accepting, mut is_leaving, mut peer_done) = (true, false, false);
         loop {
             tokio::select! {
                 biased;
                 stream = poll_fn(|cx| connection.poll_accept_request_stream(cx)), if !peer_done => {
                     match stream? {
                         Some(stream) if accepting => {
-                            let watch = stream.watch();
+                            let (watch, cut_off) = (stream.watch(), stream.cut_off());
                             let stream = FrameStream::new(BufRecvStream::new(stream));
                             let resolver = connection.create_resolver(stream);
-                            tokio::spawn(exchange::run(self.clone(), resolver, watch, headerless.clone()));
+                            tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, headerless.clone()));
                         }
                         Some(stream) => stream.reject(),
                         None => peer_done = true,
                     }
                 }
-                () = &mut draining, if accepting => {
-                    // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
-                    accepting = false;
-                    connection.shutdown(1).await?;
-                }
+                () = &mut draining, if accepting => is_leaving = true,
                 () = requests_done(&headerless), if peer_done || !accepting => return Ok(()),
             }
-            if headerless.load(Relaxed) > MAX_HEADERLESS_STREAMS {
-                session.close(
-                    Code::H3_EXCESSIVE_LOAD.value(),
-                    "too many streams without a request",
-                );
-                return Ok(());
+            if accepting && (is_leaving || headerless.load(Relaxed) > MAX_HEADERLESS_STREAMS) {
+                // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
+                accepting = false;
+                connection.shutdown(1).await?;
             }
         }
     }

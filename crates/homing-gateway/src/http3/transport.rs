@@ -47,6 +47,11 @@ impl Bidi {
         }
     }
 
+    /// Ends once the request is known never to arrive whole.
+    pub fn cut_off(&self) -> impl Future<Output = StreamError> + use<> {
+        self.1.stream.cut_off()
+    }
+
     /// Tells the client that it is safe to send the request elsewhere.
     pub fn reject(mut self) {
         self.0
@@ -69,9 +74,10 @@ impl Sender {
         self.stream.lock().session().clone()
     }
 
-    /// Waits until the client has all of the stream or wants no more. Only for the task that writes.
-    pub async fn stopped(&self) {
-        _ = poll_fn(|cx| self.stream.lock().poll_stopped(cx)).await;
+    /// Waits until the client has all of the stream or wants no more, or the session has ended, which
+    /// is an error. Only for the task that writes.
+    pub async fn stopped(&self) -> Result<Option<u64>, StreamError> {
+        poll_fn(|cx| self.stream.lock().poll_stopped(cx)).await
     }
 }
 

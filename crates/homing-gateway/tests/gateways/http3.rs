@@ -15,16 +15,16 @@ use tokio::net::TcpStream;
 use crate::clock::StillClock;
 use crate::rig::{Rig, contents, flood, soon};
 
-type Stream = RequestStream<h3_quinn::BidiStream<Bytes>, Bytes>;
+pub type Stream = RequestStream<h3_quinn::BidiStream<Bytes>, Bytes>;
 
-struct Browser {
-    rig: Rig,
-    connection: quinn::Connection,
+pub struct Browser {
+    pub rig: Rig,
+    pub connection: quinn::Connection,
     requests: SendRequest<h3_quinn::OpenStreams, Bytes>,
 }
 
 impl Browser {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let serve = |service, session| HttpGateway::new(service).serve(session);
         Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
@@ -64,7 +64,7 @@ impl Browser {
         self.requests.send_request(request.body(()).unwrap()).await
     }
 
-    async fn begin(
+    pub async fn begin(
         &mut self,
         method: &str,
         headers: &[(&str, &str)],
@@ -88,7 +88,7 @@ impl Browser {
 }
 
 /// Reads up to `end`, or to the end of the connection.
-async fn read_until(service: &mut TcpStream, end: &str) -> String {
+pub async fn read_until(service: &mut TcpStream, end: &str) -> String {
     let mut text = String::new();
     while !text.ends_with(end)
         && let Ok(byte) = soon(service.read_u8()).await
@@ -98,7 +98,7 @@ async fn read_until(service: &mut TcpStream, end: &str) -> String {
     text
 }
 
-async fn response(stream: &mut Stream) -> Result<Response<Vec<u8>>, StreamError> {
+pub async fn response(stream: &mut Stream) -> Result<Response<Vec<u8>>, StreamError> {
     let (head, mut body) = (soon(stream.recv_response()).await?, Vec::new());
     while let Some(data) = soon(stream.recv_data()).await? {
         body.put(data);
@@ -403,4 +403,39 @@ async fn draining_sends_goaway_and_finishes_the_request_in_flight() {
     assert!(
         matches!(close, quinn::ConnectionError::ApplicationClosed(close) if close.error_code == 0x100_u32.into())
     );
+}
+
+#[tokio::test]
+async fn a_response_that_stalls_is_reset() {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(HttpGateway::new(service).serve(session));
+        async {}
+    };
+    let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let part = b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\none";
+    service.write_all(part).await.unwrap();
+    soon(stream.recv_response()).await.unwrap();
+    soon(stream.recv_data()).await.unwrap();
+    clock.advance(TIMEOUT + Duration::from_millis(10)).await;
+    let error = soon(stream.recv_data()).await.err().unwrap();
+    assert!(
+        matches!(error, StreamError::RemoteTerminate { code, .. } if code == Code::H3_INTERNAL_ERROR)
+    );
+}
+
+#[tokio::test]
+async fn requests_cancelled_before_their_headers_never_cut_another() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    for _ in 0..1200 {
+        let (mut send, _recv) = soon(browser.connection.open_bi()).await.unwrap();
+        send.reset(0x10c_u32.into()).unwrap();
+    }
+    let answer = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+    service.write_all(answer).await.unwrap();
+    assert_eq!(response(&mut stream).await.unwrap().body(), b"ok");
 }

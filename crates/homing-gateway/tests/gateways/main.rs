@@ -1,6 +1,7 @@
 //! The gateways over real sessions on loopback, in front of services that the tests play.
 
 mod clock;
+mod endings;
 mod http3;
 mod http3_garbage;
 mod rig;

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::{Rig, contents, flood, soon};
 
-async fn start() -> Rig {
+pub async fn start() -> Rig {
     Rig::start(TCP_ALPN, |service, session| {
         TcpGateway::new(service).serve(session)
     })
@@ -27,7 +27,7 @@ async fn connect(rig: &Rig) -> SocketAddr {
 }
 
 /// The two ends of one connection through `connect` and the gateway. Nothing has been written.
-async fn pair(rig: &Rig, local: SocketAddr) -> [TcpStream; 2] {
+pub async fn pair(rig: &Rig, local: SocketAddr) -> [TcpStream; 2] {
     [TcpStream::connect(local).await.unwrap(), rig.accept().await]
 }
 

@@ -170,6 +170,9 @@ impl Connection {
         let mut arrival = envelope.arrival(number, novelty == Novelty::Fresh);
         match novelty {
             Novelty::Fresh => {
+                if !self.confirmed && !self.may_take_early(now, &packet[opened.payload.clone()]) {
+                    return Err(DropReason::NotAccepting);
+                }
                 let note = |frame: &Frame<'_>| arrival.note(frame);
                 let Some(eliciting) = self.read_packet(envelope, Space::Data, opened, packet, note)
                 else {
@@ -195,6 +198,20 @@ impl Connection {
         }
         self.on_arrival(now, &arrival);
         arrival.fresh.then_some(()).ok_or(DropReason::Duplicate)
+    }
+
+    /// A handshake may yet be given up, so it acknowledges no stream's bytes. Homing's servers send
+    /// them only once it is complete, so theirs confirm it. Another's will be sent again.
+    #[cold]
+    fn may_take_early(&mut self, now: Time, payload: &[u8]) -> bool {
+        let frames = || Frames::new(payload).flatten();
+        if !frames().any(|frame| matches!(frame, Frame::Stream { .. })) {
+            return true;
+        }
+        if self.homing || frames().any(|frame| matches!(frame, Frame::HandshakeDone)) {
+            self.confirm(now);
+        }
+        self.confirmed
     }
 
     #[inline]

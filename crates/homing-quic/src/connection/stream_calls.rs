@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::streams::Streams;
-use crate::{Dir, ReadError, StreamId, WriteError};
+use crate::{Dir, Inflow, Owed, ReadError, StreamId, WriteError};
 
 impl Connection {
     /// `None` until connected, after a close, or at the peer's limit (`Event::Openable` follows).
@@ -22,22 +22,22 @@ impl Connection {
     /// Takes as much as there is room for; never `Ok(0)` for a non-empty `data`. An empty first
     /// write makes the stream known to the peer, for protocols in which the peer speaks first.
     pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
-        self.sending()?.write(id, data)
+        self.sending(id)?.write(id, data)
     }
 
     /// How many bytes `write` would take now; `Blocked` instead of 0.
     pub fn write_room(&mut self, id: StreamId) -> Result<usize, WriteError> {
-        self.sending()?.write_room(id)
+        self.sending(id)?.write_room(id)
     }
 
     /// The stream's offsets from its first unacknowledged byte to its first unsent one, or `None`
     /// once it has ended. The next acknowledgement of its bytes brings `Writable` or `Finished`.
     pub fn watch_delivery(&mut self, id: StreamId) -> Option<std::ops::Range<u64>> {
-        self.sending().ok()?.watch(id)
+        self.sending(id).ok()?.watch(id)
     }
 
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
-        self.sending()?.finish(id)
+        self.sending(id)?.finish(id)
     }
 
     /// Abandons the sending half, if there is one. A half is freed once it has been finished or
@@ -84,9 +84,29 @@ impl Connection {
         self.streams.len()
     }
 
-    fn sending(&mut self) -> Result<&mut Streams, WriteError> {
+    /// Whether the peer has opened a stream that `accept` has not given.
+    pub fn has_unaccepted(&self) -> bool {
+        self.streams.has_unaccepted()
+    }
+
+    /// Looks past the unread bytes. A reset brings `Event::Readable` even while some are unread.
+    pub fn inflow(&self, id: StreamId) -> Inflow {
+        self.streams.inflow(id)
+    }
+
+    /// What a close would lose, for an application that has done with the session. From this call
+    /// on, an event follows whenever the answer changes.
+    pub fn watch_ends(&mut self) -> Owed {
+        match self.closing {
+            Some(_) => Owed::Nothing,
+            None => self.streams.watch_ends(),
+        }
+    }
+
+    fn sending(&mut self, id: StreamId) -> Result<&mut Streams, WriteError> {
         if self.closing.is_some() {
-            Err(WriteError::Closed)
+            let stop = self.streams.untold_stop(id);
+            Err(stop.map_or(WriteError::Closed, WriteError::Stopped))
         } else {
             Ok(&mut self.streams)
         }

@@ -55,10 +55,10 @@ impl Dialer {
         }
         let leader = self.slots.iter().rfind(|slot| slot.is_racing());
         if let (Goal::Racing(race), Some(leader)) = (self.goal, leader) {
-            if let Some(reason) = leader.connection.close_reason() {
-                self.fail(now, reason.clone());
-            } else if leader.connection.is_confirmed() {
+            if leader.connection.is_confirmed() {
                 self.promote(now, leader.connection.stats().rtt);
+            } else if let Some(reason) = leader.connection.close_reason() {
+                self.fail(now, reason.clone());
             } else if race.give_up_at <= now {
                 self.fail(now, CloseReason::HandshakeTimeout);
             } else if race.next_racer_at <= now {

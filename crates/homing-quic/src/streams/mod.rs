@@ -3,6 +3,7 @@
 
 mod application;
 mod credit;
+mod ends;
 mod id;
 mod incoming;
 mod outgoing;
@@ -16,6 +17,7 @@ mod windows;
 use smallvec::SmallVec;
 
 use self::credit::Credit;
+pub use self::ends::{Inflow, Owed};
 pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
@@ -53,6 +55,8 @@ pub(crate) struct Streams {
     is_busy: bool,
     /// Some upload may want a turn.
     turns_wanted: bool,
+    /// A stream that owes the peer nothing more is reported.
+    ends_watched: bool,
     download: Download,
     pub events: EventQueue,
 }
@@ -102,6 +106,7 @@ impl Streams {
             head_start: 0,
             is_busy: false,
             turns_wanted: false,
+            ends_watched: false,
             download: Download::default(),
             events: EventQueue::default(),
         }
@@ -149,12 +154,16 @@ impl Streams {
         self.table.len()
     }
 
-    /// Frees what can no longer be sent. What was received stays readable.
+    /// Frees what can no longer be sent. What was received stays readable, as does a stop's code.
     pub fn on_close(&mut self) {
         self.queue.clear();
-        self.table
-            .iter_mut()
-            .for_each(|stream| stream.send = SendHalf::new(None));
+        for Stream { send, .. } in &mut self.table {
+            *send = SendHalf {
+                stopped: send.stopped,
+                reset_code: send.reset_code,
+                ..SendHalf::new(None)
+            };
+        }
     }
 
     fn is_ours(&self, id: StreamId) -> bool {
@@ -197,6 +206,9 @@ impl Streams {
 
     /// Acts on whatever has changed in a stream: queues it, wakes its users, or frees it.
     fn review(&mut self, index: usize) {
+        if self.ends_watched && self.table[index].owed() == Owed::Nothing {
+            (self.events).push(crate::Event::Writable(self.table[index].id));
+        }
         let room = self.table[index]
             .send
             .writer_waiting

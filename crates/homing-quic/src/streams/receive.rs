@@ -69,11 +69,13 @@ impl ReceiveHalf {
         final_size: u64,
         session: &mut Credit,
     ) -> Result<(), TransportError> {
-        let whole = self.size_known && self.buffer.ordered_end() == final_size;
+        let whole = self.is_whole();
         self.extend_to(final_size, true, session)?;
         if self.state == ReceiveState::Open && !whole {
             self.state = ReceiveState::Reset;
             self.code = code;
+            // A reader that has paused must hear of it too.
+            self.reader_waiting = true;
             self.buffer.drop_unordered();
             session.release(final_size - self.buffer.ordered_end());
         }
@@ -107,6 +109,10 @@ impl ReceiveHalf {
         if let ReceiveState::Open | ReceiveState::Reset = self.state {
             *self = Self::new(Some(0));
         }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.size_known && self.buffer.ordered_end() == self.credit.used()
     }
 
     pub fn is_at_end(&self) -> bool {

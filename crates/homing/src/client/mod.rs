@@ -98,6 +98,9 @@ impl Client {
 
     /// The newest session, dialled first if none is open. After its end, call this again.
     ///
+    /// A session on which the server has opened a stream, or which it has closed with an error, is
+    /// never skipped. It is returned once, even if it has ended or been followed by another.
+    ///
     /// # Errors
     /// At once if TLS fails or the server breaks the protocol; otherwise the last failure, after
     /// the handshake timeout. The client goes on dialling either way.
@@ -223,12 +226,16 @@ impl Client {
         if state.core.notice_sleep(now) {
             state.touch();
         }
+        if let Some(key) = state.core.unclaimed.pop_front() {
+            return Some(Session::new(hub.clone(), key));
+        }
         let open = state.core.dialer.current().map(|number| number.0);
         if open.is_none() {
             state.core.dialer.dial(now);
             state.touch();
         }
         let key = open.filter(|&key| state.core.held == Some(key))?;
+        state.core.is_claimed = true;
         state.entry(key).handles += 1;
         Some(Session::new(hub.clone(), key))
     }
@@ -286,9 +293,7 @@ fn is_passing(failure: &CloseReason) -> bool {
 impl Drop for Shared {
     fn drop(&mut self) {
         let (now, mut state) = (self.hub.clock.now(), self.hub.state.lock());
-        state.core.abandoned = true;
-        state.core.dialer.stop_dialing(now);
-        phone::hold(&mut state, now, None);
+        phone::abandon(&mut state, now);
         state.touch();
     }
 }

@@ -1,10 +1,11 @@
 //! The client's share of the hub: its dialer and paths, and the events that come of them.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::task::Waker;
 
 use homing_quic::dialer::{DialerEvent, SessionNumber};
-use homing_quic::{Connection, Dialer, Event, Time};
+use homing_quic::{CloseReason, Connection, Dialer, Event, Time};
 use tokio::sync::broadcast;
 
 use super::ClientEvent;
@@ -12,12 +13,20 @@ use super::paths::PathSockets;
 use crate::clock::SleepWatch;
 use crate::hub::{Core, State};
 
+/// With this many sessions unclaimed, the client takes no more until the application asks for one.
+const MOST_UNCLAIMED: usize = 4;
+
 pub(super) struct Phone {
     pub dialer: Dialer,
     pub paths: PathSockets,
     pub events: broadcast::Sender<ClientEvent>,
     /// The newest session. The client counts as one of its handles.
     pub held: Option<u32>,
+    /// The application has had `held`.
+    pub is_claimed: bool,
+    /// Earlier sessions that the application has never had, and that have something for it. The
+    /// oldest is first, and each counts as a handle.
+    pub unclaimed: VecDeque<u32>,
     /// Every `Client` is gone.
     pub abandoned: bool,
     /// The device has slept since the driver set its timer.
@@ -32,6 +41,8 @@ impl Phone {
             paths,
             events: broadcast::Sender::new(16),
             held: None,
+            is_claimed: false,
+            unclaimed: VecDeque::new(),
             abandoned: false,
             timer_is_late: false,
             sleep: SleepWatch::new(now),
@@ -82,17 +93,43 @@ impl Core for Phone {
     fn ended(&mut self, key: u32, _: Time, _: Time) {
         let connection = self.connection(key);
         let reason = connection.close_reason().cloned();
-        let reason = reason.unwrap_or(homing_quic::CloseReason::Local { code: 0 });
+        let reason = reason.unwrap_or(CloseReason::Local { code: 0 });
         self.announce(ClientEvent::Closed(connection.first_id(), reason));
     }
 }
 
-/// Makes `key` the session that the client holds, and lets go of the one before.
-pub(super) fn hold(state: &mut State<Phone>, now: Time, key: Option<u32>) {
-    if let Some(former) = std::mem::replace(&mut state.core.held, key) {
-        state.entry(former).handles -= 1;
-        state.release_if_done(now, former);
+/// Makes `key` the session that the client holds. It lets go of the one before, unless that would
+/// lose what the server has said on it.
+fn hold(state: &mut State<Phone>, now: Time, key: Option<u32>) {
+    let was_claimed = std::mem::take(&mut state.core.is_claimed);
+    let Some(former) = std::mem::replace(&mut state.core.held, key) else {
+        return;
+    };
+    let session = state.core.connection(former);
+    let is_refused = matches!(
+        session.close_reason(),
+        Some(CloseReason::Application { code: 1.., .. })
+    );
+    if !was_claimed && (session.has_unaccepted() || is_refused) {
+        state.core.unclaimed.push_back(former);
+    } else {
+        let_go(state, now, former);
     }
+}
+
+/// The last `Client` is gone.
+pub(super) fn abandon(state: &mut State<Phone>, now: Time) {
+    state.core.abandoned = true;
+    state.core.dialer.stop_dialing(now);
+    hold(state, now, None);
+    while let Some(key) = state.core.unclaimed.pop_front() {
+        let_go(state, now, key);
+    }
+}
+
+fn let_go(state: &mut State<Phone>, now: Time, key: u32) {
+    state.entry(key).handles -= 1;
+    state.release_if_done(now, key);
 }
 
 pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Waker>) {
@@ -114,7 +151,9 @@ pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Wake
         let phone = &mut state.core;
         let id = || phone.connection(key).first_id();
         match event {
-            Event::Connected if phone.abandoned => phone.release(now, key),
+            Event::Connected if phone.abandoned || phone.unclaimed.len() >= MOST_UNCLAIMED => {
+                phone.release(now, key);
+            }
             Event::Connected => {
                 phone.announce(ClientEvent::Connected(id()));
                 state.admit(now, key);

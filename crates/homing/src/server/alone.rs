@@ -92,7 +92,9 @@ impl Alone {
         let open = sessions.filter(|(_, session)| session.close_reason().is_none());
         let open: Vec<_> = open.map(|(id, _)| id).collect();
         let over = now >= self.drain_deadline;
-        if over || (open.is_empty() && self.listener.stats().handshakes_in_progress == 0) {
+        // A closed session counts too, until its handler has done with it.
+        let is_held = self.listener.sessions().next().is_some();
+        if over || !(is_held || self.listener.stats().handshakes_in_progress > 0) {
             self.state = State::Stopped;
         }
         self.drain_step = self.drain_deadline.min(now + DRAIN_STEP);

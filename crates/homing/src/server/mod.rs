@@ -110,7 +110,8 @@ impl Server {
     }
 
     /// Stops taking sessions and asks those here to move. Those that remain after `grace` are
-    /// closed. It returns at once; [`stopped`](Self::stopped) waits.
+    /// closed. A handler has all of that time while it holds its session or a stream, even after a
+    /// close, and is then cancelled. It returns at once; [`stopped`](Self::stopped) waits.
     pub fn drain(&self, grace: Duration) {
         self.workers.drain(grace);
     }
@@ -161,11 +162,11 @@ impl Server {
     /// The other backends and some of their notes. `None` unless a ready balancer has described
     /// them in the last 3 s. A server with no fleet has no neighbours.
     pub fn neighbours(&self) -> Option<Neighbours> {
-        let hub = &self.workers.hubs[0];
-        match &hub.state.lock().core.engine {
+        let mut hubs = self.workers.hubs.iter();
+        hubs.find_map(|hub| match &hub.state.lock().core.engine {
             Engine::Member(worker) => worker.neighbours(hub.clock.now()),
             Engine::Alone(_) => Some(Neighbours::default()),
-        }
+        })
     }
 
     /// Says whether the application cannot do all of its job. While another backend is ready, an
@@ -184,9 +185,10 @@ impl Server {
 
     /// Whether the balancers hear an impaired backend, which may be this one.
     pub fn is_any_impaired(&self) -> bool {
-        let hub = &self.workers.hubs[0];
-        let engine = &hub.state.lock().core.engine;
-        matches!(engine, Engine::Member(worker) if worker.is_any_impaired(hub.clock.now()))
+        self.workers.hubs.iter().any(|hub| {
+            let engine = &hub.state.lock().core.engine;
+            matches!(engine, Engine::Member(worker) if worker.is_any_impaired(hub.clock.now()))
+        })
     }
 
     /// Replaces [`FleetConfig::drain_grace`].

@@ -1,6 +1,7 @@
 //! The library through its public API, on loopback.
 #![cfg(all(feature = "client", feature = "server"))]
 
+mod endings;
 mod fleet;
 mod networks;
 mod reconnect;

@@ -1,0 +1,318 @@
+//! However a transfer ends, the far end gets all that was acknowledged, or an error.
+//!
+//! Each play ends with a drain, which is over only when the gateway has let go of everything.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use h3::error::Code;
+use homing::Client;
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::http3::{Browser, Stream, read_until, response};
+use crate::rig::{Rig, contents, flood, soon};
+use crate::tcp;
+
+const LONG_GRACE: Duration = Duration::from_secs(600);
+
+async fn assert_nothing_is_left(rig: &Rig) {
+    rig.server.drain(LONG_GRACE);
+    soon(rig.server.stopped()).await.unwrap();
+}
+
+/// It reads nothing, since a gateway must not need a reader to notice a failure.
+async fn assert_is_reset(socket: &TcpStream) {
+    soon(socket.ready(Interest::ERROR)).await.unwrap();
+    let error = socket.take_error().unwrap().unwrap();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+}
+
+/// Reads to the end, or to `limit`. One that is talkative writes after each read.
+async fn read_slowly(socket: &mut TcpStream, limit: usize, is_talkative: bool) -> Vec<u8> {
+    let (mut bytes, mut piece) = (Vec::new(), vec![0; 50_000]);
+    while bytes.len() < limit
+        && let length @ 1.. = soon(socket.read(&mut piece)).await.unwrap()
+    {
+        bytes.extend(&piece[..length]);
+        if is_talkative {
+            socket.write_all(b"progress\n").await.unwrap();
+        }
+        sleep(Duration::from_millis(3)).await;
+    }
+    bytes
+}
+
+async fn play_all<T: Copy, F: Future<Output = ()> + Send + 'static>(
+    endings: &[T],
+    play: impl Fn(T, Rng) -> F,
+) {
+    let mut rng = Rng::with_seed(23);
+    for _ in 0..2 {
+        let plays = endings.iter().map(|&ending| play(ending, rng.fork()));
+        plays.collect::<JoinSet<_>>().join_all().await;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whole {
+    Stop,
+    Close,
+    DropHandles,
+    CloseAndDrain,
+}
+
+#[tokio::test]
+async fn a_whole_upload_reaches_a_slow_service_that_writes_however_its_client_leaves() {
+    use Whole::*;
+    play_all(
+        &[Stop, Close, DropHandles, CloseAndDrain],
+        async |ending, mut rng| {
+            let rig = tcp::start().await;
+            let client = Client::new(rig.config.clone()).unwrap();
+            let (mut send, mut recv) = client.session().await.unwrap().open_bi().await.unwrap();
+            let sent = contents(rng.usize(1_000_000..3_000_000));
+            let (upload, stall) = (sent.clone(), Duration::from_millis(rng.u64(..500)));
+            let uploading = async {
+                send.write_all(&upload).await.unwrap();
+                send.finish().unwrap();
+                assert_eq!(send.stopped().await, Ok(None));
+                match ending {
+                    Stop => recv.stop(0),
+                    Close | CloseAndDrain => send.session().close(0, ""),
+                    DropHandles => {}
+                }
+                if ending == CloseAndDrain {
+                    rig.server.drain(LONG_GRACE);
+                }
+                (ending == Stop).then_some((client, send, recv))
+            };
+            let serving = async {
+                let mut service = rig.accept().await;
+                sleep(stall).await;
+                assert!(read_slowly(&mut service, usize::MAX, true).await == sent);
+            };
+            drop(tokio::join!(uploading, serving));
+            assert_nothing_is_left(&rig).await;
+        },
+    )
+    .await;
+}
+
+#[derive(Clone, Copy)]
+enum Cut {
+    Reset,
+    Close,
+    DropHandles,
+    EndOfGrace,
+}
+
+#[tokio::test]
+async fn an_upload_that_is_cut_off_resets_a_service_that_does_not_read() {
+    use Cut::*;
+    play_all(
+        &[Reset, Close, DropHandles, EndOfGrace],
+        async |ending, _| {
+            let rig = tcp::start().await;
+            let client = Client::new(rig.config.clone()).unwrap();
+            let (mut send, recv) = client.session().await.unwrap().open_bi().await.unwrap();
+            flood(&mut send).await;
+            let service = rig.accept().await;
+            match ending {
+                Reset => send.reset(2),
+                Close => send.session().close(0, ""),
+                DropHandles => drop((send, recv, client)),
+                EndOfGrace => rig.server.drain(Duration::ZERO),
+            }
+            assert_is_reset(&service).await;
+            assert_nothing_is_left(&rig).await;
+        },
+    )
+    .await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Local {
+    WriterCloses,
+    WriterResets,
+    Exit,
+}
+
+#[tokio::test]
+async fn a_writer_that_is_held_back_is_heard_to_end_through_connect() {
+    use Local::*;
+    let endings = [WriterCloses, WriterResets, Exit].map(|it| [(it, true), (it, false)]);
+    play_all(endings.as_flattened(), async |(ending, is_upload), _| {
+        let rig = tcp::start().await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (local, config) = (listener.local_addr().unwrap(), rig.config.clone());
+        let (stop, stopped) = oneshot::channel::<()>();
+        // It has a runtime of its own, whose end stands for the end of its process.
+        let listener = listener.into_std().unwrap();
+        std::thread::spawn(move || {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            runtime.enable_all().build().unwrap().block_on(async {
+                let listener = TcpListener::from_std(listener).unwrap();
+                homing_gateway::connect_until(listener, config, async { _ = stopped.await }).await
+            })
+        });
+        let [app, service] = tcp::pair(&rig, local).await;
+        let (mut writer, mut reader) = if is_upload {
+            (app, service)
+        } else {
+            (service, app)
+        };
+        let written = flood(&mut writer).await;
+        match ending {
+            WriterCloses => {
+                drop(writer);
+                assert!(read_slowly(&mut reader, usize::MAX, false).await == contents(written));
+            }
+            WriterResets => {
+                SockRef::from(&writer)
+                    .set_linger(Some(Duration::ZERO))
+                    .unwrap();
+                drop(writer);
+                assert_is_reset(&reader).await;
+            }
+            Exit => {
+                drop(stop);
+                assert_is_reset(&writer).await;
+                assert_is_reset(&reader).await;
+            }
+        }
+        drop(reader);
+        assert_nothing_is_left(&rig).await;
+    })
+    .await;
+}
+
+/// Sends until it is held back.
+async fn flood_request(stream: &mut Stream) {
+    let block = Bytes::from(contents(50_000));
+    let patience = Duration::from_millis(400);
+    while let Ok(sent) = timeout(patience, stream.send_data(block.clone())).await {
+        sent.unwrap();
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Accepted {
+    Stay,
+    Drain,
+}
+
+#[tokio::test]
+async fn a_request_that_was_accepted_early_is_passed_on_to_its_end() {
+    play_all(
+        &[Accepted::Stay, Accepted::Drain],
+        async |ending, mut rng| {
+            let mut browser = Browser::start().await;
+            let rest = contents(rng.usize(1..3_000_000));
+            let length = (rest.len() + 3).to_string();
+            let headers = [("content-length", &length[..])];
+            let mut stream = browser.begin("POST", &headers, &["one"]).await;
+            let mut service = browser.rig.accept().await;
+            read_until(&mut service, "\r\n\r\none").await;
+            let accepted = b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n";
+            service.write_all(accepted).await.unwrap();
+            assert_eq!(response(&mut stream).await.unwrap().status(), 202);
+            if ending == Accepted::Drain {
+                browser.rig.server.drain(LONG_GRACE);
+                // A session with no request would be closed by then.
+                sleep(Duration::from_millis(1500)).await;
+            }
+            let uploading = async {
+                stream.send_data(rest.clone().into()).await.unwrap();
+                stream.finish().await.unwrap();
+            };
+            let ((), read) = tokio::join!(uploading, read_slowly(&mut service, rest.len(), false));
+            assert!(read == rest);
+            assert_nothing_is_left(&browser.rig).await;
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed() {
+    /// In QPACK: POST https://a/. A DATA frame of 10,000 bytes follows it, again and again.
+    const HEAD: &[u8] = b"\x01\x08\0\0\xd4\xd7\xc1\x50\x01a";
+    let frame = [&b"\0\x67\x10"[..], &[b'~'; 10_000]].concat();
+    // The gateway's socket must be full, and the end within the stream's window. So the first
+    // request finds how much the way holds, and the second sends a little less.
+    let browser = Browser::start().await;
+    let (mut probe, _recv) = browser.connection.open_bi().await.unwrap();
+    probe.write_all(HEAD).await.unwrap();
+    let mut frames = 0;
+    while timeout(Duration::from_millis(400), probe.write_all(&frame))
+        .await
+        .is_ok()
+    {
+        frames += 1;
+    }
+    let _stalled = browser.rig.accept().await;
+    let (mut send, _recv) = browser.connection.open_bi().await.unwrap();
+    let frames = frames - 8;
+    let request = [HEAD, &frame.repeat(frames)].concat();
+    let mut uploading = std::pin::pin!(async {
+        send.write_all(&request).await.unwrap();
+        send.finish().unwrap();
+        assert_eq!(send.stopped().await, Ok(None));
+    });
+    let is_sent = timeout(Duration::from_secs(1), &mut uploading)
+        .await
+        .is_ok();
+    let (mut service, mut bytes) = (browser.rig.accept().await, Vec::new());
+    if !is_sent {
+        let reading = async {
+            loop {
+                bytes.extend(read_slowly(&mut service, 1, false).await)
+            }
+        };
+        tokio::select! { () = uploading => {}, () = reading => {} }
+    }
+    browser.connection.close(0x100_u32.into(), b"");
+    browser.rig.server.drain(LONG_GRACE);
+    sleep(Duration::from_millis(200)).await;
+    bytes.extend(read_slowly(&mut service, usize::MAX, false).await);
+    assert_eq!(
+        bytes.iter().filter(|&&it| it == b'~').count(),
+        frames * 10_000
+    );
+    assert!(bytes.ends_with(b"\r\n0\r\n\r\n"));
+    assert_nothing_is_left(&browser.rig).await;
+}
+
+#[tokio::test]
+async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() {
+    let endings = [Cut::Reset, Cut::Close].map(|it| [(it, true), (it, false)]);
+    play_all(endings.as_flattened(), async |(ending, is_accepted), _| {
+        let mut browser = Browser::start().await;
+        let mut stream = browser.begin("POST", &[], &[]).await;
+        flood_request(&mut stream).await;
+        let mut service = browser.rig.accept().await;
+        if is_accepted {
+            let accepted = b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n";
+            service.write_all(accepted).await.unwrap();
+            assert_eq!(response(&mut stream).await.unwrap().status(), 202);
+        }
+        if let Cut::Reset = ending {
+            stream.stop_stream(Code::H3_REQUEST_CANCELLED);
+            drop(stream);
+        } else {
+            browser.connection.close(0x100_u32.into(), b"");
+        }
+        assert_nothing_is_left(&browser.rig).await;
+        let mut bytes = Vec::new();
+        _ = soon(service.read_to_end(&mut bytes)).await;
+        assert!(!bytes.ends_with(b"\r\n0\r\n\r\n"));
+    })
+    .await;
+}
