@@ -58,6 +58,8 @@ pub(crate) struct State<C: ?Sized> {
 /// The application's side of one session.
 pub(crate) struct Entry {
     pub handles: u32,
+    /// Of the handles, those that do not keep the session open.
+    pub bystanders: u32,
     pub waiters: Waiters,
     pub finishing: Vec<Finishing>,
     /// For `poll_event`. `None` once the application has used a stream handle instead.
@@ -110,6 +112,7 @@ impl<C: Core + ?Sized> State<C> {
     pub fn admit(&mut self, now: Time, key: u32) {
         let entry = Entry {
             handles: 1,
+            bystanders: 0,
             waiters: Waiters::default(),
             finishing: Vec::new(),
             events: Some(SmallVec::new()),
@@ -153,7 +156,7 @@ impl<C: Core + ?Sized> State<C> {
         let (address, len) = entry.companion;
         prefetch_bytes(std::ptr::without_provenance(address), len.into());
         entry.waiters.notify(event, woken);
-        if entry.handles == 0 {
+        if entry.is_unused() {
             self.release_if_done(now, key);
         }
     }
@@ -161,16 +164,17 @@ impl<C: Core + ?Sized> State<C> {
     /// A session without handles stays open until the ends of its streams are acknowledged, so that
     /// returning from a handler loses nothing.
     pub fn release_if_done(&mut self, now: Time, key: u32) {
+        let entry = self.entry(key);
+        if !entry.is_unused() {
+            return;
+        }
         let Entry {
-            handles: 0,
+            handles,
             closed,
             parting,
             started,
             ..
-        } = *self.entry(key)
-        else {
-            return;
-        };
+        } = *entry;
         let connection = self.core.connection_mut(key);
         match (connection.watch_ends(), parting) {
             (Owed::Bytes, _) | (Owed::Code, Parting::Waiting) => {}
@@ -178,6 +182,8 @@ impl<C: Core + ?Sized> State<C> {
                 connection.set_alarm(now + 4 * connection.stats().rtt + CODE_PATIENCE);
                 self.entry(key).parting = Parting::Waiting;
             }
+            // The close wakes the bystanders, and the last of them releases it.
+            _ if handles > 0 => connection.close(now, 0, ""),
             (Owed::Nothing, _) | (Owed::Code, Parting::Over) => {
                 self.entries.remove(key);
                 if !closed {
@@ -191,6 +197,10 @@ impl<C: Core + ?Sized> State<C> {
 }
 
 impl Entry {
+    pub fn is_unused(&self) -> bool {
+        self.handles == self.bystanders
+    }
+
     /// The oldest unread event.
     ///
     /// # Panics

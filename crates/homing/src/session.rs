@@ -84,6 +84,13 @@ impl Session {
         self.with_connection(|connection| connection.close(now, code, reason));
     }
 
+    /// Closes the session after this long, if it lasts. The wait does not keep it open.
+    pub async fn close_after(self, wait: Duration, code: u64, reason: &str) {
+        let _bystander = Bystander::new(&self);
+        let _ = tokio::time::timeout(wait, self.closed()).await;
+        self.close(code, reason);
+    }
+
     pub fn close_reason(&self) -> Option<CloseReason> {
         self.inspect(|connection| connection.close_reason().cloned())
     }
@@ -282,6 +289,24 @@ impl Drop for Waiting<'_> {
     }
 }
 
+/// While it lives, its handle does not count as a use of the session.
+struct Bystander<'a>(&'a Session);
+
+impl<'a> Bystander<'a> {
+    fn new(session: &'a Session) -> Self {
+        let mut state = session.lock();
+        state.entry(session.key).bystanders += 1;
+        state.release_if_done(session.hub.clock.now(), session.key);
+        Self(session)
+    }
+}
+
+impl Drop for Bystander<'_> {
+    fn drop(&mut self) {
+        self.0.lock().entry(self.0.key).bystanders -= 1;
+    }
+}
+
 impl Clone for Session {
     fn clone(&self) -> Self {
         self.lock().entry(self.key).handles += 1;
@@ -294,7 +319,7 @@ impl Drop for Session {
         let mut state = self.lock();
         let entry = state.entry(self.key);
         entry.handles -= 1;
-        if entry.handles == 0 {
+        if entry.is_unused() {
             state.release_if_done(self.hub.clock.now(), self.key);
         }
     }

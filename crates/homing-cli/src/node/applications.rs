@@ -58,7 +58,9 @@ impl Applications {
     pub fn serve(&self, session: Session) {
         match certificate_life(&session) {
             Some(Duration::ZERO) => return session.close(REFUSED, EXPIRED),
-            Some(life) => drop(tokio::spawn(close_after(life, session.clone()))),
+            Some(life) => drop(tokio::spawn(
+                session.clone().close_after(life, REFUSED, EXPIRED),
+            )),
             None => {}
         }
         if let Some(handler) = Program::running().handler(&session.alpn()) {
@@ -107,12 +109,6 @@ fn certificate_life(session: &Session) -> Option<Duration> {
     let expiry_s = pem::expiry_s(&[session.client_certificate()?]).ok()?;
     let left_s = (expiry_s + 1).saturating_sub_unsigned(host::unix_time());
     Some(Duration::from_secs(left_s.try_into().unwrap_or(0)))
-}
-
-async fn close_after(life: Duration, session: Session) {
-    if tokio::time::timeout(life, session.closed()).await.is_err() {
-        session.close(REFUSED, EXPIRED);
-    }
 }
 
 pub fn protocols(config: &Config) -> Vec<&'static [u8]> {

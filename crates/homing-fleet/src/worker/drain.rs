@@ -150,15 +150,15 @@ impl Worker {
             drain.next_pass = drain.asking.ends + PASS;
         }
         for id in drain.asking.take_step(now, STEP) {
-            self.send_away(now, id);
+            self.send_away(now, id, false);
         }
     }
 
     /// Asks a session to move. Another vendor's client cannot be asked, so its session is closed
-    /// if it is idle.
-    pub(super) fn send_away(&mut self, now: Time, id: SessionId) {
+    /// if it is idle, or `is_overdue`.
+    pub(super) fn send_away(&mut self, now: Time, id: SessionId, is_overdue: bool) {
         let session = self.listener.session_mut(id);
-        if session.is_some_and(|session| !session.ask_to_move() && session.open_streams() == 0) {
+        if session.is_some_and(|it| !it.ask_to_move() && (is_overdue || it.open_streams() == 0)) {
             self.close_drained(now, id);
         }
     }

@@ -10,12 +10,17 @@ use super::drain::{ASKING_GAP, STEP};
 /// The wait before each pass over the sessions.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// How long the streams of a client that cannot be asked to move have, once all have had their turn.
+const GRACE: Duration = Duration::from_secs(20);
+
 pub(super) struct Impairment {
     is_on: bool,
     /// [`Time::NEVER`] unless the worker is being emptied.
     pub next_step: Time,
     /// The sessions that this pass has yet to ask.
     left: Vec<SessionId>,
+    /// [`Time::NEVER`] until a pass has ended.
+    deadline: Time,
 }
 
 impl Default for Impairment {
@@ -24,6 +29,7 @@ impl Default for Impairment {
             is_on: false,
             next_step: Time::NEVER,
             left: Vec::new(),
+            deadline: Time::NEVER,
         }
     }
 }
@@ -47,7 +53,7 @@ impl Worker {
         let impairment = &mut self.control.impairment;
         if emptying != (impairment.next_step != Time::NEVER) {
             impairment.next_step = if emptying { now + PAUSE } else { Time::NEVER };
-            impairment.left = Vec::new();
+            (impairment.left, impairment.deadline) = (Vec::new(), Time::NEVER);
         }
     }
 
@@ -61,6 +67,7 @@ impl Worker {
         let counts = outlook.map(|it| (it.ready_workers, it.impaired_workers));
         let may_shed = self.state().is_serving() && self.control.impairment.is_on;
         let (Some((ready @ 1.., impaired)), true) = (counts, may_shed) else {
+            self.control.impairment.deadline = Time::NEVER;
             return self.control.impairment.next_step = now + PAUSE;
         };
         let mut left = std::mem::take(&mut self.control.impairment.left);
@@ -70,10 +77,12 @@ impl Worker {
         // Together the impaired workers send each ready one no more than a single drain would.
         let gap = ASKING_GAP * impaired.max(ready) / ready;
         let count = (STEP.as_micros() / gap.as_micros()).max(1) as usize;
+        let mut deadline = self.control.impairment.deadline;
         for id in left.split_off(left.len().saturating_sub(count)) {
-            self.send_away(now, id);
+            self.send_away(now, id, now >= deadline);
         }
         let wait = if left.is_empty() {
+            deadline = deadline.min(now + GRACE);
             PAUSE
         } else {
             gap * count as u32
@@ -82,6 +91,7 @@ impl Worker {
             is_on: true,
             next_step: now + wait,
             left,
+            deadline,
         };
     }
 }

@@ -3,6 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Connection;
+use crate::streams::Reading;
 use crate::{ErrorCode, Time};
 
 /// A handshake's buffers count only past this, which no ordinary one reaches.
@@ -32,6 +33,7 @@ impl Account {
 pub(super) struct Holdings {
     account: Account,
     application_bytes: u32,
+    is_evicted: bool,
 }
 
 impl Connection {
@@ -62,7 +64,23 @@ impl Connection {
             + self.holdings.application_bytes as usize
     }
 
-    /// Closes the session and drops what it holds, read or not.
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.holdings.is_evicted
+    }
+
+    /// Whether the application has read since the last call.
+    pub(crate) fn was_read(&mut self) -> bool {
+        let reading = self.streams.reading;
+        self.streams.reading = reading.min(Reading::Earlier);
+        reading == Reading::Lately
+    }
+
+    /// For an evicted session. Its readers get the close in their place.
+    pub(crate) fn discard_unread(&mut self) {
+        self.streams.discard_received();
+    }
+
+    /// Closes the session and drops what it holds, but for bytes that its application is reading.
     pub(crate) fn evict(&mut self, now: Time) {
         let error = ErrorCode::CONNECTION_REFUSED.because("over the server's memory budget");
         if self.confirmed {
@@ -72,6 +90,9 @@ impl Connection {
         }
         self.handshake = None;
         self.holdings.application_bytes = 0;
-        self.streams.discard_received();
+        self.holdings.is_evicted = true;
+        if self.streams.reading == Reading::Never {
+            self.discard_unread();
+        }
     }
 }

@@ -57,8 +57,19 @@ pub(crate) struct Streams {
     turns_wanted: bool,
     /// A stream that owes the peer nothing more is reported.
     ends_watched: bool,
+    pub reading: Reading,
     download: Download,
     pub events: EventQueue,
+}
+
+/// When the application last took bytes from any stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reading {
+    Never,
+    /// Before the worker last had to drop unread bytes.
+    #[cfg(feature = "server")]
+    Earlier,
+    Lately,
 }
 
 #[derive(Debug)]
@@ -107,6 +118,7 @@ impl Streams {
             is_busy: false,
             turns_wanted: false,
             ends_watched: false,
+            reading: Reading::Never,
             download: Download::default(),
             events: EventQueue::default(),
         }

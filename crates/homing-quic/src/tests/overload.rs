@@ -240,6 +240,51 @@ fn an_evicted_stream_is_never_taken_for_a_finished_one() {
     assert_eq!(crowd.served(phone).peek(id), Err(ReadError::Closed));
 }
 
+/// Fills a session whose application has begun to read its first stream, which has arrived whole.
+fn join_reader(crowd: &mut Crowd) -> (usize, StreamId) {
+    let phone = crowd.join(Account::Own);
+    let session = &mut crowd.phones[phone].0;
+    let id = session.open(Dir::Bidi).unwrap();
+    session.write(id, &[9; 1000]).unwrap();
+    session.finish(id).unwrap();
+    crowd.run(5);
+    assert_eq!(crowd.served(phone).read(id, &mut [0]), Ok(1));
+    crowd.stuff(phone, 30);
+    (phone, id)
+}
+
+#[test]
+fn a_session_closed_for_memory_keeps_the_bytes_that_are_being_read() {
+    let mut crowd = Crowd::new();
+    let mut readers = Vec::new();
+    while crowd.stats().evictions == 0 {
+        readers.push(join_reader(&mut crowd));
+    }
+    assert!(readers.iter().any(|&(phone, _)| crowd.is_open(phone)));
+    for (phone, id) in readers {
+        assert_eq!(crowd.served(phone).read(id, &mut [0; 2000]), Ok(999));
+        assert_eq!(crowd.served(phone).peek(id), Ok(&[][..]));
+    }
+}
+
+#[test]
+fn what_evicted_sessions_keep_is_bounded_and_stalled_readers_lose_theirs_first() {
+    let mut crowd = Crowd::new();
+    let mut readers = Vec::new();
+    let mut is_lost = false;
+    while !is_lost {
+        readers.push(join_reader(&mut crowd));
+        is_lost = (readers.iter()).any(|&(phone, id)| crowd.served(phone).peek(id).is_err());
+    }
+    readers.retain(|&(phone, id)| !crowd.is_open(phone) && crowd.served(phone).peek(id).is_ok());
+    let (diligent, id) = readers[0];
+    for _ in 0..12 {
+        assert_eq!(crowd.served(diligent).read(id, &mut [0]), Ok(1));
+        join_reader(&mut crowd);
+    }
+    assert!(crowd.most_buffered <= MEMORY as u64 / 2 * 3);
+}
+
 #[test]
 fn an_upload_needs_no_credit_for_a_photo_on_a_healthy_server() {
     let mut world = Setup::new(350).connect();

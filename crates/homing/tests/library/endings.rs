@@ -232,3 +232,23 @@ async fn a_session_that_ended_before_the_application_had_it_is_returned_once() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_time_limit_closes_a_session_that_is_in_use_and_keeps_no_other_open() {
+    for (wait, is_used, code) in [(Duration::from_millis(20), true, 7), (LONG_GRACE, false, 0)] {
+        let Pair {
+            server, near, far, ..
+        } = pair().await;
+        let limit = tokio::spawn(far.clone().close_after(wait, 7, ""));
+        let kept = is_used.then_some(far);
+        let reason = String::new();
+        assert_eq!(
+            bounded(near.closed()).await,
+            CloseReason::Application { code, reason }
+        );
+        bounded(limit).await.unwrap();
+        drop(kept);
+        server.drain(LONG_GRACE);
+        bounded(server.stopped()).await.unwrap();
+    }
+}
