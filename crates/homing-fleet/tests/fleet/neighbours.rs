@@ -124,3 +124,18 @@ fn a_worker_that_may_have_been_taken_for_dead_is_counted_anew() {
         assert_eq!(counted_for(&rig).unwrap() <= secs(3), is_a_break);
     }
 }
+
+#[test]
+fn an_impaired_backend_closes_a_busy_stock_clients_session_after_a_grace() {
+    let mut rig = Rig::new(2, 3);
+    std::sync::Arc::make_mut(&mut rig.tls.client.transport).extensions = false;
+    rig.connect(30);
+    impair(&mut rig, [0], true);
+    rig.run(secs(15));
+    assert!(rig.phones.iter().all(|it| it.session.is_established()));
+    rig.run(secs(10));
+    assert!(rig.phones.iter().any(|phone| phone.owner == Some(0)));
+    for phone in &rig.phones {
+        assert_eq!(phone.session.is_established(), phone.owner != Some(0));
+    }
+}

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use fastrand::Rng;
 use h3::error::Code;
 use homing::Client;
+use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
 use crate::rig::{Rig, contents, flood, soon};
 use crate::tcp;
@@ -135,6 +137,35 @@ async fn an_upload_that_is_cut_off_resets_a_service_that_does_not_read() {
         },
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_service_that_never_reads_a_whole_upload_is_let_go_once_its_client_has_gone() {
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(TcpGateway::new(service).serve(session));
+        async {}
+    };
+    let rig = Rig::start(TCP_ALPN, serve).await;
+    // The upload is more than the service's socket takes, and less than a stream's window.
+    let listener = SockRef::from(rig.service.as_ref().unwrap());
+    listener.set_recv_buffer_size(4096).unwrap();
+    let client = Client::new(rig.config.clone()).unwrap();
+    let (mut send, recv) = client.session().await.unwrap().open_bi().await.unwrap();
+    send.write_all(&contents(200_000)).await.unwrap();
+    send.finish().unwrap();
+    let service = rig.accept().await;
+    drop((send, recv));
+    soon(client.shutdown()).await;
+    let waiting = async {
+        loop {
+            clock.advance(Duration::from_secs(20)).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! { () = assert_is_reset(&service) => {}, () = waiting => {} }
+    assert_nothing_is_left(&rig).await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -294,7 +325,12 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
 async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() {
     let endings = [Cut::Reset, Cut::Close].map(|it| [(it, true), (it, false)]);
     play_all(endings.as_flattened(), async |(ending, is_accepted), _| {
-        let mut browser = Browser::start().await;
+        let (sessions, mut served) = mpsc::unbounded_channel();
+        let serve = move |service, session: homing::Session| {
+            _ = sessions.send(session.clone());
+            HttpGateway::new(service).serve(session)
+        };
+        let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
         let mut stream = browser.begin("POST", &[], &[]).await;
         flood_request(&mut stream).await;
         let mut service = browser.rig.accept().await;
@@ -305,10 +341,20 @@ async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() 
         }
         if let Cut::Reset = ending {
             stream.stop_stream(Code::H3_REQUEST_CANCELLED);
+            let id = homing::StreamId(stream.id().into_inner());
             drop(stream);
+            let session = served.recv().await.unwrap();
+            // Its unread bytes would keep it open, or reset, for as long as the gateway held it.
+            soon(async {
+                while session.with_connection(|it| it.inflow(id)) != homing::quic::Inflow::Over {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            })
+            .await;
         } else {
             browser.connection.close(0x100_u32.into(), b"");
         }
+        drop(served);
         assert_nothing_is_left(&browser.rig).await;
         let mut bytes = Vec::new();
         _ = soon(service.read_to_end(&mut bytes)).await;

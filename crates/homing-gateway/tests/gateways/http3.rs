@@ -29,7 +29,7 @@ impl Browser {
         Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
 
-    async fn connect(rig: Rig) -> Self {
+    pub async fn connect(rig: Rig) -> Self {
         let config = quinn::ClientConfig::new(Arc::new(
             QuicClientConfig::try_from(rig.config.tls.clone()).unwrap(),
         ));

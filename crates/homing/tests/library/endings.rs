@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use crate::fleet::{Fleet, fleet};
 use crate::rig::{Pair, any_port, bounded, client, pair, pattern, server_config};
 
 const LONG_GRACE: Duration = Duration::from_secs(600);
@@ -131,18 +132,31 @@ async fn each_ending_gives_a_slow_or_stalled_reader_its_bytes_and_the_true_end()
 
 #[tokio::test]
 async fn a_drain_waits_for_a_handler_that_reads_a_closed_session() {
+    for fleet in [None, Some(fleet())] {
+        drain_under_a_slow_reader(fleet).await;
+    }
+}
+
+async fn drain_under_a_slow_reader(fleet: Option<Fleet>) {
     let (report, mut reports) = mpsc::unbounded_channel();
     let handler = move |session: Session| {
         let report = report.clone();
         async move {
             let mut recv = session.accept_uni().await.unwrap();
             session.closed().await;
-            _ = report.send(read_all(&mut recv, Duration::from_millis(50)).await);
+            _ = report.send(read_all(&mut recv, Duration::from_millis(150)).await);
         }
     };
-    let server = Server::bind(any_port(), server_config(), handler).unwrap();
+    let server = match &fleet {
+        Some(fleet) => Server::join(fleet.backend.clone(), server_config(), handler).unwrap(),
+        None => Server::bind(any_port(), server_config(), handler).unwrap(),
+    };
+    let address = fleet
+        .as_ref()
+        .map_or(server.local_addr(), |it| it.balancer.public_addr());
     bounded(async {
-        let client = client(server.local_addr());
+        server.ready().await;
+        let client = client(address);
         let mut send = client.session().await.unwrap().open_uni().await.unwrap();
         send.write_all(&pattern(60_000)).await.unwrap();
         send.finish().unwrap();

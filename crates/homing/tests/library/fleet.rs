@@ -9,13 +9,13 @@ use tempfile::TempDir;
 
 use crate::rig::*;
 
-struct Fleet {
-    balancer: Balancer,
-    backend: FleetConfig,
+pub struct Fleet {
+    pub balancer: Balancer,
+    pub backend: FleetConfig,
     directory: TempDir,
 }
 
-fn fleet() -> Fleet {
+pub fn fleet() -> Fleet {
     let (directory, secrets) = (tempfile::tempdir().unwrap(), Secrets::new([7; 32]));
     let range = BackendRange::new(any_port().ip(), 32, 1..=u16::MAX).unwrap();
     let balancer = Balancer::start(homing_balancer::Config {
