@@ -304,7 +304,9 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
     if !is_sent {
         let reading = async {
             loop {
-                bytes.extend(read_slowly(&mut service, 1, false).await)
+                let mut piece = (&mut service).take(20_000);
+                piece.read_buf(&mut bytes).await.unwrap();
+                sleep(Duration::from_millis(5)).await;
             }
         };
         tokio::select! { () = uploading => {}, () = reading => {} }
