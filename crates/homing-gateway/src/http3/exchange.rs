@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use h3::error::{Code, StreamError};
@@ -36,10 +35,9 @@ pub(super) async fn run(
     resolver: RequestResolver<Transport, Bytes>,
     watch: Sender,
     cut_off: impl Future,
-    headerless: Arc<AtomicU32>,
+    _underway: Arc<()>,
 ) {
     let Ok((request, stream)) = resolver.resolve_request().await else {
-        headerless.fetch_add(1, Relaxed);
         return;
     };
     let (mut send, recv) = stream.split();

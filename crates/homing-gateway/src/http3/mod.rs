@@ -10,12 +10,13 @@ mod transport;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use h3::error::ConnectionError;
 use h3::frame::FrameStream;
+use h3::server::Connection;
 use h3::stream::BufRecvStream;
 use homing::Session;
 use hyper::body::Body;
@@ -25,7 +26,7 @@ use thread_local::ThreadLocal;
 
 use self::body::RequestBody;
 use self::connector::Connector;
-use self::transport::Transport;
+use self::transport::{Bidi, Transport};
 use crate::Service;
 use crate::relay::CHUNK_BYTES;
 
@@ -36,12 +37,11 @@ const MAX_HEADER_BYTES: u64 = 64 * 1024;
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
 
-/// How long a drained session stays open, for its GOAWAY to arrive.
+/// The least that a drained session stays open, for requests that crossed its GOAWAY to be rejected.
 const GOAWAY_LINGER: Duration = Duration::from_secs(1);
 
-/// `h3` never forgets a stream that ended before its headers, so after this many a session is
-/// sent away.
-const MAX_HEADERLESS_STREAMS: u32 = 1000;
+/// The first stream that `h3` opens.
+const CONTROL_STREAM: homing::StreamId = homing::StreamId(3);
 
 /// Clones share their connections to the service.
 #[derive(Clone)]
@@ -87,31 +87,32 @@ impl HttpGateway {
         let mut connection =
             Box::pin(builder.build::<_, Bytes>(Transport(session.clone()))).await?;
         // Each request holds a clone. Joining requests instead would wake this task once more for each.
-        let headerless = Arc::new(AtomicU32::new(0));
+        let requests = Arc::new(());
         let mut draining = pin!(session.draining());
-        let (mut accepting, mut is_leaving, mut peer_done) = (true, false, false);
+        let (mut accepting, mut next_request) = (true, 0);
         loop {
             tokio::select! {
                 biased;
-                stream = poll_fn(|cx| connection.poll_accept_request_stream(cx)), if !peer_done => {
-                    match stream? {
-                        Some(stream) if accepting => {
-                            let (watch, cut_off) = (stream.watch(), stream.cut_off());
-                            let stream = FrameStream::new(BufRecvStream::new(stream));
-                            let resolver = connection.create_resolver(stream);
-                            tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, headerless.clone()));
-                        }
-                        Some(stream) => stream.reject(),
-                        None => peer_done = true,
+                Ok(halves) = poll_fn(|cx| session.poll_accept_bi(cx)) => {
+                    let stream = Bidi::new(halves);
+                    if !accepting {
+                        stream.reject();
+                        continue;
                     }
+                    next_request += 4;
+                    let (watch, cut_off) = (stream.watch(), stream.cut_off());
+                    let stream = FrameStream::new(BufRecvStream::new(stream));
+                    let resolver = connection.create_resolver(stream);
+                    tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, requests.clone()));
                 }
-                () = &mut draining, if accepting => is_leaving = true,
-                () = requests_done(&headerless), if peer_done || !accepting => return Ok(()),
-            }
-            if accepting && (is_leaving || headerless.load(Relaxed) > MAX_HEADERLESS_STREAMS) {
-                // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
-                accepting = false;
-                connection.shutdown(1).await?;
+                error = poll_fn(|cx| poll_control(&mut connection, cx)) => return Err(error),
+                () = &mut draining, if accepting => {
+                    // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
+                    accepting = false;
+                    let first = transport::h3_id(homing::StreamId(next_request));
+                    connection.inner.shutdown(&mut None, first).await?;
+                }
+                () = requests_done(session, &requests), if !accepting => return Ok(()),
             }
         }
     }
@@ -129,11 +130,25 @@ impl HttpGateway {
     }
 }
 
-/// Waits at least `GOAWAY_LINGER`, and until no request holds a clone of `shared`.
-async fn requests_done(shared: &Arc<AtomicU32>) {
+/// Serves the client's control streams. `h3` is given no request to accept, and a client's GOAWAY,
+/// which is about pushes alone, changes nothing.
+fn poll_control(
+    connection: &mut Connection<Transport, Bytes>,
+    cx: &mut Context<'_>,
+) -> Poll<ConnectionError> {
+    match connection.poll_accept_request_stream(cx) {
+        Poll::Ready(Err(error)) => Poll::Ready(error),
+        _ => Poll::Pending,
+    }
+}
+
+/// Waits at least `GOAWAY_LINGER`, until the client has the GOAWAY, and until no request holds a
+/// clone of `requests`.
+async fn requests_done(session: &Session, requests: &Arc<()>) {
     loop {
         Box::pin(tokio::time::sleep(GOAWAY_LINGER)).await;
-        if Arc::strong_count(shared) == 1 {
+        let in_flight = session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
+        if Arc::strong_count(requests) == 1 && in_flight.is_none_or(|bytes| bytes.is_empty()) {
             return;
         }
     }

@@ -29,7 +29,7 @@ pub(super) struct Receiver {
 }
 
 impl Bidi {
-    fn new((send, stream): (SendStream, RecvStream)) -> Self {
+    pub fn new((send, stream): (SendStream, RecvStream)) -> Self {
         Self(
             Sender::new(send),
             Receiver {
@@ -96,14 +96,13 @@ impl quic::Connection<Bytes> for Transport {
         }))
     }
 
+    /// The gateway accepts requests itself, since `h3` would never forget one that ended before its
+    /// headers.
     fn poll_accept_bidi(
         &mut self,
-        cx: &mut Context<'_>,
+        _: &mut Context<'_>,
     ) -> Poll<Result<Bidi, ConnectionErrorIncoming>> {
-        self.0
-            .poll_accept_bi(cx)
-            .map_ok(Bidi::new)
-            .map_err(connection_error)
+        Poll::Pending
     }
 
     fn opener(&self) -> Self {
@@ -261,7 +260,7 @@ impl quic::BidiStream<Bytes> for Bidi {
     }
 }
 
-fn h3_id(id: StreamId) -> quic::StreamId {
+pub(super) fn h3_id(id: StreamId) -> quic::StreamId {
     id.0.try_into().expect("a stream ID has 62 bits")
 }
 

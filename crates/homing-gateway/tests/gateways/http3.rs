@@ -435,7 +435,28 @@ async fn requests_cancelled_before_their_headers_never_cut_another() {
         let (mut send, _recv) = soon(browser.connection.open_bi()).await.unwrap();
         send.reset(0x10c_u32.into()).unwrap();
     }
+    browser.get(&[]).await;
     let answer = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
     service.write_all(answer).await.unwrap();
     assert_eq!(response(&mut stream).await.unwrap().body(), b"ok");
+}
+
+#[tokio::test]
+async fn a_clients_goaway_leaves_no_request_unserved() {
+    let serve = |service, session| HttpGateway::new(service).serve(session);
+    let rig = Rig::start(HTTP3_ALPN, serve).await;
+    let client = homing::Client::new(rig.config.clone()).unwrap();
+    let session = client.session().await.unwrap();
+    let mut control = session.open_uni().await.unwrap();
+    // The stream's type, SETTINGS and GOAWAY.
+    control.write_all(b"\0\x04\0\x07\x01\0").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let (mut send, _recv) = session.open_bi().await.unwrap();
+    // In QPACK: GET https://a/.
+    send.write_all(b"\x01\x08\0\0\xd1\xd7\xc1\x50\x01a")
+        .await
+        .unwrap();
+    send.finish().unwrap();
+    let head = read_until(&mut rig.accept().await, "\r\n").await;
+    assert_eq!(head, "GET / HTTP/1.1\r\n");
 }
