@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use homing_courier::{Courier, PendingUpdate, UpdateError, UpdateId, UpdateOutcome, Visit};
+use homing_courier::{
+    Courier, PendingUpdate, Presence, UpdateError, UpdateId, UpdateOutcome, Visit,
+};
 
 use crate::agent::Host;
 use crate::message::{BackendId, Message, Push, Revocation, Since, Verdict};
@@ -21,12 +23,12 @@ const READ_PATIENCE: Duration = Duration::from_secs(5);
 const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 const MAX_AWAITED_BYTES: usize = 64 << 20;
 
-pub type FleetSize = Box<dyn Fn() -> Option<u32> + Send>;
+pub type Fleet = Box<dyn Fn() -> Option<Presence> + Send>;
 
 pub struct Link {
     pub courier: Courier,
     shared: Arc<Shared>,
-    fleet: FleetSize,
+    fleet: Fleet,
     awaited: FuturesUnordered<BoxFuture<'static, (Push, Verdict)>>,
     awaited_bytes: usize,
     /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
@@ -41,7 +43,7 @@ fn key(push: &Push) -> (String, u64, u64) {
 }
 
 impl Link {
-    pub fn new(courier: Courier, shared: Arc<Shared>, fleet: FleetSize) -> Self {
+    pub fn new(courier: Courier, shared: Arc<Shared>, fleet: Fleet) -> Self {
         Self {
             courier,
             shared,
@@ -138,8 +140,12 @@ impl Host for Link {
         named.collect()
     }
 
-    fn fleet(&self) -> Option<u32> {
+    fn presence(&self) -> Option<Presence> {
         (self.fleet)()
+    }
+
+    fn unix_micros(&self) -> u64 {
+        crate::events::unix_micros()
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

@@ -1,6 +1,7 @@
 //! What backends say to each other, in postcard's encoding, and what they answer a dispatcher.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub enum Message {
         drivers: Vec<String>,
         revocations: Vec<Revocation>,
     },
-    /// The answer to a call. `fleet` is how many backends the sender's balancers hear.
+    /// The answer to a call. `fleet` is how many backends live, if the sender can tell.
     Present {
         number: u64,
         drivers: Vec<(String, Since)>,
@@ -41,6 +42,30 @@ pub enum Message {
     },
     WantRevocations,
     Revocations(Vec<Revocation>),
+    /// To everyone, with each heartbeat. The sender takes its own only when NATS brings it back.
+    Tick(Tick),
+    /// The answer to a tick of one who is catching up: the digest of a list that is whole.
+    Vouch {
+        asked: Duration,
+        revocations: u64,
+        clock_us: u64,
+    },
+    /// In place of `Present`, where `contrary` revocations stand and undo some of the call's.
+    Dissent {
+        number: u64,
+        drivers: Vec<(String, Since)>,
+        fleet: Option<u32>,
+        contrary: Vec<Revocation>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tick {
+    /// By the sender's own count.
+    pub sent: Duration,
+    /// The fleet's clock, or the sender's wall clock if that is ahead.
+    pub clock_us: u64,
+    pub catching_up: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +76,7 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// A digest of the sender's revocations.
     pub revocations: u64,
-    /// Those include every one that was confirmed before the sender started.
+    /// Those include every one that has been confirmed.
     pub caught_up: bool,
 }
 
@@ -98,7 +123,7 @@ impl Since {
 }
 
 /// Tokens of this driver that expire at or before `until_s` are refused.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revocation {
     pub driver: String,
     /// Of two revocations for one driver, the one with the higher stamp stands.

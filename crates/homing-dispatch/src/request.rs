@@ -11,23 +11,7 @@ const MAX_REPLY_BYTES: usize = 512;
 
 /// `name` is the subject's last part. An update with no sequence takes `now_us`.
 pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String> {
-    // Clients differ on the case of a header's name, and a missed sequence would mean a repeat.
-    let header = |wanted: &str| {
-        let mut headers = message.headers.iter().flat_map(|headers| headers.iter());
-        let (_, values) = headers.find(|(name, _)| wanted.eq_ignore_ascii_case(name.as_ref()))?;
-        Some(values.first()?.as_str())
-    };
-    let sequence = header("Homing-Sequence").map_or(Ok(now_us), |text| {
-        // The whole of a long header would make the answer too large for NATS.
-        let shown = || text.chars().take(40).collect::<String>();
-        let error = |_| {
-            format!(
-                "Homing-Sequence must be a whole number, but is {:?}",
-                shown()
-            )
-        };
-        text.trim().parse().map_err(error)
-    })?;
+    let sequence = sequence(message)?.unwrap_or(now_us);
     if message.payload.len() > MAX_UPDATE_BYTES {
         return Err(format!("an update holds at most {MAX_UPDATE_BYTES} bytes"));
     }
@@ -37,7 +21,7 @@ pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String
     }
     Ok(Push {
         driver: unescape(name)?.as_str().to_owned(),
-        sender: header("Homing-Sender").map_or(0, |sender| hash(sender.as_bytes())),
+        sender: header(message, "Homing-Sender").map_or(0, |sender| hash(sender.as_bytes())),
         sequence,
         body: message.payload.clone(),
         reply: reply.map(str::to_owned),
@@ -47,14 +31,41 @@ pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String
     })
 }
 
-/// The driver, and the latest expiry that is refused.
-pub fn revocation(name: &str, body: &[u8], now_s: u64) -> Result<(String, u64), String> {
-    let until_s = match String::from_utf8_lossy(body).trim() {
+/// The driver, the latest expiry that is refused, and the request's sequence.
+pub fn revocation(
+    name: &str,
+    message: &Message,
+    now_s: u64,
+) -> Result<(String, u64, Option<u64>), String> {
+    let until_s = match String::from_utf8_lossy(&message.payload).trim() {
         "" => u64::MAX,
         text => (text.parse().ok())
             // A time in the past refuses nothing, so it is more likely a duration.
             .filter(|&until_s| until_s == 0 || until_s >= now_s)
             .ok_or("the body must be empty, 0, or a Unix time in seconds that is yet to come")?,
     };
-    Ok((unescape(name)?.as_str().to_owned(), until_s))
+    let sequence = sequence(message)?;
+    // A revocation is kept for ever, so there must be room for those that follow it.
+    if sequence >= Some(1 << 63) {
+        return Err("a revocation's Homing-Sequence must be below 2^63".into());
+    }
+    Ok((unescape(name)?.as_str().to_owned(), until_s, sequence))
+}
+
+fn sequence(message: &Message) -> Result<Option<u64>, String> {
+    let parse = |text: &str| {
+        text.trim().parse().map_err(|_| {
+            // The whole of a long header would make the answer too large for NATS.
+            let shown = String::from_iter(text.chars().take(40));
+            format!("Homing-Sequence must be a whole number, but is {shown:?}")
+        })
+    };
+    header(message, "Homing-Sequence").map(parse).transpose()
+}
+
+/// Clients differ on the case of a header's name, and a missed sequence would mean a repeat.
+fn header<'a>(message: &'a Message, wanted: &str) -> Option<&'a str> {
+    let mut headers = message.headers.iter().flat_map(|headers| headers.iter());
+    let (_, values) = headers.find(|(name, _)| wanted.eq_ignore_ascii_case(name.as_ref()))?;
+    Some(values.first()?.as_str())
 }

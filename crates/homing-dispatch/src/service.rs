@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use async_nats::{Client, ConnectOptions, Event, ServerAddr};
-use homing_courier::{ActivityKind, Courier};
+use homing_courier::{ActivityKind, Courier, Presence};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::coop::unconstrained;
+use tokio::time::Instant;
 
 use crate::agent::{Agent, Figures};
 use crate::events::Events;
@@ -39,7 +40,7 @@ pub(crate) struct Shared {
     pub events: Events,
     pub answers: [AtomicU64; Verdict::ALL.len()],
     pub figures: Mutex<Figures>,
-    pub caught_up: watch::Sender<bool>,
+    pub caught_up_until: watch::Sender<Option<Instant>>,
     pub reconnected: Notify,
     pub stop: Notify,
     stopped: watch::Sender<bool>,
@@ -66,12 +67,12 @@ pub struct Stats {
 impl Dispatch {
     /// Becomes the courier's observer, and returns without waiting for NATS.
     ///
-    /// `fleet` gives how many backends the balancers hear, this one included.
+    /// `fleet` gives the server's presence in its fleet.
     pub fn start(
         settings: Settings,
         courier: Courier,
         ledger: impl Ledger,
-        fleet: impl Fn() -> Option<u32> + Send + 'static,
+        fleet: impl Fn() -> Option<Presence> + Send + 'static,
     ) -> io::Result<Self> {
         let mut id = [0; 8];
         aws_lc_rs::rand::fill(&mut id).map_err(io::Error::other)?;
@@ -80,7 +81,7 @@ impl Dispatch {
             events: Events::new(backend, settings.prefix),
             answers: Default::default(),
             figures: Mutex::default(),
-            caught_up: watch::Sender::new(false),
+            caught_up_until: watch::Sender::new(None),
             reconnected: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
@@ -120,18 +121,21 @@ impl Dispatch {
         Ok(dispatch)
     }
 
+    /// Whether NATS is connected, and joins this backend to at least half of the fleet.
     pub fn is_connected(&self) -> bool {
-        self.0.is_connected()
+        self.0.is_connected() && !self.0.figures.lock().is_minority
     }
 
-    /// Whether the revocations are known, from the ledger or from another backend.
+    /// Whether the revocations are known, from the ledger or from another backend. That ends if the
+    /// balancers may have taken this backend for dead, until it has learnt them again.
     pub fn is_caught_up(&self) -> bool {
-        *self.0.caught_up.borrow()
+        *self.0.caught_up_until.borrow() > Some(Instant::now())
     }
 
     /// Await this before serving a session, or a revoked driver may get in.
     pub async fn caught_up(&self) {
-        let _ = self.0.caught_up.subscribe().wait_for(|&done| done).await;
+        let mut until = self.0.caught_up_until.subscribe();
+        let _ = until.wait_for(|&it| it > Some(Instant::now())).await;
     }
 
     /// Hands this backend's shards to the others and publishes what is queued, within a second.
@@ -150,7 +154,7 @@ impl Dispatch {
         let dropped = LANE_NAMES.into_iter().zip(outbox.dropped());
         let overruns = ("incoming", shared.overruns.load(Relaxed));
         Stats {
-            connected: shared.is_connected(),
+            connected: self.is_connected(),
             backends: figures.backends,
             kept_drivers: figures.hints,
             revocations: figures.revocations,

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use async_nats::{Client, Message, StatusCode, SubscribeError, Subscriber};
 use futures_util::StreamExt;
-use futures_util::stream::{SelectAll, select_all};
+use futures_util::stream::{self, SelectAll, select_all};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::task::coop::cooperative;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::agent::{Agent, Host};
 use crate::backlog::{Backlog, Stage};
@@ -23,8 +23,8 @@ use crate::{Ledger, request};
 
 const STORE_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_STORING: usize = 1024;
-/// How often the ledger is read while NATS cannot bring news of revocations.
-const RELOAD: Duration = Duration::from_secs(5);
+/// How many revocations are written at once into a ledger that lacks them.
+const MAX_MENDING: usize = 16;
 /// How long a backend that is leaving goes on passing along what was already sent to it.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -36,6 +36,8 @@ pub struct Switchboard<L> {
     started: Instant,
     /// Each revocation that is being stored, the subject that awaits it, and whether that worked.
     storing: JoinSet<(Revocation, Option<String>, bool)>,
+    reading: JoinSet<Option<Vec<Revocation>>>,
+    mending: JoinSet<()>,
 }
 
 impl<L: Ledger> Switchboard<L> {
@@ -47,35 +49,42 @@ impl<L: Ledger> Switchboard<L> {
             ledger,
             started: Instant::now(),
             storing: JoinSet::new(),
+            reading: JoinSet::new(),
+            mending: JoinSet::new(),
         }
     }
 
     /// Returns once it has been told to stop.
     pub async fn run(mut self, client: &Client, mut moves: mpsc::Receiver<String>) {
         let subscribed = subscribe(client, &self.shared).await;
-        let (mut requests, mut mail) = subscribed.expect("the subjects are valid");
+        let (mut revocations, mut requests, mut mail) = subscribed.expect("the subjects are valid");
         let shared = Arc::clone(&self.shared);
-        let (loaded, mut loads) = mpsc::channel(1);
-        tokio::spawn(reload(self.ledger.clone(), Arc::clone(&shared), loaded));
         let mut timer = pin!(sleep_until(self.started));
         let mut leaves_at = None;
         loop {
-            let due = self.started + self.agent.poll(self.started.elapsed());
+            let now = self.started.elapsed();
+            let due = self.started + self.agent.poll(now);
+            if self.agent.begin_reading(now) {
+                self.reading.spawn(read(self.ledger.clone()));
+            }
             let due = leaves_at.map_or(due, |at| due.min(at));
             if due != timer.deadline() {
                 timer.as_mut().reset(due);
             }
             *shared.figures.lock() = self.agent.figures();
-            if self.agent.is_caught_up() && !*shared.caught_up.borrow() {
-                shared.caught_up.send_replace(true);
+            let until = self.agent.caught_up_until().map(|it| self.started + it);
+            if until != *shared.caught_up_until.borrow() {
+                shared.caught_up_until.send_replace(until);
             }
             tokio::select! {
                 // Taking a message in costs little. Updates come last, so that all waiting is in the backlog.
                 biased;
                 Some((push, verdict)) = self.agent.host.settled() => self.agent.delivered(push, verdict),
+                // These come before mail, so that none is taken for later than mail that it preceded.
+                Some(message) = revocations.next() => self.request(&message),
                 Some(message) = mail.next() => drop(self.mail(&message)),
                 Some(driver) = moves.recv() => self.agent.moved(driver),
-                Some(revocations) = loads.recv() => self.agent.load(&revocations),
+                Some(stored) = self.reading.join_next() => self.load(stored.ok().flatten()),
                 Some(Ok(stored)) = self.storing.join_next() => match stored {
                     (revocation, Some(reply), true) => self.agent.confirm(revocation, reply),
                     (_, reply, _) => self.agent.host.answer(reply.as_deref(), Verdict::Unknown, None),
@@ -84,7 +93,7 @@ impl<L: Ledger> Switchboard<L> {
                 () = shared.stop.notified() => {
                     self.agent.leave();
                     leaves_at = Some(Instant::now() + LINGER);
-                    for subscription in &mut requests {
+                    for subscription in requests.iter_mut().chain([&mut revocations]) {
                         let _ = subscription.drain().await;
                     }
                 }
@@ -128,15 +137,14 @@ impl<L: Ledger> Switchboard<L> {
                 let push = request::update(name, message, unix_micros());
                 push.map(|push| self.queue(Stage::Deliver, push))
             }
-            Some(("revoke", name)) => {
-                request::revocation(name, &message.payload, unix_micros() / 1_000_000)
-                    .map(|(driver, until_s)| self.revoke(driver, until_s, reply))
-            }
+            Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
+                .map(|request| self.revoke(request, reply)),
             _ => {
                 if let Some(reply) = reply {
                     let link = &self.agent.host;
                     let events = &self.shared.events;
-                    events.list(reply, &link.courier.present(), link.fleet());
+                    let backends = link.presence().and_then(|it| it.backends);
+                    events.list(reply, &link.courier.present(), backends);
                 }
                 Ok(())
             }
@@ -146,21 +154,28 @@ impl<L: Ledger> Switchboard<L> {
         }
     }
 
-    fn revoke(&mut self, driver: String, until_s: u64, reply: Option<&str>) {
+    fn revoke(&mut self, request: (String, u64, Option<u64>), reply: Option<&str>) {
         if self.storing.len() >= MAX_STORING {
             return self.agent.host.answer(reply, Verdict::BackedUp, None);
         }
+        let Some(revocation) = self.agent.revoke(self.started.elapsed(), request, reply) else {
+            return;
+        };
+        let (driver, until_s) = (&revocation.driver, revocation.until_s);
         tracing::info!(driver, until_s, "revoking a driver");
-        let revocation = self.agent.revoke(driver, until_s, unix_micros());
         let (ledger, reply) = (self.ledger.clone(), reply.map(str::to_owned));
         self.storing.spawn(async move {
-            let stored = timeout(STORE_PATIENCE, ledger.add(&revocation.to_name())).await;
-            let stored = stored.unwrap_or_else(|late| Err(late.into()));
-            if let Err(error) = &stored {
-                tracing::error!(%error, driver = revocation.driver, "cannot store a revocation");
-            }
-            (revocation, reply, stored.is_ok())
+            let is_stored = store(&ledger, &revocation).await;
+            (revocation, reply, is_stored)
         });
+    }
+
+    fn load(&mut self, stored: Option<Vec<Revocation>>) {
+        let lacking = self.agent.load(self.started.elapsed(), stored.as_deref());
+        self.mending.try_join_next();
+        if !lacking.is_empty() && self.mending.is_empty() {
+            self.mending.spawn(mend(self.ledger.clone(), lacking));
+        }
     }
 
     /// Gives `None` for a message that it skips.
@@ -177,7 +192,9 @@ impl<L: Ledger> Switchboard<L> {
                 .answer(parts.next(), Verdict::Unknown, sequence);
         } else {
             match postcard::from_bytes(&message.payload).ok()? {
-                (from, _) if from == self.shared.events.backend => {}
+                (from, message)
+                    if from == self.shared.events.backend
+                        && !matches!(message, message::Message::Tick(_)) => {}
                 (_, message::Message::Route(push)) => self.queue(Stage::Route, push),
                 (_, message::Message::Deliver(push)) => self.queue(Stage::Deliver, push),
                 (from, message) => self.agent.receive(self.started.elapsed(), from, message),
@@ -189,13 +206,16 @@ impl<L: Ledger> Switchboard<L> {
 
 type Inbox = SelectAll<Subscriber>;
 
-/// The dispatchers' requests, and the other backends' mail.
-async fn subscribe(client: &Client, shared: &Shared) -> Result<(Inbox, Inbox), SubscribeError> {
+/// The dispatchers' requests to revoke, their other requests, and the other backends' mail.
+async fn subscribe(
+    client: &Client,
+    shared: &Shared,
+) -> Result<(Subscriber, Inbox, Inbox), SubscribeError> {
     let (own, prefix) = (shared.events.backend, &shared.events.prefix);
     let any_one = |subject| client.queue_subscribe(prefix.join(subject), "backends".into());
+    let revocations = any_one("revoke.>").await?;
     let requests = [
         any_one("update.>").await?,
-        any_one("revoke.>").await?,
         client
             .subscribe(prefix.join(format!("via.{own}.>")))
             .await?,
@@ -206,22 +226,37 @@ async fn subscribe(client: &Client, shared: &Shared) -> Result<(Inbox, Inbox), S
         client.subscribe(own).await?,
         client.subscribe(prefix.join("fleet.all")).await?,
     ];
-    Ok((select_all(requests), select_all(mail)))
+    Ok((revocations, select_all(requests), select_all(mail)))
 }
 
-/// Reads the ledger until that has worked once, and after that only while NATS is away.
-async fn reload(ledger: impl Ledger, shared: Arc<Shared>, loaded: mpsc::Sender<Vec<Revocation>>) {
-    let mut has_loaded = false;
-    loop {
-        if !has_loaded || !shared.is_connected() {
-            match ledger.names().await {
-                Ok(names) => {
-                    let revocations = names.iter().filter_map(|name| Revocation::from_name(name));
-                    has_loaded = loaded.send(revocations.collect()).await.is_ok();
-                }
-                Err(error) => tracing::error!(%error, "cannot read the revocations in the store"),
-            }
-        }
-        sleep(if has_loaded { RELOAD } else { RELOAD / 5 }).await;
+async fn read(ledger: impl Ledger) -> Option<Vec<Revocation>> {
+    let names = (ledger.names().await)
+        .inspect_err(|error| tracing::error!(%error, "cannot read the revocations in the store"))
+        .ok()?;
+    let revocations = names.iter().filter_map(|name| Revocation::from_name(name));
+    Some(revocations.collect())
+}
+
+/// Says whether it worked.
+async fn store(ledger: &impl Ledger, revocation: &Revocation) -> bool {
+    let stored = timeout(STORE_PATIENCE, ledger.add(&revocation.to_name())).await;
+    let stored = stored.unwrap_or_else(|late| Err(late.into()));
+    if let Err(error) = &stored {
+        tracing::error!(%error, driver = revocation.driver, "cannot store a revocation");
     }
+    stored.is_ok()
+}
+
+/// Stops at the first failure. The next reading shows what is left.
+async fn mend(ledger: impl Ledger, lacking: Vec<Revocation>) {
+    tracing::info!(
+        count = lacking.len(),
+        "saving revocations that the store lacks"
+    );
+    let writes = stream::iter(lacking).map(|revocation| {
+        let ledger = ledger.clone();
+        async move { store(&ledger, &revocation).await }
+    });
+    let writes = writes.buffer_unordered(MAX_MENDING);
+    writes.all(std::future::ready).await;
 }

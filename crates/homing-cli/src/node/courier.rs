@@ -14,7 +14,7 @@ use super::dispatch::{self, Revoked};
 use crate::Program;
 use crate::config::{self, Config};
 
-/// How long a session waits for a backend that has just started to learn who is revoked.
+/// How long a session waits for a backend that has just started or returned to learn who is revoked.
 const CATCH_UP: Duration = Duration::from_secs(5);
 
 /// Holds the courier from the first time that the settings ask for one.
@@ -42,7 +42,7 @@ impl CourierSlot {
         let courier = Courier::new(settings, Some(store.clone()));
         let dispatch = config.dispatch.as_ref().map(|table| -> Result<_> {
             let server = Arc::clone(&self.server);
-            let fleet = move || Some(server.get()?.upgrade()?.neighbours()?.backends + 1);
+            let fleet = move || server.get()?.upgrade()?.presence();
             let (settings, ledger) = (dispatch::settings(config, table)?, Revoked(store));
             Ok(Dispatch::start(settings, courier.clone(), ledger, fleet)?)
         });

@@ -82,7 +82,7 @@ pub fn add_metrics(metrics: &mut Metrics, dispatch: &Dispatch) {
     for (name, help, value) in [
         (
             "dispatch_connected",
-            "1 while NATS is connected",
+            "1 while NATS joins this backend to at least half of the backends",
             stats.connected.into(),
         ),
         (

@@ -95,6 +95,19 @@ impl Calls {
         Some(message)
     }
 
+    /// Takes out the subjects that await revocations which a backend has found undone by these.
+    pub fn withdraw(&mut self, number: u64, contrary: &[Revocation]) -> Vec<String> {
+        let later = BTreeMap::from_iter(contrary.iter().map(|it| (&it.driver, it)));
+        let is_undone = |(own, _): &mut (Revocation, String)| {
+            (later.get(&own.driver)).is_some_and(|&it| it > own && it.until_s != own.until_s)
+        };
+        let Some(call) = self.open.iter_mut().find(|call| call.number == number) else {
+            return Vec::new();
+        };
+        let undone = call.revocations.extract_if(.., is_undone);
+        undone.map(|(_, reply)| reply).collect()
+    }
+
     /// Gives the call if this answer completes it.
     pub fn answer(&mut self, number: u64, from: BackendId, fleet: Option<u32>) -> Option<Call> {
         let index = self.open.iter().position(|call| call.number == number)?;

@@ -6,8 +6,11 @@
 //! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
 
 mod calls;
+mod clock;
+mod footing;
 mod hints;
 mod revocations;
+mod revoking;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -15,9 +18,14 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use homing_courier::Presence;
+
 use self::calls::{Call, Calls};
+use self::clock::Clock;
+use self::footing::Footing;
 use self::hints::Hints;
 use self::revocations::Revocations;
+use self::revoking::Readings;
 use self::roster::{Roster, SHARDS, shard};
 use crate::message::{BackendId, Heartbeat, Message, Push, Revocation, Since, Verdict};
 
@@ -34,8 +42,9 @@ pub trait Host {
     /// The driver's newest session here.
     fn session(&self, driver: &str) -> Option<Since>;
     fn sessions(&self) -> Vec<(String, Since)>;
-    /// How many backends the balancers hear, this one included, if they hear this one.
-    fn fleet(&self) -> Option<u32>;
+    /// The balancers' word, unless they may have taken this backend for dead.
+    fn presence(&self) -> Option<Presence>;
+    fn unix_micros(&self) -> u64;
     /// Sends to one other backend, or to all. The message may be lost.
     fn send(&mut self, to: Option<BackendId>, message: &Message);
     fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>);
@@ -51,7 +60,9 @@ pub struct Agent<H> {
     hints: Hints,
     calls: Calls,
     revocations: Revocations,
-    caught_up: bool,
+    footing: Footing,
+    clock: Clock,
+    readings: Readings,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
     told: [Option<BackendId>; SHARDS],
@@ -60,6 +71,7 @@ pub struct Agent<H> {
     heartbeat_at: Duration,
     sweep_at: Duration,
     may_ask_at: Duration,
+    review_at: Duration,
 }
 
 impl<H: Host> Agent<H> {
@@ -71,18 +83,22 @@ impl<H: Host> Agent<H> {
             hints: Hints::default(),
             calls: Calls::default(),
             revocations: Revocations::default(),
-            caught_up: false,
+            footing: Footing::default(),
+            clock: Clock::default(),
+            readings: Readings::default(),
             leaving: false,
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
             heartbeat_at: Duration::ZERO,
             sweep_at: SWEEP,
             may_ask_at: Duration::ZERO,
+            review_at: Duration::ZERO,
         }
     }
 
     /// Does what is due, and says when to call again. Call it after any other method too.
     pub fn poll(&mut self, now: Duration) -> Duration {
+        self.review(now);
         if now >= self.heartbeat_at {
             self.beat(now);
         }
@@ -95,7 +111,8 @@ impl<H: Host> Agent<H> {
                 self.conclude(call);
             } else {
                 let calls = self.calls.deadline();
-                return calls.unwrap_or(Duration::MAX).min(self.heartbeat_at);
+                let routine = self.heartbeat_at.min(self.review_at);
+                return calls.map_or(routine, |due| due.min(routine));
             }
         }
     }
@@ -139,26 +156,6 @@ impl<H: Host> Agent<H> {
         self.send(keeper, message);
     }
 
-    /// Applies a dispatcher's revocation everywhere, and gives it to be stored.
-    pub fn revoke(&mut self, driver: String, until_s: u64, now_us: u64) -> Revocation {
-        let revocation = self.revocations.draft(driver, until_s, now_us);
-        self.merge(std::slice::from_ref(&revocation));
-        let message = Message::Revocations(vec![revocation.clone()]);
-        self.host.send(None, &message);
-        revocation
-    }
-
-    /// Answers a revocation that has been stored, once every backend has it.
-    pub fn confirm(&mut self, revocation: Revocation, reply: String) {
-        self.calls.confirm(revocation, reply);
-    }
-
-    /// Takes all the revocations in the store.
-    pub fn load(&mut self, revocations: &[Revocation]) {
-        self.merge(revocations);
-        self.caught_up = true;
-    }
-
     /// NATS has a new connection, and whatever was sent before may have been lost.
     pub fn reconnected(&mut self) {
         (self.told, self.heartbeat_at) = ([None; SHARDS], Duration::ZERO);
@@ -174,6 +171,7 @@ impl<H: Host> Agent<H> {
     }
 
     pub fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
+        self.review(now);
         match message {
             Message::Heartbeat(heartbeat) => self.hear(now, from, &heartbeat),
             Message::Route(push) => self.route(push),
@@ -185,24 +183,41 @@ impl<H: Host> Agent<H> {
                 drivers,
                 revocations,
             } => {
-                self.merge(&revocations);
+                self.merge(now, &revocations);
                 let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
-                let present = Message::Present {
-                    number,
-                    drivers: drivers.into_iter().filter_map(here).collect(),
-                    fleet: self.host.fleet(),
+                let drivers = drivers.into_iter().filter_map(here).collect();
+                let fleet = self.host.presence().and_then(|it| it.backends);
+                let answer = match self.contrary(&revocations) {
+                    contrary if contrary.is_empty() => Message::Present {
+                        number,
+                        drivers,
+                        fleet,
+                    },
+                    contrary => Message::Dissent {
+                        number,
+                        drivers,
+                        fleet,
+                        contrary,
+                    },
                 };
-                self.send(from, present);
+                self.send(from, answer);
             }
             Message::Present {
                 number,
                 drivers,
                 fleet,
+            } => self.count(from, number, drivers, fleet),
+            Message::Dissent {
+                number,
+                drivers,
+                fleet,
+                contrary,
             } => {
-                self.found(from, drivers);
-                if let Some(call) = self.calls.answer(number, from, fleet) {
-                    self.conclude(call);
+                self.merge(now, &contrary);
+                for reply in self.calls.withdraw(number, &contrary) {
+                    self.host.answer(Some(&reply), Verdict::Unknown, None);
                 }
+                self.count(from, number, drivers, fleet);
             }
             Message::WantRevocations => {
                 for page in self.revocations.all().chunks(PAGE) {
@@ -210,13 +225,19 @@ impl<H: Host> Agent<H> {
                 }
                 self.send(from, self.heartbeat());
             }
-            Message::Revocations(revocations) => self.merge(&revocations),
+            Message::Revocations(revocations) => self.merge(now, &revocations),
+            Message::Tick(tick) => self.hear_tick(now, from, &tick),
+            Message::Vouch {
+                asked,
+                revocations,
+                clock_us,
+            } => {
+                self.clock.witness(now, clock_us, self.host.unix_micros());
+                if revocations == self.revocations.digest() {
+                    self.footing.learnt(asked);
+                }
+            }
         }
-    }
-
-    /// Whether it knows every revocation that was confirmed before it started.
-    pub fn is_caught_up(&self) -> bool {
-        self.caught_up
     }
 
     pub fn figures(&self) -> Figures {
@@ -225,6 +246,7 @@ impl<H: Host> Agent<H> {
             hints: self.hints.len(),
             revocations: self.revocations.len(),
             roll_calls: self.calls.made(),
+            is_minority: self.footing.is_minority(self.roster.ids().len()),
         }
     }
 
@@ -248,6 +270,19 @@ impl<H: Host> Agent<H> {
         }
     }
 
+    fn count(
+        &mut self,
+        from: BackendId,
+        number: u64,
+        drivers: Vec<(String, Since)>,
+        fleet: Option<u32>,
+    ) {
+        self.found(from, drivers);
+        if let Some(call) = self.calls.answer(number, from, fleet) {
+            self.conclude(call);
+        }
+    }
+
     fn conclude(&mut self, call: Call) {
         let (absent, revoked) = if call.reached_everyone() {
             (Verdict::Offline, Verdict::Revoked)
@@ -257,8 +292,10 @@ impl<H: Host> Agent<H> {
         for push in call.pushes.values().flatten() {
             self.answer(push, absent);
         }
-        for (_, reply) in &call.revocations {
-            self.host.answer(Some(reply), revoked, None);
+        for (revocation, reply) in &call.revocations {
+            let stands = self.contrary(std::slice::from_ref(revocation)).is_empty();
+            let verdict = if stands { revoked } else { Verdict::Unknown };
+            self.host.answer(Some(reply), verdict, None);
         }
     }
 
@@ -272,25 +309,18 @@ impl<H: Host> Agent<H> {
         self.host.answer(reply, verdict, Some(push.sequence));
     }
 
-    fn merge(&mut self, revocations: &[Revocation]) {
-        for revocation in revocations {
-            if self.revocations.merge(revocation) {
-                self.host.enforce(revocation);
-            }
-        }
-    }
-
     fn hear(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
         let is_new = self.roster.hear(now, from, heartbeat);
         if from == self.id {
             return;
         }
         if is_new {
+            self.send(from, self.tick(now));
             self.send(from, self.heartbeat());
         }
-        if heartbeat.revocations == self.revocations.digest() {
-            self.caught_up |= heartbeat.caught_up;
-        } else if now >= self.may_ask_at && (heartbeat.caught_up || heartbeat.revocations != 0) {
+        let differs = heartbeat.revocations != self.revocations.digest();
+        let has_any = heartbeat.caught_up || heartbeat.revocations != 0;
+        if differs && has_any && now >= self.may_ask_at {
             self.may_ask_at = now + HEARTBEAT;
             self.send(from, Message::WantRevocations);
         }
@@ -305,13 +335,14 @@ impl<H: Host> Agent<H> {
             every_ms: self.heartbeat_interval().as_millis() as u32,
             leaving: self.leaving,
             revocations: self.revocations.digest(),
-            caught_up: self.caught_up,
+            caught_up: self.is_caught_up(),
         })
     }
 
     fn beat(&mut self, now: Duration) {
         self.heartbeat_at = now + self.heartbeat_interval();
         self.broadcast(self.heartbeat());
+        self.host.send(None, &self.tick(now));
         self.roster.expire(now);
         self.tell_new_keepers();
         if now >= self.sweep_at {
@@ -364,4 +395,6 @@ pub struct Figures {
     pub hints: usize,
     pub revocations: usize,
     pub roll_calls: u64,
+    /// It hears fewer than half of the backends over NATS.
+    pub is_minority: bool,
 }

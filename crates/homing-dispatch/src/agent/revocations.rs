@@ -22,6 +22,16 @@ impl Revocations {
         }
     }
 
+    /// The driver's revocation in force, if it overrides this one.
+    pub fn later_than(&self, revocation: &Revocation) -> Option<Revocation> {
+        let &(stamp, until_s) = self.drivers.get(&revocation.driver)?;
+        ((stamp, until_s) > (revocation.stamp, revocation.until_s)).then(|| Revocation {
+            driver: revocation.driver.clone(),
+            stamp,
+            until_s,
+        })
+    }
+
     /// Says whether it is news.
     pub fn merge(&mut self, revocation: &Revocation) -> bool {
         let (driver, new) = (&revocation.driver, (revocation.stamp, revocation.until_s));

@@ -72,6 +72,10 @@ impl Roster {
         self.keepers[shard(driver)]
     }
 
+    pub fn first_keeper(&self) -> BackendId {
+        self.keepers[0]
+    }
+
     pub fn keepers(&self) -> [BackendId; SHARDS] {
         self.keepers
     }

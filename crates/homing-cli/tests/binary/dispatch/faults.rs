@@ -236,3 +236,31 @@ async fn a_revoked_token_stays_out_after_every_backend_is_wiped_and_with_nats_go
     assert_eq!(dispatcher.revoke("a/n", "0").await, "revoked");
     assert!(!is_refused(&Phone::with_token(&fleet, &old)).await);
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn an_absent_driver_is_offline_while_one_worker_of_a_backend_waits_to_drain() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = Fleet::up(&["--nats", &nats.urls(), "--backends", "2", "--threads", "8"]).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    assert_eq!(dispatcher.push("nobody", 1).await, "offline");
+
+    // This phone goes quiet, since its runtime stops with its first photo.
+    let token = token(&fleet, "ann", "1h").await;
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().build().unwrap();
+    let phone = {
+        let _entered = runtime.enter();
+        Phone::with_token(&fleet, &token)
+    };
+    std::thread::scope(|scope| _ = scope.spawn(|| runtime.block_on(phone.upload("1")).unwrap()));
+    runtime.shutdown_background();
+
+    let backends = fleet.nodes(Role::Backend);
+    let holder = &backends[usize::from(backends[0].metric("homing_sessions").await == 0.0)];
+    holder.signal(Signal::SIGTERM);
+    // By then the workers that have stopped know nothing of the fleet.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert_eq!(dispatcher.push("nobody", 1).await, "offline");
+    assert!(holder.is_running());
+}

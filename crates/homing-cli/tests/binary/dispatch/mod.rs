@@ -1,6 +1,7 @@
 //! Dispatch through real NATS servers. `.ci/steps/dispatch` installs one and runs these.
 
 mod faults;
+mod revocations;
 pub mod rig;
 
 use std::collections::BTreeSet;

@@ -149,7 +149,12 @@ impl Dispatcher {
     }
 
     pub async fn revoke(&self, driver: &str, body: &str) -> String {
-        let request = || Request::new().payload(body.to_owned().into());
+        let patience = Some(Duration::from_secs(2));
+        let request = || {
+            Request::new()
+                .timeout(patience)
+                .payload(body.to_owned().into())
+        };
         let subject = format!("homing.revoke.{}", escape(driver));
         known(async || self.ask(subject.clone(), request()).await).await
     }

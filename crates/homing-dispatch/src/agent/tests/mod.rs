@@ -1,6 +1,9 @@
 //! Agents on a virtual clock, joined by a network that may lose, delay and cut.
 
+mod revoking;
+
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use super::*;
 
@@ -9,7 +12,8 @@ const STEP: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct Backend {
     sessions: BTreeMap<String, Since>,
-    fleet: Option<u32>,
+    presence: Option<Presence>,
+    unix_micros: u64,
     sent: Vec<(Option<BackendId>, Message)>,
     answers: Vec<(String, Verdict)>,
     arriving: Vec<Push>,
@@ -25,8 +29,12 @@ impl Host for Backend {
         self.sessions.clone().into_iter().collect()
     }
 
-    fn fleet(&self) -> Option<u32> {
-        self.fleet
+    fn presence(&self) -> Option<Presence> {
+        self.presence
+    }
+
+    fn unix_micros(&self) -> u64 {
+        self.unix_micros
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {
@@ -141,12 +149,17 @@ impl Fleet {
             .extract_if(.., |it| it.0 <= self.now)
             .collect();
         for agent in &mut self.agents {
-            agent.host.fleet = Some(ids.len() as u32);
+            agent.host.presence = Some(Presence {
+                counted_for: self.now,
+                counted_on: Duration::from_secs(11),
+                backends: Some(ids.len() as u32),
+                known: Some(ids.len() as u32),
+            });
             let own = agent.id;
             for (_, from, _, message) in due.iter().filter(|it| it.2 == own) {
                 agent.receive(self.now, *from, message.clone());
             }
-            for push in std::mem::take(&mut agent.host.arriving) {
+            for push in take(&mut agent.host.arriving) {
                 let verdict = match agent.host.session(&push.driver) {
                     None => Verdict::Offline,
                     Some(_) if self.silent.contains(&agent.id) => Verdict::Unknown,
@@ -171,6 +184,11 @@ impl Fleet {
                 }
             }
         }
+    }
+
+    fn revoke(&mut self, entry: usize, driver: &str, until_s: u64, sequence: u64) -> Revocation {
+        let request = (driver.into(), until_s, Some(sequence));
+        self.agents[entry].revoke(self.now, request, None).unwrap()
     }
 
     fn roll_calls(&self) -> u64 {
@@ -202,7 +220,7 @@ fn a_driver_who_stays_connected_is_never_called_offline_whatever_fails() {
             }
             connected.retain(|_, driver| fleet.is_connected(driver));
             fleet.step();
-            for (reply, verdict) in std::mem::take(&mut fleet.answers) {
+            for (reply, verdict) in take(&mut fleet.answers) {
                 let was_connected = connected.remove(&reply).is_some();
                 assert!(!was_connected || verdict != Verdict::Offline, "seed {seed}");
                 seen.insert(verdict.name());
@@ -274,7 +292,7 @@ fn a_flood_of_updates_for_absent_drivers_shares_few_roll_calls() {
 fn a_revocation_is_confirmed_only_when_every_backend_has_it() {
     let mut fleet = Fleet::new(5, 3);
     fleet.cut.insert(fleet.agents[2].id);
-    let revocation = fleet.agents[0].revoke("ann".into(), 99, 1);
+    let revocation = fleet.revoke(0, "ann", 99, 1);
     fleet.agents[0].confirm(revocation.clone(), "first".into());
     fleet.run(5);
     fleet.cut.clear();
@@ -290,19 +308,23 @@ fn a_revocation_is_confirmed_only_when_every_backend_has_it() {
 fn a_new_backend_catches_up_from_another_and_a_lifted_revocation_stays_lifted() {
     let mut fleet = Fleet::new(6, 2);
     assert!(!fleet.agents[1].is_caught_up());
-    let old = fleet.agents[0].revoke("ann".into(), 99, 1_000_000);
-    fleet.agents[0].revoke("bob".into(), 77, 1_000_000);
-    fleet.agents[0].load(&[]);
-    fleet.run(1);
+    let old = fleet.revoke(0, "ann", 99, 1_000_000);
+    fleet.revoke(0, "bob", 77, 1_000_000);
+    fleet.run(2);
+    assert!(fleet.agents[0].begin_reading(fleet.now));
+    fleet.agents[0].load(fleet.now, Some(&[]));
+    fleet.run(2);
     // This backend's clock is behind.
-    fleet.agents[1].revoke("ann".into(), 0, 5);
+    let (lifter, lift) = (&mut fleet.agents[1], ("ann".into(), 0, None));
+    lifter.footing.hear_echo(fleet.now);
+    lifter.revoke(fleet.now, lift, None).unwrap();
     fleet.run(1);
 
     fleet.start();
     while !fleet.agents[2].is_caught_up() {
         fleet.step();
     }
-    fleet.agents[2].load(&[old]);
+    fleet.agents[2].load(fleet.now, Some(&[old]));
     let expected = BTreeMap::from([("ann".into(), 0), ("bob".into(), 77)]);
     assert_eq!(fleet.agents[2].host.revoked, expected);
 }

@@ -1,0 +1,111 @@
+//! A confirmed revocation holds, whatever becomes of backends and NATS servers.
+
+use std::time::Duration;
+
+use async_nats::{HeaderMap, Request};
+use futures_util::future::join_all;
+use homing_courier::ClientError;
+use nix::sys::signal::Signal;
+
+use super::rig::{Dispatcher, Nats, Phone, fleet};
+use crate::support::{Role, until};
+
+async fn is_refused(phone: &Phone) -> bool {
+    matches!(phone.upload("1").await, Err(ClientError::Rejected(_)))
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_lift_that_waited_in_a_hung_backend_does_not_undo_a_later_revocation() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let (dispatcher, hung) = (
+        Dispatcher::connect(&nats).await,
+        &fleet.nodes(Role::Backend)[0],
+    );
+    let drivers = Vec::from_iter((0..16).map(|number| format!("d{number}")));
+    assert_eq!(dispatcher.revoke("bob", "").await, "revoked");
+
+    hung.signal(Signal::SIGSTOP);
+    for driver in drivers.iter().cycle().take(160) {
+        let lift = dispatcher
+            .0
+            .publish(format!("homing.revoke.{driver}"), "0".into());
+        lift.await.unwrap();
+    }
+    // This takes until the backend is held dead.
+    assert_eq!(dispatcher.revoke("bob", "").await, "revoked");
+    for answer in join_all(drivers.iter().map(|it| dispatcher.revoke(it, ""))).await {
+        assert_eq!(answer, "revoked");
+    }
+    hung.signal(Signal::SIGCONT);
+    until("the backend to catch up", async || {
+        hung.metric("homing_dispatch_revocations").await == 17.0 && hung.is_ready().await
+    })
+    .await;
+    assert_eq!(dispatcher.revoke("bob", "").await, "revoked");
+    for driver in &drivers {
+        assert!(
+            is_refused(&Phone::of(&fleet, driver).await).await,
+            "{driver}"
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_lift_with_a_lower_sequence_is_superseded_however_late_it_comes() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let ask = async |body: &'static str, sequence: u64| {
+        let mut headers = HeaderMap::new();
+        headers.insert("Homing-Sequence", sequence.to_string());
+        let request = Request::new().headers(headers).payload(body.into());
+        dispatcher.ask("homing.revoke.ann".into(), request).await
+    };
+    until("a revocation", async || ask("", 2).await == "revoked").await;
+    assert_eq!(ask("0", 1).await, "superseded");
+    assert_eq!(ask("0", 1 << 63).await, "invalid");
+    assert!(is_refused(&Phone::of(&fleet, "ann").await).await);
+    until("a lift", async || ask("0", 3).await == "revoked").await;
+    Phone::of(&fleet, "ann").await.upload("1").await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_on_a_nats_server_of_its_own_reads_the_store_and_sends_its_phones_away() {
+    let (nats, island) = (Nats::start(1, &[]).await, Nats::start(1, &[]).await);
+    let mut fleet = fleet(&nats, 3).await;
+    let mut lone = fleet.nodes(Role::Backend).remove(0);
+    fleet.kill(&lone).await;
+    lone.argv
+        .push(format!("--set=dispatch.nats={}", island.urls()));
+    fleet.start_again(&lone).await;
+
+    let dispatcher = Dispatcher::connect(&nats).await;
+    until("the revocation to reach it", async || {
+        let request = Request::new().timeout(Some(Duration::from_secs(2)));
+        assert_eq!(
+            dispatcher.ask("homing.revoke.ann".into(), request).await,
+            "unknown"
+        );
+        lone.metric("homing_dispatch_revocations").await == 1.0
+    })
+    .await;
+    let is_impaired = async || lone.get("/ready").await.unwrap().1.contains("impaired");
+    until("it to stand aside", is_impaired).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_revocation_that_the_store_has_lost_is_saved_again() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    assert_eq!(dispatcher.revoke("ann", "").await, "revoked");
+    let marks = fleet.dir().join("photos/v1/marks/revoked");
+    let saved = || marks.read_dir().unwrap().map(|it| it.unwrap().path());
+    saved().for_each(|mark| std::fs::remove_file(mark).unwrap());
+    until("the revocation in the store", async || saved().count() > 0).await;
+}
