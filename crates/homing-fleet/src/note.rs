@@ -46,7 +46,8 @@ pub struct Neighbours {
     /// `None` if the balancer did not say.
     #[serde(skip)]
     pub greatest: Option<Vec<Note>>,
-    /// The greatest note among the backends that have fallen silent, and are not yet known to be dead.
+    /// The greatest note, leaving its kind aside, among the backends that have fallen silent and are
+    /// not yet known to be dead.
     #[serde(skip)]
     pub greatest_silent: Option<Note>,
 }

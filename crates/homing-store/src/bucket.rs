@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use futures_util::future::join_all;
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, PutMode, PutPayload, RetryConfig};
 
 use crate::StoreError;
 use crate::claims::{self, Storage};
-use crate::layout::{self, CHECKS, CLAIMS, LABEL};
+use crate::layout::{self, CLAIMS, LABEL};
 use crate::shelf::Objects;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +37,7 @@ impl fmt::Debug for Credentials {
 }
 
 /// How a bucket keeps a delivery to one photo. The two ways are not safe together, so the choice
-/// is made once, when the store is created, and every backend reads it from the label.
+/// is made when the store is created, and every backend reads it from the label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Races {
     /// One write, which the service refuses if the key exists.
@@ -90,7 +89,7 @@ impl Bucket {
 }
 
 impl Races {
-    fn label(self) -> &'static str {
+    pub(crate) fn label(self) -> &'static str {
         match self {
             Self::CreateIfAbsent => "create-if-absent\n",
             Self::Claims => "claims\n",
@@ -103,57 +102,10 @@ impl Races {
         [Self::CreateIfAbsent, Self::Claims]
             .into_iter()
             .find(|races| label == races.label())
-            .ok_or_else(|| io::Error::other(format!("{LABEL} is not a bucket's label")))
-    }
-
-    /// Labels a bucket that has no label, after a trial of the service.
-    pub(crate) async fn settle(objects: &Objects) -> io::Result<Self> {
-        match Self::of(objects).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            labelled => return labelled,
-        }
-        let mut races = Self::CreateIfAbsent;
-        for _ in 0..16 {
-            if !has_one_winner(objects, 8).await? {
-                races = Self::Claims;
-                break;
-            }
-        }
-        races.try_longest_key(objects).await?;
-        objects.put(LABEL, races.label().into()).await?;
-        Ok(races)
-    }
-
-    /// A service limits a key's length, and the store's prefix uses some of that.
-    async fn try_longest_key(self, objects: &Objects) -> io::Result<()> {
-        // No name has these bytes, since they are not UTF-8.
-        let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
-        let key = match self {
-            Self::CreateIfAbsent => format!("{CHECKS}/{names}"),
-            Self::Claims => format!("{CHECKS}/{names}/{}", claims::longest_name()),
-        };
-        let fault = |error| {
-            let remedy = "if the service finds it too long, give the store a shorter prefix";
-            io::Error::other(format!(
-                "cannot write the longest key that a photo needs; {remedy}: {error}"
-            ))
-        };
-        objects.put(&key, PutPayload::new()).await.map_err(fault)?;
-        objects.delete(&key).await
-    }
-
-    /// Tests what this way relies on, given a key that was just written under `CHECKS`.
-    pub(crate) async fn check(self, objects: &Objects, written: &str) -> io::Result<()> {
-        let fault = match self {
-            Self::CreateIfAbsent if objects.create(written, PutPayload::new()).await? => {
-                "the store was created for create-if-absent, but the service now ignores it"
-            }
-            Self::Claims if !objects.lists(written).await? => {
-                "the service does not list what was just written"
-            }
-            _ => return Ok(()),
-        };
-        Err(io::Error::other(fault))
+            .ok_or_else(|| {
+                let fault = format!("{LABEL} is not a bucket's: run `homing photos create`");
+                io::Error::new(io::ErrorKind::InvalidData, fault)
+            })
     }
 
     pub(crate) async fn put(
@@ -179,23 +131,12 @@ impl Races {
     }
 }
 
-/// Whether exactly one of several racing creates of a new key succeeds.
-async fn has_one_winner(objects: &Objects, racers: usize) -> io::Result<bool> {
-    let key = format!("{CHECKS}/{}", layout::fresh_name());
-    let race = (0..racers).map(|_| objects.create(&key, PutPayload::new()));
-    let outcomes = join_all(race).await;
-    // What is left is swept away with the marks of dead backends.
-    _ = objects.delete(&key).await;
-    let count = |won| outcomes.iter().flatten().filter(|&&it| it == won).count();
-    Ok(count(true) == 1 && count(false) == racers - 1)
-}
-
 impl Objects {
     /// Writes an object unless its key exists, and says whether it did.
     ///
     /// MinIO hangs up after it refuses a write, so the next request on that connection fails at once.
     /// `object_store` does not repeat a conditional write, though that is safe here.
-    async fn create(&self, key: &str, payload: PutPayload) -> io::Result<bool> {
+    pub(crate) async fn create(&self, key: &str, payload: PutPayload) -> io::Result<bool> {
         let (path, began) = (layout::path(key)?, Instant::now());
         let mut tries_left = 8;
         loop {
@@ -209,11 +150,6 @@ impl Objects {
                 Err(error) => return Err(error.into()),
             }
         }
-    }
-
-    async fn lists(&self, key: &str) -> io::Result<bool> {
-        let (parent, name) = key.rsplit_once('/').unwrap_or_default();
-        Ok(self.names(parent).await?.iter().any(|it| it == name))
     }
 }
 

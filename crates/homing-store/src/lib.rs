@@ -16,7 +16,10 @@ mod listing;
 mod objects;
 mod pace;
 mod proof;
+mod races;
 mod registry;
+#[cfg(test)]
+mod service;
 mod shelf;
 mod spool;
 mod store;

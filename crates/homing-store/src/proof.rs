@@ -1,240 +1,479 @@
-//! How a backend shows that its store is the one that the rest of the fleet uses.
+//! How a backend shows that its store is the fleet's. Only evidence counts, and nothing is voted on.
 //!
-//! Each backend writes a *mark* with a fresh random name into its store, and announces the name in
-//! its heartbeats. A backend that has already been proven looks for that mark in its own store, and
-//! writes a *witness* beside it. A copy of the store, however recent, lacks the witness.
+//! 1. A backend answers only from a store that has every [step](crate::trail::step) that it knows of,
+//!    whether it took the step or heard of it. Only an operator excuses a missing one.
+//! 2. It writes a *mark* with a fresh name, and announces the name. A proven backend that finds that
+//!    mark in its own store writes a *witness* beside it. No copy, however recent, has the witness.
+//! 3. Where no backend is proven, one *founder* goes first without a witness.
 //!
-//! A fleet that starts from nothing has no proven backend. There any *founder* may witness, which
-//! is a backend whose store is not known to be a copy. A founder that is alone needs no witness.
+//! A refusal is judged afresh at each look, so it ends when its cause does.
 
-use std::collections::HashSet;
+mod note;
+
+use std::collections::{HashSet, VecDeque};
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::layout::CHECKS;
+use bytes::Bytes;
+
+use crate::claims::Storage;
 use crate::shelf::{Identity, Shelf};
+use crate::threads::blocking;
+use crate::trail::Trail;
+use crate::trail::memory::{HEARD_FILE, Memory, NOTE_FILE};
+use crate::trail::step::{Acceptance, Step};
+pub use note::Peers;
+use note::{Note, Standing};
 
-/// A founder that proven backends have passed over for this long has some other store.
-const PASSED_OVER: Duration = Duration::from_secs(15);
-const AUDIT_EVERY: Duration = Duration::from_secs(2);
-/// A proven backend that loses this many audits in a row must be witnessed again.
-const AUDITS_TO_LOSE: u32 = 3;
-const MAX_KNOWN: usize = 4096;
+/// A founder waits for longer than a heartbeat, since the balancer may have just started too.
+const FOUNDING: Duration = Duration::from_millis(1200);
+/// How often a backend that answers nothing posts a step.
+const POST_EVERY: Duration = Duration::from_secs(60);
+/// How often some backend of a fleet that gives receipts posts one.
+const BUSY_POST_EVERY: Duration = Duration::from_secs(2);
+/// A mark stays for this long after its note has given way to another.
+const MARK_LINGERS: Duration = Duration::from_secs(10);
 
-/// What the fleet tells a backend about the other live ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Peers {
-    /// How many have a note.
-    pub noted: usize,
-    /// A fresh random sample of those notes, or all of them if they are few.
-    pub notes: Vec<Vec<u8>>,
+/// The store that a backend has found, and its own trail.
+#[derive(Clone, Copy)]
+pub(crate) struct Site<'a> {
+    pub shelf: &'a Shelf,
+    pub trail: &'a Trail,
+    pub identity: Identity,
+    /// It is not the folder that was created, or else its inodes differ between machines.
+    pub is_copy: bool,
 }
 
-/// The first byte of a note. The name of the backend's mark follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
-    Founder = 1,
-    /// Only a witness can prove it.
-    Doubted = 2,
-    Proven = 3,
-    /// It is proven, but cannot reach its store to witness anyone.
-    Ailing = 4,
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Doubt {
+    #[error(
+        "the store is an older state of the fleet's, or another: it lacks photos that were confirmed up to {}. \
+         Give this backend the right store, or accept this one with `homing photos create`",
+        humantime::format_rfc3339_seconds(.0.time())
+    )]
+    Lacks(Step),
+    #[error(
+        "the folder is a copy. Give this backend the right one, or accept this one with `homing photos create`"
+    )]
+    Copy,
+    #[error("no balancer has said which backends there are")]
+    NoFleet,
+    #[error("no other backend has yet seen this one's mark in its own store")]
+    Unwitnessed,
+    #[error(
+        "other backends are silent or cannot reach their store, so nothing shows that this is it. \
+         Wait for them, or accept this store with `homing photos create`"
+    )]
+    NoWitness,
+    #[error(
+        "the backends have different stores. Give them all one, or accept this one with `homing photos create`"
+    )]
+    Split,
 }
 
 #[derive(Debug)]
 pub(crate) struct Proof {
-    name: String,
-    standing: Standing,
-    passed_over_since: Option<Instant>,
-    /// Peers whose marks are in this store, and who need no witness from this backend.
-    known: HashSet<String>,
-    audited: Option<Instant>,
-    audits_lost: u32,
-    is_outvoted: bool,
+    note: Note,
+    is_marked: bool,
+    /// Earlier notes whose marks are still in the store, and when each gave way.
+    former: VecDeque<(Instant, Note)>,
+    /// Its last step was taken at the location that it has now.
+    is_at_home: bool,
+    /// Another backend's step: one that the store lacks, or else the latest that was heard of.
+    heard: Option<Step>,
+    memory: Memory,
+    lacking: Option<Step>,
+    /// The steps and the peers' marks that have been dealt with since the last look.
+    found: HashSet<Step>,
+    witnessed: HashSet<String>,
+    /// The operator's last acceptance of the store that holds the mark.
+    acceptance: Option<u64>,
+    /// That acceptance appeared while this backend waited, and no step has gone missing since.
+    is_accepted: bool,
+    founding_since: Option<Instant>,
+    posted: Option<Instant>,
+    /// When this backend last posted a step, or heard of a later one.
+    news: Option<Instant>,
 }
 
-struct Peer<'a> {
-    standing: Standing,
-    name: &'a str,
+/// The notes of [`Peers`].
+#[derive(Default)]
+struct Others {
+    heard: Vec<Note>,
+    silent: Option<Note>,
 }
 
-impl Proof {
-    pub fn new() -> Self {
-        Self {
-            name: crate::layout::fresh_name(),
-            standing: Standing::Founder,
-            passed_over_since: None,
-            known: HashSet::new(),
-            audited: None,
-            audits_lost: 0,
-            is_outvoted: false,
-        }
-    }
-
-    /// The key of this backend's mark, which the caller writes.
-    pub fn mark(&self) -> String {
-        mark(&self.name)
-    }
-
-    /// From now on, being alone proves nothing.
-    pub fn doubt(&mut self) {
-        self.standing = Standing::Doubted;
-    }
-
-    /// A backend with neither a working store nor a proof has nothing to say.
-    pub fn note(&self, store_works: bool) -> Option<Vec<u8>> {
-        let standing = match self.standing {
-            standing if store_works => standing,
-            Standing::Proven => Standing::Ailing,
-            _ => return None,
-        };
-        Some([&[standing as u8], self.name.as_bytes()].concat())
-    }
-
-    /// Takes the next step, and gives the reason if no receipt may be given now. `identity` is the
-    /// store that holds this backend's mark, which is the only one that it vouches for.
-    pub async fn advance(
-        &mut self,
-        (shelf, identity): (&Shelf, Identity),
-        peers: Option<&Peers>,
-        now: Instant,
-    ) -> io::Result<Result<(), &'static str>> {
-        let notes = peers.iter().flat_map(|peers| &peers.notes);
-        let sample: Vec<_> = notes.filter_map(|note| Peer::parse(note)).collect();
-        if self.standing != Standing::Proven
-            && !sample.is_empty()
-            && shelf.objects.exists(&witness(&self.name)).await?
-        {
-            self.standing = Standing::Proven;
-        }
-        if self.standing == Standing::Proven {
-            self.audit(shelf, &sample, now).await?;
-        }
-        let verdict = match (self.standing, peers) {
-            (Standing::Proven, _) if self.is_outvoted => {
-                Err("the fleet's backends are split between different stores")
-            }
-            (Standing::Proven, _) => self.witness((shelf, identity), &sample).await.map(Ok)?,
-            (Standing::Founder, Some(peers)) => {
-                let is_everyone = sample.len() >= peers.noted;
-                self.found((shelf, identity), &sample, is_everyone, now)
-                    .await?
-            }
-            (Standing::Founder, None) => Err("no balancer has said which backends there are"),
-            _ => Err(
-                "no backend has been shown to share this store, which is a copy, an older state, or not the fleet's",
-            ),
-        };
-        Ok(verdict)
-    }
-
-    async fn found(
-        &mut self,
-        (shelf, identity): (&Shelf, Identity),
-        sample: &[Peer<'_>],
-        is_everyone: bool,
-        now: Instant,
-    ) -> io::Result<Result<(), &'static str>> {
-        const UNSHARED: &str = "no other backend has yet seen this one's mark in its own store";
-        let any = |standing| sample.iter().any(|peer| peer.standing == standing);
-        if any(Standing::Proven) {
-            if now - *self.passed_over_since.get_or_insert(now) > PASSED_OVER {
-                self.doubt();
-            }
-            return Ok(Err(UNSHARED));
-        }
-        self.passed_over_since = None;
-        for peer in sample.iter().filter(|it| it.standing == Standing::Ailing) {
-            if !self.has_mark_of(shelf, peer).await? {
-                return Ok(Err(UNSHARED));
-            }
-        }
-        self.witness((shelf, identity), sample).await?;
-        let is_alone = is_everyone && !any(Standing::Founder);
-        Ok(is_alone.then_some(()).ok_or(UNSHARED))
-    }
-
-    async fn witness(
-        &mut self,
-        (shelf, identity): (&Shelf, Identity),
-        sample: &[Peer<'_>],
-    ) -> io::Result<()> {
-        for peer in sample.iter().filter(|peer| !peer.is_proven()) {
-            let witness = witness(peer.name);
-            if shelf.objects.exists(&mark(peer.name)).await?
-                && !shelf.objects.exists(&witness).await?
-            {
-                shelf.sign(identity, witness).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Two groups can each prove a store of their own while they do not hear of each other. A
-    /// backend goes on only while more of the proven ones use its store than do not.
-    async fn audit(&mut self, shelf: &Shelf, sample: &[Peer<'_>], now: Instant) -> io::Result<()> {
-        if self.audited.is_some_and(|at| now - at < AUDIT_EVERY) {
-            return Ok(());
-        }
-        self.audited = Some(now);
-        let proven: Vec<_> = sample.iter().filter(|peer| peer.is_proven()).collect();
-        let (voters, mut ours) = (proven.len() + 1, 1);
-        for peer in proven {
-            if 2 * ours <= voters && self.has_mark_of(shelf, peer).await? {
-                ours += 1;
-            }
-        }
-        self.is_outvoted = 2 * ours <= voters;
-        self.audits_lost = if 2 * ours < voters {
-            self.audits_lost + 1
-        } else {
-            0
-        };
-        if self.audits_lost >= AUDITS_TO_LOSE {
-            // The old name has a witness already.
-            *self = Self::new();
-            self.doubt();
-            shelf.write(&self.mark(), Default::default()).await?;
-        }
-        Ok(())
-    }
-
-    async fn has_mark_of(&mut self, shelf: &Shelf, peer: &Peer<'_>) -> io::Result<bool> {
-        if !self.known.contains(peer.name) && shelf.objects.exists(&mark(peer.name)).await? {
-            if self.known.len() == MAX_KNOWN {
-                self.known.clear();
-            }
-            self.known.insert(peer.name.into());
-        }
-        Ok(self.known.contains(peer.name))
-    }
-}
-
-impl<'a> Peer<'a> {
-    fn parse(note: &'a [u8]) -> Option<Self> {
-        use Standing::*;
-        let (&first, name) = note.split_first()?;
-        let mut standings = [Founder, Doubted, Proven, Ailing].into_iter();
-        Some(Self {
-            standing: standings.find(|&standing| standing as u8 == first)?,
-            name: str::from_utf8(name).ok().filter(|name| {
-                !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_hexdigit())
-            })?,
+impl Others {
+    fn of(peers: Option<&Peers>) -> Self {
+        peers.map_or_else(Self::default, |peers| Self {
+            heard: (peers.notes.iter().filter_map(|it| Note::parse(it))).collect(),
+            silent: peers.silent.as_deref().and_then(Note::parse),
         })
     }
 
-    fn is_proven(&self) -> bool {
-        matches!(self.standing, Standing::Proven | Standing::Ailing)
+    fn all(&self) -> impl Iterator<Item = &Note> {
+        self.heard.iter().chain(&self.silent)
+    }
+
+    fn with(&self, standing: Standing) -> impl Iterator<Item = &Note> {
+        self.heard.iter().filter(move |it| it.standing == standing)
     }
 }
 
-/// Each backend has a directory of its own, so that listing it is cheap in a large fleet.
-fn mark(name: &str) -> String {
-    format!("{CHECKS}/{name}/mark")
-}
+impl Proof {
+    /// What a backend says until it has read its memory, so that no other takes itself to be alone.
+    pub fn first_note() -> Vec<u8> {
+        Note::new(Standing::Founder, None).bytes()
+    }
 
-fn witness(name: &str) -> String {
-    format!("{CHECKS}/{name}/witness")
+    pub async fn load(state_dir: Option<&Path>, shelf: &Shelf, trail: &Trail) -> io::Result<Self> {
+        let (own_memory, own) = Memory::open(state_dir, NOTE_FILE).await?;
+        let (memory, heard) = Memory::open(state_dir, HEARD_FILE).await?;
+        let (own, location) = own.unzip();
+        trail.recall(own_memory, own).await;
+        let is_at_home = location == Some(shelf.location.to_string());
+        Ok(Self::new(trail, is_at_home, memory, heard.map(|it| it.0)))
+    }
+
+    fn new(trail: &Trail, is_at_home: bool, memory: Memory, heard: Option<Step>) -> Self {
+        Self {
+            note: Note::new(Standing::Founder, trail.last().as_ref()),
+            is_marked: false,
+            former: VecDeque::new(),
+            is_at_home,
+            heard,
+            memory,
+            lacking: None,
+            found: HashSet::new(),
+            witnessed: HashSet::new(),
+            acceptance: None,
+            is_accepted: false,
+            founding_since: None,
+            posted: None,
+            news: None,
+        }
+    }
+
+    /// A backend whose store does not work still says which step the fleet's store must have.
+    pub fn note(&self, trail: &Trail, store_works: bool) -> Vec<u8> {
+        let mut note = self.note.clone();
+        if !store_works && note.is_proven() {
+            note.standing = Standing::Ailing;
+            note.set_step(trail.last().filter(|_| trail.has_answered()).as_ref());
+        } else if !store_works {
+            note.standing = Standing::Doubted;
+            note.set_step(trail.last().or(self.heard.clone()).as_ref());
+        }
+        note.bytes()
+    }
+
+    /// It was proven, and a write has since found that the store lacks its last step.
+    pub fn is_broken(&self, trail: &Trail) -> bool {
+        self.note.is_proven() && !trail.is_open()
+    }
+
+    /// Remembers the latest step that the others speak of. It asks nothing of the store.
+    pub async fn hear(&mut self, peers: Option<&Peers>, now: Instant) {
+        let others = Others::of(peers);
+        let latest = others
+            .all()
+            .filter_map(Note::step)
+            .max_by_key(|it| it.number);
+        let is_evidence = self.heard.is_some() && self.heard == self.lacking;
+        let known = self.heard.as_ref().map_or(0, |it| it.number);
+        if let Some(step) = latest.filter(|it| it.number > known && !is_evidence) {
+            self.news = Some(now);
+            self.remember(step).await;
+        }
+    }
+
+    async fn remember(&mut self, step: Step) {
+        self.memory.keep(&step, "", false).await;
+        self.heard = Some(step);
+    }
+
+    /// Does what is due, and gives the reason if no receipt may be given now. At a `look`, nothing
+    /// that the store said earlier is relied on.
+    pub async fn advance(
+        &mut self,
+        site: Site<'_>,
+        peers: Option<&Peers>,
+        look: bool,
+        now: Instant,
+    ) -> io::Result<Result<(), Doubt>> {
+        let (Site { shelf, trail, .. }, others) = (site, Others::of(peers));
+        if look {
+            self.found.clear();
+            self.witnessed.clear();
+            self.tidy(shelf, now);
+        }
+        if self.note.is_proven() {
+            if trail.is_open()
+                && (!look || trail.leads_to(shelf).await?)
+                && !self.lacks_a_step(site, &others, true).await?
+            {
+                let is_doubted = self.witness(site, &others, look).await?;
+                if self.is_post_due(is_doubted || trail.has_answered(), peers, now) {
+                    self.post(site, now).await?;
+                }
+                return Ok(Ok(()));
+            }
+            trail.close();
+            self.found.clear();
+            self.is_accepted = false;
+            self.announce(Note::new(Standing::Founder, trail.last().as_ref()), now);
+        }
+
+        if let (Some(step), Standing::Doubted, false) = (&self.lacking, self.note.standing, look) {
+            return Ok(Err(Doubt::Lacks(step.clone())));
+        }
+        self.keep_mark(site, &others, look, now).await?;
+        let is_witnessed = shelf.objects.exists(&self.note.witness()).await?;
+        self.lacks_a_step(site, &others, is_witnessed).await?;
+        let mut verdict = match (&self.lacking, peers) {
+            (Some(step), _) => Err(Doubt::Lacks(step.clone())),
+            _ if is_witnessed => Ok(()),
+            _ if site.is_copy => Err(Doubt::Copy),
+            (_, Some(peers)) if peers.has_greatest => self.may_found(site, &others).await?,
+            _ => Err(Doubt::NoFleet),
+        };
+        self.founding_since = verdict.is_ok().then(|| self.founding_since.unwrap_or(now));
+        if !is_witnessed && self.founding_since.is_some_and(|at| now - at < FOUNDING) {
+            verdict = Err(Doubt::Unwitnessed);
+        }
+        if verdict.is_ok() && !self.take_store(site, &others, is_witnessed, now).await? {
+            verdict = Err(Doubt::Unwitnessed);
+        }
+        if verdict.is_err() {
+            self.stand(site, &others, now).await?;
+            // An acceptance that comes from now on is one that this backend has seen appear.
+            self.keep_mark(site, &others, false, now).await?;
+        }
+        Ok(verdict)
+    }
+
+    /// Chooses the note of a backend that is not proven. It tells what speaks against its store,
+    /// unless the proven backends have another. Then it tells what may speak against theirs.
+    async fn stand(&mut self, site: Site<'_>, others: &Others, now: Instant) -> io::Result<()> {
+        let (own, lacking) = (site.trail.last(), self.lacking.clone());
+        let standing = match site.is_copy || lacking.is_some() {
+            true => Standing::Doubted,
+            false => Standing::Founder,
+        };
+        let proven = others.heard.iter().filter(|it| it.is_proven());
+        let step = match proven.filter_map(Note::step).max_by_key(|it| it.number) {
+            Some(theirs) if lacking.is_some() && theirs.is_lacking(site.shelf).await? => {
+                own.or(lacking)
+            }
+            _ => lacking.or(own),
+        };
+        if (standing, &step) != (self.note.standing, &self.note.step()) {
+            self.announce(Note::new(standing, step.as_ref()), now);
+        }
+        Ok(())
+    }
+
+    fn announce(&mut self, note: Note, now: Instant) {
+        // The next mark may go into another store, whose acceptance would seem to be new.
+        self.acceptance = None;
+        let former = std::mem::replace(&mut self.note, note);
+        if std::mem::take(&mut self.is_marked) {
+            self.former.push_back((now, former));
+        }
+    }
+
+    async fn write_mark(&mut self, shelf: &Shelf) -> io::Result<()> {
+        if !self.is_marked {
+            shelf.write(&self.note.mark(), Bytes::new()).await?;
+            self.is_marked = true;
+        }
+        Ok(())
+    }
+
+    /// Sees that the store holds this backend's mark, and whether an operator has accepted that store.
+    async fn keep_mark(
+        &mut self,
+        Site { shelf, trail, .. }: Site<'_>,
+        others: &Others,
+        look: bool,
+        now: Instant,
+    ) -> io::Result<()> {
+        self.write_mark(shelf).await?;
+        if !look && self.acceptance.is_some() {
+            return Ok(());
+        }
+        let acceptance = Acceptance::of(shelf).await?;
+        if !shelf.objects.exists(&self.note.mark()).await? {
+            (self.is_accepted, self.founding_since) = (false, None);
+            self.announce(
+                Note::new(self.note.standing, self.note.step().as_ref()),
+                now,
+            );
+            return self.write_mark(shelf).await;
+        }
+        if self.acceptance.is_some_and(|it| it < acceptance.number) {
+            let known = self.steps(trail, others).map(|it| it.number).max();
+            if let Some(number) = known.filter(|&it| it > acceptance.excuses) {
+                Acceptance::extend(shelf, number).await?;
+            }
+            self.is_accepted = true;
+        }
+        self.acceptance = Some(acceptance.number);
+        Ok(())
+    }
+
+    /// Every step that this backend knows of, but for those of its open trail.
+    fn steps(&self, trail: &Trail, others: &Others) -> impl Iterator<Item = Step> + use<> {
+        let own = trail.last().filter(|_| !trail.is_open());
+        let remembered = own.into_iter().chain(self.heard.clone());
+        Vec::from_iter(remembered.chain(others.all().filter_map(Note::step))).into_iter()
+    }
+
+    /// A store that `is_in_use` by a proven backend needs no step that may have been swept away.
+    async fn lacks_a_step(
+        &mut self,
+        Site { shelf, trail, .. }: Site<'_>,
+        others: &Others,
+        is_in_use: bool,
+    ) -> io::Result<bool> {
+        // Of a large fleet's proven backends, the latest speaks for all, since all check its step.
+        let of_proven = Vec::from_iter(others.with(Standing::Proven).filter_map(Note::step));
+        let latest = of_proven.iter().map(|it| it.number).max();
+        for step in self.steps(trail, others) {
+            trail.stay_above(step.number);
+            let is_passed_over = Some(step.number) < latest
+                && of_proven.contains(&step)
+                && Some(&step) != self.heard.as_ref();
+            if self.found.contains(&step) || is_in_use && (is_passed_over || step.may_be_swept()) {
+                continue;
+            }
+            if step.is_lacking(shelf).await? {
+                trail.close();
+                if Some(&step) != trail.last().as_ref() && Some(&step) != self.heard.as_ref() {
+                    self.remember(step.clone()).await;
+                }
+                (self.lacking, self.is_accepted) = (Some(step), false);
+                return Ok(true);
+            }
+            self.found.insert(step);
+        }
+        self.lacking = None;
+        Ok(false)
+    }
+
+    async fn may_found(&self, site: Site<'_>, others: &Others) -> io::Result<Result<(), Doubt>> {
+        if others.with(Standing::Proven).next().is_some() {
+            return Ok(Err(Doubt::Unwitnessed));
+        }
+        if self.is_accepted {
+            return Ok(Ok(()));
+        }
+        if (others.silent.is_some() || others.all().any(Note::is_proven)) && !self.is_at_home {
+            return Ok(Err(Doubt::NoWitness));
+        }
+        for founder in others.with(Standing::Founder) {
+            if !site.shelf.objects.exists(&founder.mark()).await? {
+                return Ok(Err(Doubt::Split));
+            }
+            if founder.goes_before(&self.note) {
+                return Ok(Err(Doubt::Unwitnessed));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Begins a trail, if the store that takes its first step is still the one that was judged.
+    async fn take_store(
+        &mut self,
+        site @ Site { shelf, trail, .. }: Site<'_>,
+        others: &Others,
+        is_witnessed: bool,
+        now: Instant,
+    ) -> io::Result<bool> {
+        trail.stay_above(Acceptance::of(shelf).await?.excuses);
+        let first = trail.prepare(shelf).await?;
+        self.found.clear();
+        self.founding_since = None;
+        let proof = if is_witnessed {
+            self.note.witness()
+        } else {
+            self.note.mark()
+        };
+        if self.lacks_a_step(site, others, is_witnessed).await?
+            || !shelf.objects.exists(&proof).await?
+        {
+            return Ok(false);
+        }
+        shelf.confirm(site.identity).await?;
+        trail.open(shelf, first).await;
+        self.is_at_home = true;
+        self.post(site, now).await.inspect_err(|_| trail.close())?;
+        Ok(true)
+    }
+
+    /// Says whether a founder has some other store, of which a new step would tell it.
+    async fn witness(&mut self, site: Site<'_>, others: &Others, look: bool) -> io::Result<bool> {
+        let (Site { shelf, trail, .. }, mut has_stranger) = (site, false);
+        let doubted = others.with(Standing::Doubted).filter(|_| look);
+        for peer in others.with(Standing::Founder).chain(doubted) {
+            if self.witnessed.contains(&peer.name) {
+                continue;
+            }
+            if !shelf.objects.exists(&peer.mark()).await? {
+                has_stranger |= peer.standing == Standing::Founder;
+            } else if trail.leads_to(shelf).await? {
+                shelf.sign(site.identity, peer.witness()).await?;
+                self.witnessed.insert(peer.name.clone());
+            }
+        }
+        Ok(has_stranger)
+    }
+
+    /// Any backend's step covers what all have stored before it, so in a busy fleet they draw lots.
+    fn is_post_due(&self, is_wanted: bool, peers: Option<&Peers>, now: Instant) -> bool {
+        let has_passed = |at: Option<Instant>, time| at.is_none_or(|at| now - at >= time);
+        has_passed(self.posted, POST_EVERY)
+            || (is_wanted
+                && has_passed(self.news, BUSY_POST_EVERY)
+                && fastrand::usize(..=peers.map_or(0, |it| it.noted)) == 0)
+    }
+
+    async fn post(&mut self, Site { shelf, trail, .. }: Site<'_>, now: Instant) -> io::Result<()> {
+        trail.stay_above(Acceptance::of(shelf).await?.excuses);
+        let note = Note::new(Standing::Proven, Some(&trail.post(shelf).await?));
+        // A backend of an earlier release stops if it cannot find the marks of the proven ones.
+        shelf.write(&note.mark(), Bytes::new()).await?;
+        self.announce(note, now);
+        (self.is_marked, self.posted, self.news) = (true, Some(now), Some(now));
+        Ok(())
+    }
+
+    /// Removes, in the background, marks that nobody looks for any more, and the steps before them.
+    /// What a failure leaves goes with the marks of dead backends.
+    fn tidy(&mut self, shelf: &Shelf, now: Instant) {
+        let mut old = Vec::new();
+        while let Some((_, note)) = self.former.pop_front_if(|it| now - it.0 >= MARK_LINGERS) {
+            old.push(note);
+        }
+        if old.is_empty() {
+            return;
+        }
+        let (objects, folder) = (shelf.objects.clone(), shelf.folder.clone());
+        tokio::spawn(async move {
+            for note in old {
+                objects.delete(&note.mark()).await?;
+                match note.step().filter(|_| note.is_proven()) {
+                    Some(posted) => posted.remove_earlier(&objects).await?,
+                    None => objects.delete(&note.witness()).await?,
+                }
+                if let Some(path) = folder.as_ref().map(|it| it.root.join(note.directory())) {
+                    _ = blocking(move || std::fs::remove_dir(path)).await;
+                }
+            }
+            io::Result::Ok(())
+        });
+    }
 }
 
 #[cfg(test)]

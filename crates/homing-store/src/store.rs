@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 
@@ -14,6 +15,8 @@ use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
+use crate::trail::Trail;
+use crate::trail::step::{self, Acceptance};
 use crate::{Races, StoreError, Upload};
 
 /// A store that any number of processes may share. Clones share one budget.
@@ -25,6 +28,21 @@ pub(crate) struct Inner {
     pub shelf: Shelf,
     pub health: Health,
     pub budget: Budget,
+    pub trail: Trail,
+}
+
+impl Inner {
+    /// Runs a write, and gives its receipt or conflict only if the store is still the fleet's.
+    pub async fn answer(
+        &self,
+        write: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
+        let outcome = self.trail.answer(&self.shelf, write).await;
+        if let Err(StoreError::Io(_)) = outcome {
+            self.health.suspicion.notify_one();
+        }
+        outcome
+    }
 }
 
 impl PhotoStore {
@@ -35,6 +53,7 @@ impl PhotoStore {
             shelf: Shelf::new(location)?,
             health: Health::new(),
             budget: Budget::new(),
+            trail: Trail::new(step::now),
         })))
     }
 
@@ -52,13 +71,16 @@ impl PhotoStore {
         match store.0.shelf.folder.clone() {
             Some(folder) => blocking(move || folder.create()).await?,
             None => {
-                _ = store
+                store
                     .run(async |it| Races::settle(&it.0.shelf.objects).await)
                     .await?
             }
         }
         store
-            .run(async |it| crate::trail::vouch(&it.0.shelf).await)
+            .run(async |it| {
+                let now = Acceptance::date(&it.0.shelf, step::now()).await?;
+                Acceptance::give(&it.0.shelf, now).await
+            })
             .await?;
         Self::connect(location).await
     }
@@ -90,6 +112,21 @@ impl PhotoStore {
             Ok(Identity::Bucket(races)) => Some(races),
             _ => None,
         }
+    }
+
+    /// Fails if a bucket's service does not settle races in the way that its label says.
+    pub async fn check_races(&self) -> io::Result<()> {
+        let Some(races) = self.races() else {
+            return Ok(());
+        };
+        self.run(async move |it| races.check(&it.0.shelf.objects, true).await)
+            .await
+    }
+
+    /// When a backend last used the store. No photo that was confirmed later is in it, unless imported.
+    pub async fn last_used(&self) -> io::Result<Option<SystemTime>> {
+        self.run(async |it| step::latest(&it.0.shelf.objects).await)
+            .await
     }
 
     /// Why no receipt can be given now, if that is so.
@@ -129,8 +166,11 @@ impl PhotoStore {
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
         let identity = (self.0.health.verdict.borrow().clone()).map_err(io::Error::from)?;
         let names = (driver.to_owned(), delivery.to_owned());
-        self.run(async move |it| it.0.shelf.commit(identity, &names, None, vec![photo]).await)
-            .await
+        self.run(async move |it| {
+            let commit = it.0.shelf.commit(identity, &names, None, vec![photo]);
+            it.0.answer(commit).await
+        })
+        .await
     }
 
     pub async fn read(&self, driver: &str, delivery: &str) -> io::Result<Option<Bytes>> {
@@ -143,15 +183,27 @@ impl PhotoStore {
     pub async fn mark(&self, set: &str, name: &str) -> io::Result<()> {
         let key = format!("{MARKS}/{set}/{name}");
         layout::path(&key)?;
-        self.in_proven_store(async move |it| it.0.shelf.write(&key, Bytes::new()).await)
-            .await
+        self.in_proven_store(async move |it| {
+            let answered = detached(async move {
+                let write = async { Ok(it.0.shelf.write(&key, Bytes::new()).await?) };
+                it.0.answer(write).await
+            });
+            answered.await.map_err(|error| match error {
+                StoreError::Io(error) => error,
+                other => io::Error::other(other),
+            })
+        })
+        .await
     }
 
     /// The names in a set. It fails while the store is in trouble, and never answers from another.
     pub async fn marks(&self, set: &str) -> io::Result<Vec<String>> {
         let parent = format!("{MARKS}/{set}");
-        self.in_proven_store(async move |it| it.0.shelf.objects.names(&parent).await)
-            .await
+        self.in_proven_store(async move |it| {
+            let Inner { shelf, trail, .. } = &*it.0;
+            trail.read(shelf, shelf.objects.names(&parent)).await
+        })
+        .await
     }
 
     async fn in_proven_store<T, F>(&self, work: impl FnOnce(Self) -> F) -> io::Result<T>

@@ -1,107 +1,260 @@
-//! What a backend remembers of its store, so that even alone it can tell an older one or another.
+//! The steps that a proven backend takes, of which one follows every write before it is answered.
 //!
-//! Each minute it leaves a *step* in the store, which is an empty object named by the time, and
-//! notes that step on its own disk. A store with neither that step nor a later one is not the one that
-//! gave its receipts. An operator who creates a store leaves a step that serves for every backend.
+//! Each step is made out of the one before, in one request. So it can be taken only in a store that
+//! has everything that this backend has answered for, and no earlier state of the store has it.
 
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+pub(crate) mod memory;
+pub(crate) mod step;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tempfile::NamedTempFile;
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
+use crate::StoreError;
 use crate::claims::Storage;
-use crate::layout::{self, CHECKS};
+use crate::health::{Cause, Trouble};
+use crate::layout;
 use crate::shelf::Shelf;
 use crate::threads::blocking;
+use memory::Memory;
+use step::Step;
 
-const STEP_EVERY: Duration = Duration::from_secs(60);
-/// The name under which operators leave their steps.
-const OPERATOR: &str = "operator";
+/// Every answer waits for a step, so a request that may have been lost is made again after these times.
+const TRIES: [Duration; 3] = [
+    Duration::from_secs(3),
+    Duration::from_secs(8),
+    Duration::from_secs(20),
+];
 
+#[derive(Debug)]
 pub(crate) struct Trail {
-    /// It holds `NAME STEP LOCATION`.
-    file: Option<PathBuf>,
-    name: String,
-    /// The last step, in microseconds of Unix time.
-    last: Option<u64>,
-    stepped: Option<Instant>,
+    /// Gives microseconds of Unix time.
+    clock: fn() -> u64,
+    state: Mutex<State>,
+    /// Held for the whole of a step.
+    turn: tokio::sync::Mutex<Turn>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    last: Option<Step>,
+    /// Only while this is so are steps taken.
+    is_open: bool,
+    /// How many trails have been begun. A tool's handle has none, and its answers need no step.
+    begun: u64,
+    /// How many writes have asked for a step.
+    asked: u64,
+    /// Every new step has a greater number.
+    floor: u64,
+    has_answered: bool,
+}
+
+#[derive(Debug, Default)]
+struct Turn {
+    memory: Memory,
+    /// The writes that the last step was for, and its error.
+    served: u64,
+    failure: Option<Trouble>,
 }
 
 impl Trail {
-    /// A file that is missing, damaged or about another location starts a new trail.
-    pub async fn load(file: Option<PathBuf>, shelf: &Shelf) -> Self {
-        let path = file.clone().unwrap_or_default();
-        let text = blocking(|| std::fs::read_to_string(path)).await;
-        let known = text.ok().and_then(|text| {
-            let text = text.strip_suffix(&format!(" {}", shelf.location))?;
-            let (name, step) = text.split_once(' ')?;
-            Some((hex::encode(hex::decode(name).ok()?), step.parse().ok()?))
-        });
+    pub fn new(clock: fn() -> u64) -> Self {
         Self {
-            file,
-            last: known.as_ref().map(|(_, step)| *step),
-            name: known.map_or_else(layout::fresh_name, |(name, _)| name),
-            stepped: None,
+            clock,
+            state: Mutex::default(),
+            turn: Default::default(),
         }
     }
 
-    pub async fn leads_to(&self, shelf: &Shelf) -> io::Result<bool> {
-        let Some(last) = self.last else {
-            return Ok(true);
+    /// Takes up what the backend remembers.
+    pub async fn recall(&self, memory: Memory, last: Option<Step>) {
+        self.turn.lock().await.memory = memory;
+        self.stay_above(last.as_ref().map_or(0, |it| it.number));
+        self.state.lock().last = last;
+    }
+
+    pub fn last(&self) -> Option<Step> {
+        self.state.lock().last.clone()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state.lock().is_open
+    }
+
+    /// No write that is under way will be answered.
+    pub fn close(&self) {
+        self.state.lock().is_open = false;
+    }
+
+    /// Keeps later steps later than `number`, whatever this machine's clock says.
+    pub fn stay_above(&self, number: u64) {
+        let mut state = self.state.lock();
+        state.floor = state.floor.max(number);
+    }
+
+    /// Whether a write has been answered since the last [`post`](Self::post).
+    pub fn has_answered(&self) -> bool {
+        self.state.lock().has_answered
+    }
+
+    /// Leaves room for the step that is posted beside it.
+    fn next_number(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.floor = (self.clock)().max(state.floor.saturating_add(2));
+        state.floor
+    }
+
+    /// Writes the first step of a new trail, which counts for nothing until it is [opened](Self::open).
+    /// No two processes share a trail, even if they start from one image of a disk.
+    pub async fn prepare(&self, shelf: &Shelf) -> io::Result<Step> {
+        let first = Step {
+            number: self.next_number(),
+            trail: layout::fresh_name(),
         };
-        for name in [&self.name, OPERATOR] {
-            let steps = shelf.objects.names(&format!("{CHECKS}/{name}")).await?;
-            if steps
-                .iter()
-                .any(|it| it.parse().is_ok_and(|it: u64| it >= last))
-            {
-                return Ok(true);
+        shelf.write(&first.key(), Bytes::new()).await?;
+        Ok(first)
+    }
+
+    pub async fn open(&self, shelf: &Shelf, first: Step) {
+        let mut turn = self.turn.lock().await;
+        (turn.memory.keep(&first, &shelf.location.to_string(), true)).await;
+        let mut state = self.state.lock();
+        (state.last, state.is_open, state.begun) = (Some(first), true, state.begun + 1);
+    }
+
+    /// Whether the trail is open, and the store still has its last step.
+    pub async fn leads_to(&self, shelf: &Shelf) -> io::Result<bool> {
+        let Some(last) = self.last().filter(|_| self.is_open()) else {
+            return Ok(false);
+        };
+        if shelf.objects.exists(&last.key()).await? {
+            return Ok(true);
+        }
+        // It may just have been made into the next one.
+        let _turn = self.turn.lock().await;
+        let mut state = self.state.lock();
+        state.is_open &= state.last != Some(last);
+        Ok(state.is_open)
+    }
+
+    /// Runs a write, and gives its receipt or conflict only after a step. Writes that end while
+    /// one step is taken share the next. Do not drop the future.
+    pub async fn answer(
+        &self,
+        shelf: &Shelf,
+        write: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
+        let begun = self.state.lock().begun;
+        if begun == 0 {
+            return write.await;
+        }
+        self.expect(begun)?;
+        let outcome = write.await;
+        if let Err(StoreError::Io(_)) = outcome {
+            return outcome;
+        }
+        let ticket = {
+            let mut state = self.state.lock();
+            state.asked += 1;
+            state.asked
+        };
+        let mut turn = self.turn.lock().await;
+        self.expect(begun)?;
+        if turn.served < ticket {
+            let asked = self.state.lock().asked;
+            let taken = self.take_step(shelf, &mut turn.memory, false).await;
+            (turn.served, turn.failure) = (asked, taken.err().map(Trouble::from));
+        }
+        if let Some(trouble) = turn.failure.clone() {
+            return Err(io::Error::from(trouble).into());
+        }
+        self.state.lock().has_answered = true;
+        outcome
+    }
+
+    /// Runs a read, and gives its result only if the store is still the proven one.
+    pub async fn read<T>(
+        &self,
+        shelf: &Shelf,
+        read: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let begun = self.state.lock().begun;
+        let value = read.await?;
+        if begun > 0 {
+            self.leads_to(shelf).await?;
+            self.expect(begun)?;
+        }
+        Ok(value)
+    }
+
+    fn expect(&self, begun: u64) -> io::Result<()> {
+        let state = self.state.lock();
+        let is_unbroken = state.is_open && state.begun == begun;
+        is_unbroken.then_some(()).ok_or_else(broken)
+    }
+
+    /// Takes a step, and leaves beside it one that stays, for other backends to find. A listing
+    /// could miss the step that moves.
+    pub async fn post(&self, shelf: &Shelf) -> io::Result<Step> {
+        let mut turn = self.turn.lock().await;
+        let step = self.take_step(shelf, &mut turn.memory, true).await?;
+        self.state.lock().has_answered = false;
+        drop(turn);
+        let posted = step.numbered(step.number - 1);
+        shelf.write(&posted.key(), Bytes::new()).await?;
+        Ok(posted)
+    }
+
+    async fn take_step(
+        &self,
+        shelf: &Shelf,
+        memory: &mut Memory,
+        durable: bool,
+    ) -> io::Result<Step> {
+        let last = self.last().filter(|_| self.is_open()).ok_or_else(broken)?;
+        let next = match self.move_on(shelf, &last).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.close();
+                return Err(broken());
+            }
+            next => next?,
+        };
+        self.state.lock().last = Some(next.clone());
+        (memory.keep(&next, &shelf.location.to_string(), durable)).await;
+        Ok(next)
+    }
+
+    /// Fails with `NotFound` if the store lacks `last`.
+    async fn move_on(&self, shelf: &Shelf, last: &Step) -> io::Result<Step> {
+        if let Some(folder) = &shelf.folder {
+            let next = last.numbered(self.next_number());
+            let (from, to) = (folder.root.join(last.key()), folder.root.join(next.key()));
+            return blocking(move || {
+                let trail = File::open(from.parent().unwrap_or(&from))?;
+                fs::rename(from, to)?;
+                trail.sync_all().map(|()| next)
+            })
+            .await;
+        }
+        for patience in TRIES {
+            let next = last.numbered(self.next_number());
+            let (from, to) = (last.key(), next.key());
+            if let Ok(copied) = timeout(patience, shelf.objects.copy(&from, &to)).await {
+                copied?;
+                // What is left goes when later steps are posted.
+                let objects = shelf.objects.clone();
+                tokio::spawn(async move { objects.delete(&from).await });
+                return Ok(next);
             }
         }
-        Ok(false)
-    }
-
-    pub fn is_due(&self) -> bool {
-        self.stepped.is_none_or(|at| at.elapsed() >= STEP_EVERY)
-    }
-
-    /// The store is written first, so that the file never names a step that the store lacks.
-    pub async fn extend(&mut self, shelf: &Shelf) -> io::Result<()> {
-        let step = now_us().max(self.last.unwrap_or(0).saturating_add(1));
-        shelf.write(&key(&self.name, step), Bytes::new()).await?;
-        self.stepped = Some(Instant::now());
-        if let Some(before) = self.last.replace(step) {
-            // What is left is swept away with the marks of dead backends.
-            _ = shelf.objects.delete(&key(&self.name, before)).await;
-        }
-        if let Some(file) = self.file.clone() {
-            let text = format!("{} {step} {}", self.name, shelf.location);
-            if let Err(error) = blocking(move || save(&file, &text)).await {
-                tracing::warn!(%error, "cannot note which photo store is in use");
-            }
-        }
-        Ok(())
+        Err(Cause::Stalled.because("the store does not answer").into())
     }
 }
 
-/// Tells every backend that this is the fleet's store now, whatever it remembers.
-pub(crate) async fn vouch(shelf: &Shelf) -> io::Result<()> {
-    shelf.write(&key(OPERATOR, now_us()), Bytes::new()).await
-}
-
-fn key(name: &str, step: u64) -> String {
-    format!("{CHECKS}/{name}/{step}")
-}
-
-fn now_us() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
-fn save(file: &Path, text: &str) -> io::Result<()> {
-    let mut draft = NamedTempFile::new_in(file.parent().unwrap_or(file))?;
-    draft.write_all(text.as_bytes())?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist(file).map(drop)?)
+fn broken() -> io::Error {
+    io::Error::other("the store is not the one that this backend had proven")
 }

@@ -185,16 +185,15 @@ impl Job {
             detached(async move {
                 let (_turn, store) = (turn, &job.store.0);
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
-                let write = async {
-                    let (shelf, draft) = (&store.shelf, kept.0.take());
-                    if whole {
-                        let commit = shelf.commit(identity, &job.names, draft, pieces);
-                        return commit.await.map(|()| None);
-                    }
-                    kept.0 = Some(shelf.append(identity, &job.names, draft, pieces).await?);
-                    Ok(Some(kept))
-                };
-                store.health.time(write, whole, place).await
+                let (shelf, draft) = (&store.shelf, kept.0.take());
+                if whole {
+                    let commit = shelf.commit(identity, &job.names, draft, pieces);
+                    let commit = store.health.time(commit, whole, place);
+                    return store.answer(commit).await.map(|()| None);
+                }
+                let append = shelf.append(identity, &job.names, draft, pieces);
+                kept.0 = Some(store.health.time(append, whole, place).await?);
+                Ok(Some(kept))
             })
             .await
         };

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use homing_courier::Name;
 use homing_store::{PhotoStore, Races};
@@ -52,7 +52,12 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     match args.command {
         PhotosCommand::Create => {
             let store = create(&config).await?;
-            crate::print(format!("{} is ready", describe(&store)))
+            let used = store.last_used().await.context("cannot list the store")?;
+            let since = used.map_or_else(String::new, |time| {
+                let time = humantime::format_rfc3339_seconds(time);
+                format!("\nBackends last used it at {time}. If it is a copy, it lacks the photos that were confirmed after that.")
+            });
+            crate::print(format!("{} is ready{since}", describe(&store)))
         }
         PhotosCommand::List { driver, since } => {
             list(&connect(&config).await?, driver, since).await
@@ -64,7 +69,11 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             let (photo, mut output) = (photo.ok_or_else(none)?, io::stdout());
             crate::written(output.write_all(&photo).and_then(|()| output.flush()))
         }
-        PhotosCommand::Import { folders } => import::run(&connect(&config).await?, &folders).await,
+        PhotosCommand::Import { folders } => {
+            let store = connect(&config).await?;
+            store.check_races().await?;
+            import::run(&store, &folders).await
+        }
     }
 }
 

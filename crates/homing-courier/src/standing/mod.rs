@@ -20,7 +20,7 @@ type IsConnected = Box<dyn Fn() -> bool + Send + Sync>;
 /// makes it.
 ///
 /// The note is one byte, with a bit for each service that the backend vouches for, and then the
-/// store's note.
+/// store's note, by which the balancers rank it.
 #[derive(Clone)]
 pub struct Standing {
     server: Weak<Server>,
@@ -71,17 +71,25 @@ impl Standing {
 }
 
 impl Fleet for Standing {
-    fn set_note(&self, note: Option<&[u8]>) {
-        self.change(|facts| facts.store_note = note.unwrap_or_default().into());
+    fn set_note(&self, note: &[u8]) {
+        self.change(|facts| facts.store_note = note.into());
     }
 
     fn peers(&self) -> Option<Peers> {
         let neighbours = self.server.upgrade()?.neighbours()?;
         let store_part = |note: &Note| (note.len() > 1).then(|| note[1..].to_vec());
-        let notes = Vec::from_iter(neighbours.notes.iter().filter_map(store_part));
-        let without = neighbours.notes.len() - notes.len();
-        let noted = (neighbours.noted as usize).saturating_sub(without);
-        Some(Peers { noted, notes })
+        let noted = neighbours.noted as usize;
+        let notes = neighbours
+            .greatest
+            .iter()
+            .flatten()
+            .chain(&neighbours.notes);
+        Some(Peers {
+            noted,
+            notes: notes.filter_map(store_part).collect(),
+            has_greatest: neighbours.greatest.is_some() || neighbours.notes.len() >= noted,
+            silent: neighbours.greatest_silent.as_ref().and_then(store_part),
+        })
     }
 
     fn set_impaired(&self, impaired: bool) {

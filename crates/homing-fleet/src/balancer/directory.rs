@@ -84,7 +84,7 @@ impl Directory {
                 notes: notes.map(|place| self.notes[place].clone()).collect(),
                 greatest: is_told.then(|| greatest.take(Neighbours::SAMPLE).cloned().collect()),
                 greatest_silent: (silent.filter(|_| is_told))
-                    .max_by_key(|note| note.rank())
+                    .max_by_key(|note| note.rank().get(1..))
                     .cloned(),
             },
             ready_workers: self.ready_workers,

@@ -1,211 +1,370 @@
-//! Backends on real folders prove their stores, in rounds of one second on a clock of the test's own.
+//! Seeded fleets of 1 to 12 backends meet wrong stores, lost state, restarts and partitions.
+//! Every receipt must come from a store that has every earlier receipt's photo.
+//!
+//! Two things leave no evidence, and are not done here: the loss of every backend's memory at once,
+//! and a copy from the last seconds that is put behind the address of a proven backend's store.
 
-use std::path::Path;
-use std::process::Command;
-
-use tempfile::TempDir;
+mod world;
 
 use super::*;
-use crate::{Location, PhotoStore};
+use crate::trail::step::forget_the_dead;
+use world::{Bucket, Disk, SECOND, World, now};
 
-struct Backend {
-    shelf: Shelf,
-    identity: Identity,
-    proof: Proof,
-    store_works: bool,
+const DAY: u64 = 24 * 3600 * 1_000_000;
+/// What settings call the fleet's first store.
+const HOME: usize = 0;
+
+struct Story {
+    world: World,
+    store: Bucket,
+    location: usize,
+    /// Buckets that lack photos which the whole fleet has had time to hear of.
+    wrong: Vec<Bucket>,
+    old_disks: Vec<Disk>,
 }
 
-fn new_store() -> TempDir {
-    let root = TempDir::new().unwrap();
-    PhotoStore::open(root.path()).unwrap();
-    root
-}
-
-/// No backend is told that this is a copy, as with a snapshot of a whole disk.
-fn snapshot(root: &TempDir) -> TempDir {
-    let (from, copy) = (root.path().join("v1"), TempDir::new().unwrap());
-    let copied = Command::new("cp")
-        .arg("-a")
-        .args([&from, copy.path()])
-        .status();
-    assert!(copied.unwrap().success());
-    copy
-}
-
-async fn start(root: &Path) -> Backend {
-    let shelf = Shelf::new(Location::Folder(root.into())).unwrap();
-    let proof = Proof::new();
-    shelf
-        .write(&proof.mark(), Default::default())
-        .await
-        .unwrap();
-    Backend {
-        identity: shelf.identify().await.unwrap(),
-        shelf,
-        proof,
-        store_works: true,
-    }
-}
-
-struct Clock(Instant, fastrand::Rng);
-
-impl Clock {
-    fn new() -> Self {
-        Self(Instant::now(), fastrand::Rng::with_seed(7))
+impl Story {
+    async fn new(seed: u64, backends: usize) -> Self {
+        let mut world = World::new(seed, backends);
+        let store = Bucket::default()
+            .create(now() + world.random.u64(..2) * DAY)
+            .await;
+        for index in 0..backends {
+            world.start(index, HOME, &store).await;
+        }
+        let mut story = Self {
+            world,
+            store,
+            location: HOME,
+            wrong: vec![Bucket::default()],
+            old_disks: vec![Disk::default()],
+        };
+        story.recover("the first start").await;
+        story
     }
 
-    /// Gives, for each backend, whether it gave receipts at any time and whether it does at the end.
-    async fn run(&mut self, fleet: &mut [Backend], seconds: u32) -> Vec<(bool, bool)> {
-        let mut seen = vec![(false, false); fleet.len()];
-        for _ in 0..seconds {
-            self.0 += Duration::from_secs(1);
-            let note = |backend: &Backend| backend.proof.note(backend.store_works);
-            let notes: Vec<_> = fleet.iter().map(note).collect();
-            for (own, backend) in fleet.iter_mut().enumerate().filter(|it| it.1.store_works) {
-                let others = notes.iter().enumerate().filter(|(other, _)| *other != own);
-                let others: Vec<_> = others.filter_map(|(_, note)| note.clone()).collect();
-                let peers = Peers {
-                    noted: others.len(),
-                    notes: self.1.choose_multiple(others, 4),
-                };
-                let verdict =
-                    backend
-                        .proof
-                        .advance((&backend.shelf, backend.identity), Some(&peers), self.0);
-                let gives = verdict.await.is_ok_and(|it| it.is_ok());
-                seen[own] = (seen[own].0 || gives, gives);
+    fn size(&self) -> usize {
+        self.world.machines.len()
+    }
+
+    async fn recover(&mut self, after: &str) {
+        for _ in 0..30 {
+            self.world.run(SECOND).await;
+            if self.world.giving_receipts().len() == self.size() {
+                return;
             }
         }
-        seen
+        panic!(
+            "after {after}, only {:?} give receipts",
+            self.world.giving_receipts()
+        );
     }
 
-    async fn proven(&mut self, root: &TempDir, count: usize) -> Vec<Backend> {
-        let mut fleet = Vec::new();
-        for _ in 0..count {
-            fleet.push(start(root.path()).await);
+    /// Makes an old copy, a new store and an old disk, and gives receipts that they know nothing of.
+    async fn age(&mut self) {
+        self.wrong.push(self.store.copy());
+        self.wrong.push(Bucket::default().create(now()).await);
+        let index = self.world.random.usize(..self.size());
+        self.old_disks.push(self.world.machines[index].disk.clone());
+        if self.world.random.u8(..8) == 0 {
+            self.world.set_clock_ahead(index, 30 * DAY);
         }
-        assert_eq!(self.run(&mut fleet, 8).await, vec![YES; count]);
-        fleet
+        let receipts = self.world.receipts.len();
+        self.world.run(15 * SECOND).await;
+        assert!(self.world.receipts.len() > receipts);
     }
-}
 
-const YES: (bool, bool) = (true, true);
-const NEVER: (bool, bool) = (false, false);
-
-#[tokio::test]
-async fn a_fleet_of_any_size_that_starts_on_one_store_gives_receipts() {
-    for count in [1, 2, 3, 40] {
-        Clock::new().proven(&new_store(), count).await;
+    fn any_wrong(&mut self) -> Bucket {
+        self.world.random.choice(&self.wrong).unwrap().clone()
     }
-}
 
-#[tokio::test]
-async fn a_backend_that_has_heard_nothing_of_the_fleet_gives_none() {
-    let root = new_store();
-    let Backend {
-        shelf,
-        identity,
-        mut proof,
-        ..
-    } = start(root.path()).await;
-    assert!(
-        proof
-            .advance((&shelf, identity), None, Instant::now())
-            .await
-            .unwrap()
-            .is_err()
-    );
-}
-
-#[tokio::test]
-async fn backends_with_a_disk_each_give_none() {
-    for count in [2, 9] {
-        let (roots, mut fleet) = (Vec::from_iter((0..count).map(|_| new_store())), Vec::new());
-        for root in &roots {
-            fleet.push(start(root.path()).await);
+    /// Backend 0 keeps its disk. If it `stays`, it also keeps running on the right store, and then
+    /// the others may start on a copy of any age.
+    async fn storm(&mut self, stays: bool) {
+        for _ in 0..40 {
+            let index = self.world.random.usize(..self.size());
+            let elsewhere = self.world.random.usize(1000..);
+            let (store, wrong) = (self.store.clone(), self.any_wrong());
+            let (world, is_spared) = (&mut self.world, stays && index == 0);
+            let (fault, place) = (world.random.u8(..10), world.random.u8(..4));
+            world.record(format!(
+                "fault {fault}, {place} at {index}; 0 stays: {stays}"
+            ));
+            match fault {
+                0 => world.machines[index].bucket = None,
+                1 => world
+                    .machines
+                    .iter_mut()
+                    .for_each(|it| it.side = world.random.usize(..2)),
+                2 => world.machines.iter_mut().for_each(|it| it.side = 0),
+                _ if is_spared => world.machines[index].bucket = Some(store),
+                3 if index > 0 => world.kill(index),
+                4 => world.machines[index].bucket = Some(wrong),
+                _ => {
+                    if index > 0 && world.random.bool() {
+                        let disk = world.random.choice(&self.old_disks).unwrap();
+                        world.machines[index].disk = disk.clone();
+                    }
+                    match place {
+                        0 if stays => world.start(index, elsewhere, &store.copy()).await,
+                        0 | 1 => world.start(index, elsewhere, &wrong).await,
+                        2 => world.start(index, self.location, &wrong).await,
+                        _ => world.start(index, self.location, &store).await,
+                    }
+                }
+            }
+            let ticks = [0, 0, 1, SECOND, 4 * SECOND][world.random.usize(..5)];
+            world.run(ticks).await;
         }
-        assert_eq!(Clock::new().run(&mut fleet, 30).await, vec![NEVER; count]);
+        for index in 0..self.size() {
+            let machine = &mut self.world.machines[index];
+            (machine.side, machine.bucket) = (0, Some(self.store.clone()));
+            if !(stays && index == 0) {
+                self.world.start(index, self.location, &self.store).await;
+            }
+        }
+        self.recover("a storm").await;
+    }
+
+    /// The store goes back, or the fleet is given another, and later the operator accepts it.
+    async fn replace_store(&mut self) {
+        let (bucket, restarts) = (self.any_wrong().copy(), self.world.random.bool());
+        self.location += usize::from(restarts && self.world.random.bool());
+        for index in 0..self.size() {
+            self.world.machines[index].bucket = Some(bucket.clone());
+            if restarts {
+                if index > 0 && self.world.random.bool() {
+                    self.world.machines[index].disk = Disk::default();
+                }
+                self.world.start(index, self.location, &bucket).await;
+            }
+        }
+        self.world.run(20 * SECOND).await;
+        assert_eq!(self.world.giving_receipts(), [0; 0]);
+        let clock = now() - DAY + self.world.random.u64(..3) * DAY;
+        // Wrong clocks do no harm once backends wait at the store, and an empty bucket is no store yet.
+        if !bucket.has(crate::layout::LABEL).await {
+            self.world.accept(&bucket, clock).await;
+            self.world.run(3 * SECOND).await;
+        }
+        self.world.accept(&bucket, clock).await;
+        (self.store, self.wrong) = (bucket, vec![Bucket::default()]);
+        self.recover("`homing photos create`").await;
+    }
+}
+
+/// `HOMING_SEEDS` sets how many stories are run.
+#[tokio::test]
+async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {
+    let seeds = std::env::var("HOMING_SEEDS").map_or(120, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let mut story = Story::new(seed, 1 + seed as usize % 12).await;
+        for _ in 0..4 {
+            story.age().await;
+            match story.world.random.u8(..5) {
+                0 => story.replace_store().await,
+                kind => story.storm(kind < 3).await,
+            }
+        }
     }
 }
 
 #[tokio::test]
-async fn a_snapshot_or_a_new_store_never_passes_even_when_the_rest_of_the_fleet_has_died() {
-    let (root, mut clock) = (new_store(), Clock::new());
-    let mut fleet = clock.proven(&root, 2).await;
-    let (copy, empty) = (snapshot(&root), new_store());
-    for place in [&copy, &copy, &empty] {
-        fleet.push(start(place.path()).await);
+async fn backends_that_first_start_with_a_store_each_give_no_receipt_until_one_is_accepted() {
+    for backends in [2, 9] {
+        let (mut world, mut buckets) = (World::new(1, backends), Vec::new());
+        for index in 0..backends {
+            buckets.push(Bucket::default().create(now()).await);
+            world.start(index, HOME, &buckets[index]).await;
+        }
+        world.run(30 * SECOND).await;
+        assert!(world.receipts.is_empty());
+        world.accept(&buckets[1], now()).await;
+        world.run(30 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [1]);
     }
-    assert_eq!(
-        clock.run(&mut fleet, 20).await,
-        [YES, YES, NEVER, NEVER, NEVER]
+}
+
+#[tokio::test]
+async fn newcomers_on_a_new_store_or_a_fresh_copy_take_over_only_when_the_operator_says_so() {
+    for is_copy in [false, true] {
+        let mut story = Story::new(1, 7).await;
+        let other = match is_copy {
+            true => story.store.copy(),
+            false => Bucket::default().create(now()).await,
+        };
+        let world = &mut story.world;
+        for index in 2..7 {
+            world.machines[index].disk = Disk::default();
+            world.start(index, HOME + 1, &other).await;
+        }
+        world.run(20 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0, 1]);
+        (0..2).for_each(|index| world.kill(index));
+        world.machines[2].disk = Disk::default();
+        world.start(2, HOME + 1, &other).await;
+        world.run(30 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0; 0]);
+        world.accept(&other, now()).await;
+        world.run(10 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [2, 3, 4, 5, 6]);
+    }
+}
+
+#[tokio::test]
+async fn beside_a_silent_backend_only_one_that_remembers_the_store_takes_it_unaided() {
+    for remembers in [true, false] {
+        let Story {
+            mut world, store, ..
+        } = Story::new(1, 2).await;
+        world.machines[0].side = 1;
+        world.machines[0].bucket = None;
+        if !remembers {
+            world.machines[1].disk = Disk::default();
+        }
+        world.start(1, HOME, &store).await;
+        world.run(30 * SECOND).await;
+        assert_eq!(world.giving_receipts() == [1], remembers);
+        world.accept(&store, now()).await;
+        world.run(5 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [1]);
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_goes_back_by_one_receipt_stops_the_whole_fleet() {
+    for seed in 0..24 {
+        let Story {
+            mut world, store, ..
+        } = Story::new(seed, 1 + seed as usize % 12).await;
+        let (mut copy, receipts) = (store.copy(), world.receipts.len());
+        while world.receipts.len() == receipts {
+            copy = store.copy();
+            world.run(1).await;
+        }
+        (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
+        // The others learn of it from the backend that gave the receipt, at its next look.
+        world.receipts.clear();
+        world.run(5 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0; 0]);
+    }
+}
+
+#[tokio::test]
+async fn two_groups_that_began_on_different_stores_both_stop_until_one_is_accepted() {
+    let mut world = World::new(1, 5);
+    let mut buckets = Vec::new();
+    for (side, group) in [(0, 0..2), (1, 2..5)] {
+        buckets.push(Bucket::default().create(now()).await);
+        for index in group {
+            world.machines[index].side = side;
+            world.start(index, side, &buckets[side]).await;
+        }
+    }
+    world.has_phones = false;
+    world.run(10 * SECOND).await;
+    assert_eq!(world.giving_receipts().len(), 5);
+    (world.machines.iter_mut()).for_each(|it| it.side = 0);
+    world.run(10 * SECOND).await;
+    assert_eq!(world.giving_receipts(), [0; 0]);
+    world.accept(&buckets[0], now()).await;
+    world.run(10 * SECOND).await;
+    assert_eq!(world.giving_receipts(), [0, 1]);
+}
+
+#[tokio::test]
+async fn a_busy_fleet_leaves_few_objects_behind() {
+    use futures_util::StreamExt;
+    let Story {
+        mut world, store, ..
+    } = Story::new(1, 3).await;
+    world.run(600 * SECOND).await;
+    let left = store
+        .shelf()
+        .objects
+        .under(crate::layout::CHECKS)
+        .count()
+        .await;
+    assert!(left < 40, "{left}");
+}
+
+#[tokio::test]
+async fn what_dead_backends_left_is_aged_by_the_stores_clock_and_steps_outlast_marks() {
+    let root = tempfile::tempdir().unwrap();
+    let store = crate::PhotoStore::open(root.path()).unwrap();
+    let shelf = &store.0.shelf;
+    // The store's clock is 30 days behind this machine's.
+    let keys = [
+        ("a/probe", 30, true),
+        ("b/mark", 31, true),
+        ("c/mark", 40, false),
+        ("c/17", 40, true),
+    ];
+    let key = |name| format!("v1/checks/{name}");
+    for (name, days, _) in keys {
+        shelf.write(&key(name), Bytes::new()).await.unwrap();
+        let time = std::time::SystemTime::now() - Duration::from_micros(days * DAY);
+        let file = std::fs::File::open(root.path().join(key(name))).unwrap();
+        file.set_modified(time).unwrap();
+    }
+    forget_the_dead(shelf.objects.clone(), key("a/probe"))
+        .await
+        .unwrap();
+    for (name, _, stays) in keys {
+        assert_eq!(root.path().join(key(name)).exists(), stays, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn an_acceptance_is_dated_by_the_store_if_the_operators_clock_is_wrong() {
+    let shelf = Bucket::default().shelf();
+    for clock in [now() - DAY, now() + DAY] {
+        let dated = Acceptance::date(&shelf, clock).await.unwrap();
+        assert!(dated.abs_diff(now()) < DAY / 24);
+    }
+}
+
+/// Release 0.2 names a mark at random, and looks for it under the whole of a note's name.
+#[tokio::test]
+async fn a_backend_of_the_last_release_is_witnessed_and_finds_the_marks_that_it_looks_for() {
+    let (shelf, trail) = (Bucket::default().create(1).await.shelf(), Trail::new(now));
+    let site = Site {
+        shelf: &shelf,
+        trail: &trail,
+        identity: shelf.identify().await.unwrap(),
+        is_copy: false,
+    };
+    let (mut proof, mut at) = (
+        Proof::new(&trail, false, Memory::default(), None),
+        Instant::now(),
     );
-    assert_eq!(clock.run(&mut fleet[2..], 20).await, [NEVER; 3]);
-    assert_eq!(clock.run(&mut fleet[4..], 20).await, [NEVER]);
-}
-
-#[tokio::test]
-async fn a_backend_whose_only_witness_dies_first_is_not_stuck() {
-    let (root, mut clock) = (new_store(), Clock::new());
-    let mut fleet = clock.proven(&root, 2).await;
-    fleet.push(start(root.path()).await);
+    let old = "0".repeat(24);
     let peers = Peers {
         noted: 1,
-        notes: Vec::from_iter(fleet[0].proof.note(true)),
+        notes: vec![[&[1], old.as_bytes()].concat()],
+        has_greatest: true,
+        silent: None,
     };
-    let Backend {
-        shelf,
-        identity,
-        proof,
-        ..
-    } = &mut fleet[2];
-    assert!(
-        proof
-            .advance((shelf, *identity), Some(&peers), clock.0)
-            .await
-            .unwrap()
-            .is_err()
-    );
-    assert_eq!(clock.run(&mut fleet[2..], 1).await, [YES]);
-}
-
-#[tokio::test]
-async fn while_proven_backends_cannot_reach_their_store_only_one_that_holds_their_marks_passes() {
-    let (root, mut clock, other) = (new_store(), Clock::new(), new_store());
-    let mut fleet = clock.proven(&root, 2).await;
-    fleet
-        .iter_mut()
-        .for_each(|backend| backend.store_works = false);
-    fleet.push(start(other.path()).await);
-    assert_eq!(clock.run(&mut fleet, 20).await[2], NEVER);
-    fleet[2] = start(root.path()).await;
-    assert_eq!(clock.run(&mut fleet, 1).await[2], YES);
-}
-
-#[tokio::test]
-async fn of_two_groups_that_meet_the_smaller_stops_and_equals_both_stop() {
-    for (larger, goes_on) in [(3, true), (2, false)] {
-        let (roots, mut clock) = ([new_store(), new_store()], Clock::new());
-        let mut fleet = clock.proven(&roots[0], 2).await;
-        fleet.extend(clock.proven(&roots[1], larger).await);
-        clock.run(&mut fleet, 10).await;
-        let seen = clock.run(&mut fleet, 10).await;
-        assert_eq!(seen[..2], [NEVER; 2]);
-        assert_eq!(seen[2..], vec![(goes_on, goes_on); larger]);
+    let sign = async |name: &str, what| {
+        let key = format!("v1/checks/{name}/{what}");
+        shelf.write(&key, Bytes::new()).await.unwrap();
+    };
+    let name = |proof: &Proof| String::from_utf8(proof.note(&trail, true)[1..].into()).unwrap();
+    sign(&old, "mark").await;
+    for is_witnessed in [false, false, false, true, true] {
+        at += Duration::from_secs(2);
+        let verdict = proof.advance(site, Some(&peers), true, at).await.unwrap();
+        assert!(verdict.is_err() || is_witnessed);
+        let mark = format!("v1/checks/{}/mark", name(&proof));
+        assert!(shelf.objects.exists(&mark).await.unwrap());
+        if is_witnessed {
+            sign(&name(&proof), "witness").await;
+        }
     }
-}
-
-#[tokio::test]
-async fn a_proven_backend_vouches_for_no_copy_that_is_put_in_its_stores_place() {
-    let (root, mut clock) = (new_store(), Clock::new());
-    let mut fleet = [start(root.path()).await, start(root.path()).await];
-    assert_eq!(clock.run(&mut fleet, 3).await, [(true, true); 2]);
-
-    let copy = snapshot(&root);
-    std::fs::rename(root.path().join("v1"), root.path().join("real")).unwrap();
-    std::fs::rename(copy.path().join("v1"), root.path().join("v1")).unwrap();
-    // Only the second has noticed so far.
-    fleet[1] = start(root.path()).await;
-    fleet[1].proof.doubt();
-    assert_eq!(clock.run(&mut fleet, 5).await[1], (false, false));
+    assert_eq!(
+        proof.advance(site, Some(&peers), true, at).await.unwrap(),
+        Ok(())
+    );
+    let witness = format!("v1/checks/{old}/witness");
+    assert!(shelf.objects.exists(&witness).await.unwrap());
 }

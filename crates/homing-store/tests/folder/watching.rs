@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use homing_store::{Cause, Condition, Fleet, Location, Peers, PhotoStore};
+use homing_store::{Cause, Condition, Fleet, Location, Peers, PhotoStore, StoreError};
 use parking_lot::Mutex;
 
 use crate::{count, new_store, send, until};
@@ -14,10 +14,13 @@ use crate::{count, new_store, send, until};
 struct Alone(Weak<AtomicBool>, Arc<Mutex<Option<Condition>>>);
 
 impl Fleet for Alone {
-    fn set_note(&self, _: Option<&[u8]>) {}
+    fn set_note(&self, _: &[u8]) {}
 
     fn peers(&self) -> Option<Peers> {
-        Some(Peers::default())
+        Some(Peers {
+            has_greatest: true,
+            ..Peers::default()
+        })
     }
 
     fn set_impaired(&self, impaired: bool) {
@@ -153,8 +156,8 @@ async fn a_lone_backend_gives_no_receipt_from_a_snapshot_or_a_new_store_until_an
 }
 
 #[tokio::test]
-async fn an_old_or_damaged_state_or_another_location_shuts_no_backend_out() {
-    let ((root, _), (other, _), state) = (new_store(), new_store(), tempfile::tempdir().unwrap());
+async fn an_old_or_damaged_state_shuts_no_backend_out() {
+    let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
     let file = state.path().join("photo-store");
     let start = async |root: &Path| {
         Backend::start_with(root, Some(state.path()))
@@ -168,7 +171,90 @@ async fn an_old_or_damaged_state_or_another_location_shuts_no_backend_out() {
         fs::write(&file, contents).unwrap();
         start(root.path()).await;
     }
-    start(other.path()).await;
+}
+
+#[tokio::test]
+async fn a_backend_knows_its_store_by_what_it_holds_and_not_by_its_path() {
+    let ((root, _), (other, _), state) = (new_store(), new_store(), tempfile::tempdir().unwrap());
+    let start = |root: &Path| Backend::start_with(root, Some(state.path()));
+    start(root.path()).becomes(None).await;
+    start(&root.path().join("v1/..")).becomes(None).await;
+    let backend = start(other.path());
+    backend.becomes(Some(Cause::Unproven)).await;
+    create(other.path()).await;
+    backend.becomes(None).await;
+}
+
+async fn create(root: &Path) {
+    PhotoStore::create(Location::Folder(root.into()))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_goes_back_by_one_photo_gives_no_answer_until_an_operator_accepts_it() {
+    for restarts in [false, true] {
+        let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+        let start = || Backend::start_with(root.path(), Some(state.path()));
+        let [checks, snapshot] = ["v1/checks", "snapshot"].map(|it| root.path().join(it));
+        let mut backend = start();
+        backend.becomes(None).await;
+        // A trial may end while it is copied.
+        while !Command::new("cp")
+            .arg("-aT")
+            .args([&checks, &snapshot])
+            .status()
+            .unwrap()
+            .success()
+        {}
+        send(&backend.store, "ann", "1", b"parcel").await.unwrap();
+        // The folder keeps its inode, as it does when a whole disk is rolled back.
+        fs::rename(&checks, root.path().join("later")).unwrap();
+        run("cp", &["-aT".as_ref(), &snapshot, &checks]);
+        fs::remove_file(backend.store.path("ann", "1")).unwrap();
+        if restarts {
+            backend = start();
+        }
+        let second = send(&backend.store, "ann", "1", b"another").await;
+        assert!(matches!(second, Err(StoreError::Io(_))), "{second:?}");
+        backend.becomes(Some(Cause::Unproven)).await;
+        let reason = backend.store.trouble().unwrap().detail;
+        assert!(reason.contains("homing photos create"), "{reason}");
+        backend.store.marks("revoked").await.unwrap_err();
+        create(root.path()).await;
+        backend.becomes(None).await;
+        send(&backend.store, "ann", "2", b"parcel").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_last_releases_note_leads_to_its_store_and_to_no_older_one() {
+    for (step_in_store, verdict) in [
+        (1_799_000_060_000_000_u64, None),
+        (1_799_000_000_000_000, Some(Cause::Unproven)),
+    ] {
+        let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+        let trail = "5f1c0e9a7b3d2c4e6a8b0d1f";
+        let note = format!("{trail} 1799000060000000 {}", root.path().display());
+        fs::write(state.path().join("photo-store"), note).unwrap();
+        let steps = root.path().join("v1/checks").join(trail);
+        fs::create_dir_all(&steps).unwrap();
+        fs::write(steps.join(step_in_store.to_string()), "").unwrap();
+        Backend::start_with(root.path(), Some(state.path()))
+            .becomes(verdict)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_backend_that_cannot_read_what_it_remembers_waits_until_it_can() {
+    let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+    let note = state.path().join("photo-store");
+    fs::create_dir(&note).unwrap();
+    let backend = Backend::start_with(root.path(), Some(state.path()));
+    backend.becomes(Some(Cause::Failed)).await;
+    fs::remove_dir(&note).unwrap();
+    backend.becomes(None).await;
 }
 
 #[tokio::test]
@@ -188,7 +274,7 @@ async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     backend.becomes(None).await;
     until("the trial to leave its room to photos", || {
         let mut checks = fs::read_dir(root.path().join("v1/checks")).unwrap();
-        checks.all(|it| !it.unwrap().path().join("mark.trial").exists())
+        checks.all(|it| !it.unwrap().path().join("trial").exists())
     })
     .await;
 }

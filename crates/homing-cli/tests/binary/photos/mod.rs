@@ -3,6 +3,8 @@
 
 mod commands;
 
+mod moves;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,307 @@
+//! Backends, buckets in memory and a balancer's account of notes, on a clock of the test's own.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use super::super::*;
+use crate::layout::{self, LABEL};
+use crate::objects::Objects;
+use crate::service::Service;
+use crate::trail::step;
+use crate::{Location, Races};
+
+pub const SECOND: u64 = 5;
+const TICK: Duration = Duration::from_millis(1000 / SECOND);
+const IDENTITY: Identity = Identity::Bucket(Races::CreateIfAbsent);
+
+thread_local! {
+    static CLOCK: Cell<u64> = Cell::new(step::now());
+}
+
+/// The right time, which is later at each reading.
+pub fn now() -> u64 {
+    CLOCK.replace(CLOCK.get() + 10)
+}
+
+#[derive(Clone, Default)]
+pub struct Bucket(Arc<Service>);
+
+impl Bucket {
+    /// As `homing photos create` does, by a clock that says `now`.
+    pub async fn create(self, now: u64) -> Self {
+        let shelf = self.shelf();
+        Races::settle(&shelf.objects).await.unwrap();
+        Acceptance::give(&shelf, now).await.unwrap();
+        self
+    }
+
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Service {
+            objects: self.0.objects.fork(),
+            ..Service::default()
+        }))
+    }
+
+    pub fn shelf(&self) -> Shelf {
+        let mut shelf = Shelf::new(Location::Folder("/bucket".into())).unwrap();
+        (shelf.folder, shelf.objects) = (None, Objects(self.0.clone(), self.0.clone(), None));
+        shelf
+    }
+
+    pub async fn has(&self, key: &str) -> bool {
+        self.shelf().objects.exists(key).await.unwrap()
+    }
+}
+
+/// A state directory.
+#[derive(Clone, Default)]
+pub struct Disk {
+    own: Option<Step>,
+    heard: Option<Step>,
+    location: Option<usize>,
+}
+
+struct Process {
+    proof: Proof,
+    trail: Trail,
+    peers: Option<Peers>,
+    next_look: u64,
+    works: bool,
+    gives_receipts: bool,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Disk,
+    /// What its settings call the store, and the bucket that this leads to, if any answers.
+    pub location: usize,
+    pub bucket: Option<Bucket>,
+    pub side: usize,
+    process: Option<Process>,
+    /// For each side of a partition, its last note there, and until when that is handed out.
+    notes: [Option<(Vec<u8>, u64)>; 2],
+}
+
+pub struct World {
+    pub random: Rng,
+    pub machines: Vec<Machine>,
+    /// The photos that have receipts.
+    pub receipts: Vec<String>,
+    pub has_phones: bool,
+    tick: u64,
+    began: Instant,
+    /// Printed if the test fails.
+    history: Vec<String>,
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("{}", self.history.join("\n"));
+        }
+    }
+}
+
+impl World {
+    pub fn new(seed: u64, machines: usize) -> Self {
+        fastrand::seed(seed);
+        Self {
+            random: Rng::with_seed(seed),
+            machines: (0..machines).map(|_| Machine::default()).collect(),
+            receipts: Vec::new(),
+            has_phones: true,
+            tick: 0,
+            history: vec![format!("seed {seed}")],
+            began: Instant::now(),
+        }
+    }
+
+    pub fn record(&mut self, event: String) {
+        self.history.push(format!("{}: {event}", self.tick));
+    }
+
+    /// Starts a backend, in place of any that runs there.
+    pub async fn start(&mut self, index: usize, location: usize, bucket: &Bucket) {
+        let (machine, trail) = (&mut self.machines[index], Trail::new(now));
+        let Disk { own, heard, .. } = machine.disk.clone();
+        trail.recall(Memory::default(), own).await;
+        let is_at_home = machine.disk.location == Some(location);
+        (machine.location, machine.bucket) = (location, Some(bucket.clone()));
+        machine.process = Some(Process {
+            proof: Proof::new(&trail, is_at_home, Memory::default(), heard),
+            trail,
+            peers: None,
+            next_look: 0,
+            works: true,
+            gives_receipts: false,
+        });
+    }
+
+    /// Balancers take it for silent until their verdict.
+    pub fn kill(&mut self, index: usize) {
+        let (machine, verdict) = (&mut self.machines[index], self.random.u64(..12 * SECOND));
+        machine.process = None;
+        for (_, until) in machine.notes.iter_mut().flatten() {
+            *until = (self.tick + verdict).min(*until);
+        }
+    }
+
+    pub fn set_clock_ahead(&mut self, index: usize, micros: u64) {
+        if let Some(process) = &self.machines[index].process {
+            process.trail.stay_above(now() + micros);
+        }
+    }
+
+    pub fn giving_receipts(&self) -> Vec<usize> {
+        let gives = |it: &Machine| it.process.as_ref().is_some_and(|it| it.gives_receipts);
+        (0..self.machines.len())
+            .filter(|&it| gives(&self.machines[it]))
+            .collect()
+    }
+
+    /// The operator accepts a bucket, and with it the loss of what it lacks.
+    pub async fn accept(&mut self, bucket: &Bucket, now: u64) {
+        bucket.clone().create(now).await;
+        for photo in std::mem::take(&mut self.receipts) {
+            if bucket.has(&photo).await {
+                self.receipts.push(photo);
+            }
+        }
+    }
+
+    /// # Panics
+    /// At a receipt from a bucket that lacks an earlier receipt's photo.
+    pub async fn run(&mut self, ticks: u64) {
+        for _ in 0..ticks {
+            self.tick += 1;
+            CLOCK.set(now() + TICK.as_micros() as u64);
+            let mut order = Vec::from_iter(0..self.machines.len());
+            self.random.shuffle(&mut order);
+            for &index in &order {
+                self.beat(index);
+            }
+            for &index in &order {
+                self.check(index).await;
+                if self.has_phones && self.random.usize(..self.machines.len()) == 0 {
+                    self.upload(index).await;
+                }
+            }
+            // Old steps are removed in the background.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn beat(&mut self, index: usize) {
+        let is_split = (0..2).all(|side| self.machines.iter().any(|it| it.side == side));
+        let (machine, tick) = (&mut self.machines[index], self.tick);
+        let (Some(process), side) = (&machine.process, machine.side) else {
+            return;
+        };
+        let note = Some((process.proof.note(&process.trail, process.works), u64::MAX));
+        if machine.notes[side] == note && !(tick + index as u64).is_multiple_of(SECOND) {
+            return;
+        }
+        if let Some((note, _)) = note.as_ref().filter(|_| machine.notes[side] != note) {
+            let note = &note.escape_ascii().to_string()[..24];
+            self.history
+                .push(format!("{tick}: {index} says {note} on side {side}"));
+        }
+        if !is_split {
+            machine.notes[1 - side] = note.clone();
+        }
+        machine.notes[side] = note;
+        let (mut heard, mut silent) = (Vec::new(), Vec::new());
+        for (_, other) in self.machines.iter().enumerate().filter(|it| it.0 != index) {
+            match other.notes[side].clone().filter(|it| tick < it.1) {
+                Some((note, _)) if other.side == side && other.process.is_some() => {
+                    heard.push(note)
+                }
+                note => silent.extend(note.map(|it| it.0)),
+            }
+        }
+        let mut ranked = heard.clone();
+        ranked.sort();
+        let greatest = BTreeMap::from_iter(ranked.into_iter().map(|note| (note[0], note)));
+        let first = self.random.usize(..=heard.len());
+        heard.rotate_left(first);
+        self.machines[index].process.as_mut().unwrap().peers = Some(Peers {
+            noted: heard.len() + silent.len(),
+            notes: greatest
+                .into_values()
+                .chain(heard.into_iter().take(4))
+                .collect(),
+            has_greatest: true,
+            silent: silent.into_iter().max_by_key(|note| note[1..].to_vec()),
+        });
+    }
+
+    async fn check(&mut self, index: usize) {
+        let (machine, now) = (
+            &mut self.machines[index],
+            self.began + TICK * self.tick as u32,
+        );
+        let Some(it) = &mut machine.process else {
+            return;
+        };
+        it.proof.hear(it.peers.as_ref(), now).await;
+        let look = self.tick >= it.next_look || !it.works || it.proof.is_broken(&it.trail);
+        if look {
+            it.next_look = self.tick + 2 * SECOND;
+        }
+        let verdict = match &machine.bucket {
+            Some(bucket) if !look || bucket.has(LABEL).await => {
+                let site = Site {
+                    shelf: &bucket.shelf(),
+                    trail: &it.trail,
+                    identity: IDENTITY,
+                    is_copy: false,
+                };
+                it.proof
+                    .advance(site, it.peers.as_ref(), look, now)
+                    .await
+                    .ok()
+            }
+            _ => None,
+        };
+        (it.works, it.gives_receipts) = (verdict.is_some(), verdict == Some(Ok(())));
+        machine.save();
+    }
+
+    async fn upload(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let process = machine.process.as_ref().filter(|it| it.gives_receipts);
+        let (Some(process), Some(bucket)) = (process, machine.bucket.clone()) else {
+            return;
+        };
+        let (shelf, names) = (bucket.shelf(), (index.to_string(), self.tick.to_string()));
+        let write = shelf.commit(IDENTITY, &names, None, Vec::new());
+        if process.trail.answer(&shelf, write).await.is_ok() {
+            machine.save();
+            // Each receipt before the last was in the bucket that gave the last.
+            if let Some(photo) = self.receipts.last() {
+                let is_true = bucket.has(photo).await;
+                assert!(
+                    is_true,
+                    "backend {index} gave a receipt without {photo} at {}",
+                    self.tick
+                );
+            }
+            self.receipts.push(layout::key(&names.0, &names.1));
+        }
+    }
+}
+
+impl Machine {
+    fn save(&mut self) {
+        let Some(Process { proof, trail, .. }) = &self.process else {
+            return;
+        };
+        if trail.last() != self.disk.own {
+            (self.disk.own, self.disk.location) = (trail.last(), Some(self.location));
+        }
+        self.disk.heard = proof.heard.clone();
+    }
+}

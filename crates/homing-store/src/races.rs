@@ -1,0 +1,181 @@
+//! Trials of how a bucket's service settles races. A service can change under its bucket, as MinIO
+//! does when it gains a pool, and a bucket can be copied to another service with its label.
+
+use std::io::{self, ErrorKind};
+
+use futures_util::future::join_all;
+use object_store::PutPayload;
+
+use crate::Races;
+use crate::claims::{self, Storage};
+use crate::layout::{self, CHECKS, LABEL};
+use crate::objects::Objects;
+
+const RACERS: usize = 8;
+const RACES_AT_ONCE: usize = 4;
+/// A service that lets two racers win does so only now and then.
+const THOROUGH_ROUNDS: usize = 8;
+
+impl Races {
+    /// Labels a bucket after a trial of its service. A label of claims stays, since they always work.
+    pub(crate) async fn settle(objects: &Objects) -> io::Result<()> {
+        let is_labelled = match Self::of(objects).await {
+            Ok(Self::Claims) => return Ok(()),
+            Ok(Self::CreateIfAbsent) => true,
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            // A folder was copied here. No backend can have used the bucket with that label.
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                objects.delete(LABEL).await.map(|()| false)?
+            }
+            Err(error) => return Err(error),
+        };
+        let races = match Self::CreateIfAbsent.check(objects, true).await {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Self::Claims,
+            Ok(()) if !is_labelled => Self::CreateIfAbsent,
+            outcome => return outcome,
+        };
+        races.try_longest_key(objects).await?;
+        match races {
+            Self::Claims => objects.put(LABEL, races.label().into()).await,
+            // A trial that ran beside this one may have found a fault, and its label stands.
+            Self::CreateIfAbsent => objects.create(LABEL, races.label().into()).await.map(drop),
+        }
+    }
+
+    /// A service limits a key's length, and the store's prefix uses some of that.
+    async fn try_longest_key(self, objects: &Objects) -> io::Result<()> {
+        // No name has these bytes, since they are not UTF-8.
+        let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
+        let key = match self {
+            Self::CreateIfAbsent => format!("{CHECKS}/{names}"),
+            Self::Claims => format!("{CHECKS}/{names}/{}", claims::longest_name()),
+        };
+        let fault = |error| {
+            let remedy = "if the service finds it too long, give the store a shorter prefix";
+            io::Error::other(format!(
+                "cannot write the longest key that a photo needs; {remedy}: {error}"
+            ))
+        };
+        objects.put(&key, PutPayload::new()).await.map_err(fault)?;
+        objects.delete(&key).await
+    }
+
+    /// Tests what this way relies on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
+    pub(crate) async fn check(self, objects: &Objects, is_thorough: bool) -> io::Result<()> {
+        let parent = format!("{CHECKS}/{}", layout::fresh_name());
+        let key = format!("{parent}/race");
+        objects.put(&key, PutPayload::new()).await?;
+        let outcome = async {
+            if objects.names(&parent).await?.is_empty() {
+                return Err(io::Error::other(
+                    "the service does not list what was just written",
+                ));
+            }
+            if self == Self::Claims || refuses_creates(objects, &key, is_thorough).await? {
+                return Ok(());
+            }
+            let fault = "the store is labelled for create-if-absent, which the service does not \
+                         keep to: run `homing photos create`";
+            Err(io::Error::new(ErrorKind::Unsupported, fault))
+        };
+        let outcome = outcome.await;
+        // What is left is swept away with the marks of dead backends.
+        _ = objects.delete(&key).await;
+        outcome
+    }
+}
+
+/// Whether the service refuses to create `written` again, and lets no two racing creates succeed.
+async fn refuses_creates(objects: &Objects, written: &str, is_thorough: bool) -> io::Result<bool> {
+    match objects.create(written, PutPayload::new()).await {
+        Ok(false) => {}
+        Ok(true) => return Ok(false),
+        Err(error) if is_not_implemented(&error) => return Ok(false),
+        Err(error) => return Err(error),
+    }
+    for _ in 0..if is_thorough { THOROUGH_ROUNDS } else { 1 } {
+        let races = join_all((0..RACES_AT_ONCE).map(|_| race(objects))).await;
+        if races.iter().flatten().any(|&winners| winners > 1) {
+            return Ok(false);
+        }
+        races.into_iter().try_for_each(|it| it.map(drop))?;
+    }
+    Ok(true)
+}
+
+/// `object_store` gives the status of such an answer only in words.
+fn is_not_implemented(error: &io::Error) -> bool {
+    error.to_string().contains("501 Not Implemented")
+}
+
+/// How many of several racing creates of a new key succeed. It fails if fewer than two are answered.
+async fn race(objects: &Objects) -> io::Result<usize> {
+    let key = format!("{CHECKS}/{}", layout::fresh_name());
+    let outcomes = join_all((0..RACERS).map(|_| objects.create(&key, PutPayload::new()))).await;
+    _ = objects.delete(&key).await;
+    let winners = outcomes.iter().flatten().filter(|&&won| won).count();
+    if outcomes.iter().flatten().count() < 2 {
+        outcomes.into_iter().try_for_each(|it| it.map(drop))?;
+    }
+    Ok(winners)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+    use crate::service::Service;
+
+    fn bucket() -> (Arc<Service>, Objects) {
+        let service = Arc::new(Service::default());
+        (service.clone(), Objects(service.clone(), service, None))
+    }
+
+    async fn settled(objects: &Objects) -> Races {
+        Races::settle(objects).await.unwrap();
+        Races::of(objects).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_service_that_comes_to_let_two_racers_win_is_refused_and_then_given_claims_for_good()
+    {
+        let (service, objects) = bucket();
+        assert_eq!(settled(&objects).await, Races::CreateIfAbsent);
+        Races::CreateIfAbsent.check(&objects, false).await.unwrap();
+        service.lets_racers_win.store(true, Relaxed);
+        let refusal = Races::CreateIfAbsent.check(&objects, false).await;
+        assert_eq!(refusal.unwrap_err().kind(), ErrorKind::Unsupported);
+        assert_eq!(settled(&objects).await, Races::Claims);
+        service.lets_racers_win.store(false, Relaxed);
+        assert_eq!(settled(&objects).await, Races::Claims);
+    }
+
+    #[tokio::test]
+    async fn a_bucket_that_lists_nothing_is_refused() {
+        let (service, objects) = bucket();
+        service.lists_nothing.store(true, Relaxed);
+        Races::settle(&objects).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_was_copied_into_a_bucket_is_labelled_anew() {
+        let (_, objects) = bucket();
+        objects.put(LABEL, "inode 7\n".into()).await.unwrap();
+        assert_eq!(settled(&objects).await, Races::CreateIfAbsent);
+    }
+
+    #[tokio::test]
+    async fn of_two_trials_at_once_the_one_that_found_a_fault_gives_the_label() {
+        let (service, objects) = bucket();
+        // The first trial has found no label, and waits at its first write.
+        service.lets_racers_win.store(true, Relaxed);
+        let second = async {
+            service.lets_racers_win.store(false, Relaxed);
+            objects.put(LABEL, Races::Claims.label().into()).await
+        };
+        let (label, _) = tokio::join!(biased; settled(&objects), second);
+        assert_eq!(label, Races::Claims);
+    }
+}

@@ -1,0 +1,77 @@
+//! A bucket in memory, which says in S3's words that a key is missing.
+
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures_util::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::*;
+
+#[derive(Debug, Default)]
+pub struct Service {
+    pub objects: InMemory,
+    /// Like MinIO with two pools, it refuses a create only if it is not one of several at once.
+    pub lets_racers_win: AtomicBool,
+    pub lists_nothing: AtomicBool,
+}
+
+impl fmt::Display for Service {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.objects.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Service {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        bytes: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
+        if self.lets_racers_win.load(Relaxed) && self.objects.head(path).await.is_err() {
+            tokio::task::yield_now().await;
+            options.mode = PutMode::Overwrite;
+        }
+        self.objects.put_opts(path, bytes, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let outcome = self.objects.get_opts(path, options).await;
+        outcome.map_err(|_| Error::NotFound {
+            path: path.to_string(),
+            source: "<Code>NoSuchKey</Code>".into(),
+        })
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        match self.lists_nothing.load(Relaxed) {
+            true => InMemory::new().list(prefix),
+            false => self.objects.list(prefix),
+        }
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}

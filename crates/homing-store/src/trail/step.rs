@@ -1,0 +1,174 @@
+//! A *step* is an empty object, named by the time, that only a proven backend leaves in its store.
+//! A store with neither that step nor a later one of the same trail lacks what was stored before it.
+//!
+//! An operator's *acceptance* of a store excuses the steps that it lacked until then.
+
+use std::io;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+
+use crate::claims::Storage;
+use crate::layout::CHECKS;
+use crate::objects::Objects;
+use crate::shelf::Shelf;
+
+/// The name under which acceptances are kept.
+const OPERATOR: &str = "operator";
+/// Ends the name of what a backend adds to an acceptance.
+const EXTENSION: &str = ".extended";
+/// A live backend rewrites its marks, so one this old is a dead backend's.
+const MARKS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
+const STEPS_LAST: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Step {
+    /// Microseconds of Unix time, or more if a greater number was already known.
+    pub number: u64,
+    /// A name from [`fresh_name`](crate::layout::fresh_name).
+    pub trail: String,
+}
+
+impl Step {
+    pub fn key(&self) -> String {
+        format!("{CHECKS}/{}/{}", self.trail, self.number)
+    }
+
+    pub fn numbered(&self, number: u64) -> Self {
+        let trail = self.trail.clone();
+        Self { number, trail }
+    }
+
+    pub fn time(&self) -> SystemTime {
+        time_of(self.number)
+    }
+
+    /// Whether an earlier release, which kept steps no longer than marks, may have removed it.
+    pub fn may_be_swept(&self) -> bool {
+        self.time().elapsed().is_ok_and(|age| age > MARKS_LAST)
+    }
+
+    /// The steps of its trail that the store has.
+    async fn fellows(&self, objects: &Objects) -> io::Result<Vec<u64>> {
+        let names = objects.names(&format!("{CHECKS}/{}", self.trail)).await?;
+        Ok(names.iter().filter_map(|it| it.parse().ok()).collect())
+    }
+
+    pub async fn remove_earlier(&self, objects: &Objects) -> io::Result<()> {
+        for number in self.fellows(objects).await? {
+            if number < self.number {
+                objects.delete(&self.numbered(number).key()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn is_lacking(&self, shelf: &Shelf) -> io::Result<bool> {
+        let is_held = shelf.objects.exists(&self.key()).await?
+            || self.fellows(&shelf.objects).await?.into_iter().max() >= Some(self.number);
+        Ok(!is_held && self.number > Acceptance::of(shelf).await?.excuses)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Acceptance {
+    /// The operator's latest, which grows each time whatever the operator's clock says.
+    pub number: u64,
+    /// Steps up to this number are excused.
+    pub excuses: u64,
+}
+
+impl Acceptance {
+    pub async fn of(shelf: &Shelf) -> io::Result<Self> {
+        let names = shelf.objects.names(&format!("{CHECKS}/{OPERATOR}")).await?;
+        let greatest = |ending| {
+            let numbers = names
+                .iter()
+                .filter_map(|it| it.strip_suffix(ending)?.parse().ok());
+            numbers.max().unwrap_or(0)
+        };
+        Ok(Self {
+            number: greatest(""),
+            excuses: greatest("").max(greatest(EXTENSION)),
+        })
+    }
+
+    /// The time by the store's own clock, which gives whole seconds. `ours` only supplies the fraction.
+    pub async fn date(shelf: &Shelf, ours: u64) -> io::Result<u64> {
+        let key = format!("{CHECKS}/{}", crate::layout::fresh_name());
+        shelf.write(&key, Bytes::new()).await?;
+        let written = shelf.objects.head(&key).await?;
+        shelf.objects.delete(&key).await?;
+        let theirs = micros(written.ok_or(io::ErrorKind::NotFound)?.stored);
+        Ok(ours.clamp(theirs, theirs.saturating_add(1_000_000)))
+    }
+
+    /// Tells every backend that this is the fleet's store as of `now`, whatever it remembers.
+    pub async fn give(shelf: &Shelf, now: u64) -> io::Result<()> {
+        let number = now.max(Self::of(shelf).await?.number.saturating_add(1));
+        (shelf.write(&format!("{CHECKS}/{OPERATOR}/{number}"), Bytes::new())).await
+    }
+
+    /// A backend that sees an acceptance appear knows, with no clock, which steps came before it.
+    pub async fn extend(shelf: &Shelf, number: u64) -> io::Result<()> {
+        let key = format!("{CHECKS}/{OPERATOR}/{number}{EXTENSION}");
+        shelf.write(&key, Bytes::new()).await
+    }
+}
+
+pub(crate) fn now() -> u64 {
+    micros(SystemTime::now())
+}
+
+fn micros(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_micros() as u64
+}
+
+fn time_of(number: u64) -> SystemTime {
+    // No peer or file may name a time that cannot be printed.
+    UNIX_EPOCH + Duration::from_micros(number.min(1 << 56))
+}
+
+/// When a backend last left a step in the store.
+pub(crate) async fn latest(objects: &Objects) -> io::Result<Option<SystemTime>> {
+    let (mut listing, mut latest) = (objects.under(CHECKS), None);
+    while let Some(object) = listing.try_next().await? {
+        let step = parse_key(&object.key).filter(|it| it.trail != OPERATOR);
+        latest = latest.max(step.map(|it| it.time()));
+    }
+    Ok(latest)
+}
+
+fn parse_key(key: &str) -> Option<Step> {
+    let (trail, name) = key
+        .strip_prefix(CHECKS)?
+        .strip_prefix('/')?
+        .split_once('/')?;
+    Some(Step {
+        number: name.trim_end_matches(EXTENSION).parse().ok()?,
+        trail: trail.into(),
+    })
+}
+
+/// Removes what dead backends left. Ages are by the store's own clock, which has just dated `fresh`.
+pub(crate) async fn forget_the_dead(objects: Objects, fresh: String) -> io::Result<()> {
+    let now = objects
+        .head(&fresh)
+        .await?
+        .ok_or(io::ErrorKind::NotFound)?
+        .stored;
+    let mut listing = objects.under(CHECKS);
+    while let Some(object) = listing.try_next().await? {
+        let lasts = parse_key(&object.key).map_or(MARKS_LAST, |_| STEPS_LAST);
+        if now
+            .duration_since(object.stored)
+            .is_ok_and(|age| age > lasts)
+        {
+            objects.delete(&object.key).await?;
+        }
+    }
+    Ok(())
+}
