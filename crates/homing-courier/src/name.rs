@@ -46,6 +46,20 @@ impl From<u64> for Name {
 /// Escapes control characters, so that a name cannot forge a log line.
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.escape_debug().fmt(f)
+        // An apostrophe is left as it is, so that a search for O'Brien finds him.
+        let parts = self.0.split('\'').map(|it| it.escape_debug().to_string());
+        f.write_str(&Vec::from_iter(parts).join("'"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_shown_as_it_is_written_but_on_one_line() {
+        let shown = |name: &str| name.parse::<Name>().unwrap().to_string();
+        assert_eq!(shown("Zoë O'Brien"), "Zoë O'Brien");
+        assert_eq!(shown("a\nb\\'"), r"a\nb\\'");
     }
 }

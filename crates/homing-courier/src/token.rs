@@ -12,7 +12,11 @@ const MAX_TOKEN_BYTES: usize = 500;
 
 /// Signs and verifies driver tokens. The company's login service and the backends share it.
 #[derive(Clone, Debug)]
-pub struct TokenKey(hmac::Key);
+pub struct TokenKey(hmac::Key, KeyId);
+
+/// Tells which key signed a session's token, without keeping the token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct KeyId([u8; 7]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
@@ -26,7 +30,14 @@ pub enum TokenError {
 
 impl TokenKey {
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        let mac = hmac::sign(&key, b"key ID");
+        let id = KeyId(*mac.as_ref().first_chunk().expect("a MAC has 32 bytes"));
+        Self(key, id)
+    }
+
+    pub(crate) fn id(&self) -> KeyId {
+        self.1
     }
 
     /// Reads a key file: one key on each line, as 64 hexadecimal digits. It must hold at least one.

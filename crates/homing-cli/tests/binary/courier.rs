@@ -137,3 +137,24 @@ async fn strangers_and_one_greedy_driver_stay_within_the_budget_and_others_get_r
         assert!(peak_bytes(backend) < (256 + 128) << 20);
     }
 }
+
+#[tokio::test]
+async fn an_open_session_ends_when_its_tokens_key_is_removed() {
+    let fleet = Fleet::up(&["--balancers", "1", "--backends", "1"]).await;
+    let (path, new_key) = (fleet.dir().join("token.key"), "5a".repeat(32));
+    let thief = Phone::with_token(&fleet, &token(&fleet, "ann", "50y").await);
+    let leaked = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{new_key}\n{leaked}")).unwrap();
+    fleet.reload("reloaded").await;
+    let honest = Phone::with_token(&fleet, &token(&fleet, "bob", "1h").await);
+    for phone in [&thief, &honest] {
+        assert_eq!(phone.upload("1").await, Ok(()));
+    }
+    fs::write(&path, new_key).unwrap();
+    fleet.reload("reloaded").await;
+    until_logged(&fleet, &["a session ended", "ann"]).await;
+    let rejected = Err(ClientError::Rejected(Fault::InvalidToken));
+    assert_eq!(thief.upload("2").await, rejected);
+    assert_eq!(honest.upload("2").await, Ok(()));
+    assert_eq!(fleet.log().matches("a session ended").count(), 1);
+}

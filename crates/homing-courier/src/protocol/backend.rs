@@ -18,6 +18,7 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateId, UpdateOutcome};
+use crate::token::KeyId;
 use crate::{Name, TokenError, TokenKey, token};
 
 /// Longer than the two minutes that a phone may spend without coverage.
@@ -54,11 +55,11 @@ impl Config {
         }
     }
 
-    /// Returns the token's driver and expiry.
-    fn verify(&self, token: &str, now_us: u64) -> Result<(Name, u64), Fault> {
+    /// Returns the token's driver and expiry, and the key that signed it.
+    fn verify(&self, token: &str, now_us: u64) -> Result<((Name, u64), KeyId), Fault> {
         for key in &self.token_keys {
             match key.verify(token, now_us / 1_000_000) {
-                Ok(_) => return token::claim(token).ok_or(Fault::InvalidToken),
+                Ok(_) => return Ok((token::claim(token).ok_or(Fault::InvalidToken)?, key.id())),
                 Err(TokenError::Expired) => return Err(Fault::ExpiredToken),
                 Err(TokenError::Malformed | TokenError::WrongSignature) => {}
             }
@@ -123,6 +124,8 @@ pub struct BackendSession {
     claimant: Option<Name>,
     /// Until the hello has been accepted, it never expires.
     lease: Lease,
+    /// The key of the token that the lease rests on.
+    key: Option<KeyId>,
     origin: Option<Origin>,
     next_ping: u64,
     unanswered: Unanswered,
@@ -158,6 +161,7 @@ impl BackendSession {
             driver: None,
             claimant: None,
             lease: Lease::new(u64::MAX, now_us),
+            key: None,
             origin: None,
             next_ping: 0,
             unanswered: Unanswered::default(),
@@ -185,6 +189,11 @@ impl BackendSession {
         self.lease.expiry_s()
     }
 
+    /// Whether the session rests on a token whose key `config` lacks. It must then be closed.
+    pub fn has_lost_its_key(&self, config: &Config) -> bool {
+        (self.key).is_some_and(|id| config.token_keys.iter().all(|key| key.id() != id))
+    }
+
     pub fn origin(&self) -> Option<Origin> {
         self.origin
     }
@@ -202,6 +211,9 @@ impl BackendSession {
         event: Event,
         now_us: u64,
     ) -> Result<(), Fault> {
+        if event != Event::Closed && self.has_lost_its_key(config) {
+            return Err(Fault::InvalidToken);
+        }
         match event {
             #[cfg(feature = "server")]
             Event::Connected if self.driver.is_none() => session.set_account(Account::Stranger),
@@ -383,9 +395,11 @@ impl BackendSession {
             // A bad token changes nothing: the session lasts as long as the one that it has.
             (kind::TOKEN, Some(driver), _) => {
                 if let Ok(token) = str::from_utf8(piece.bytes)
-                    && let Ok((named, expiry_s)) = config.verify(token, now_us)
+                    && let Ok(((named, expiry_s), key)) = config.verify(token, now_us)
                     && named == *driver
+                    && expiry_s >= self.lease.expiry_s()
                 {
+                    self.key = Some(key);
                     self.lease.extend(expiry_s, now_us);
                 }
             }
@@ -403,7 +417,7 @@ impl BackendSession {
 
     fn greet(&mut self, hello: &[u8], config: &Config, now_us: u64) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
-        let (driver, expiry_s) = config.verify(token, now_us).inspect_err(|_| {
+        let ((driver, expiry_s), key) = config.verify(token, now_us).inspect_err(|_| {
             self.claimant = token::claim(token).map(|(driver, _)| driver);
         })?;
         let mut welcome = Vec::new();
@@ -431,6 +445,7 @@ impl BackendSession {
         self.outbox.push_message(kind::WELCOME, &welcome);
         self.started_us = now_us;
         self.lease = Lease::new(expiry_s, now_us);
+        self.key = Some(key);
         self.driver = Some(driver);
         Ok(())
     }

@@ -54,9 +54,14 @@ impl Courier {
         }))
     }
 
-    /// Applies to every token and photo from now on, in open sessions too.
+    /// Applies to every token and photo from now on, in open sessions too. A session whose token was
+    /// signed with a key that `config` lacks is closed, as by a revocation.
     pub fn set_config(&self, config: Config) {
-        self.0.config.store(Arc::new(config));
+        let config = Arc::new(config);
+        self.0.config.store(config.clone());
+        let mut lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
+        lines.retain(|line| line.state.lock().protocol.has_lost_its_key(&config));
+        lines.iter().for_each(|line| line.revoke());
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.

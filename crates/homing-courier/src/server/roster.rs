@@ -43,6 +43,10 @@ impl Roster {
         self.present.get(driver).map_or(&[], Vec::as_slice)
     }
 
+    pub fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
+        self.present.values().flatten().map(|(_, line)| line)
+    }
+
     pub fn visits(&self) -> impl Iterator<Item = (&Name, Visit)> {
         let drivers = self.present.iter();
         drivers.flat_map(|(driver, all)| all.iter().map(move |(visit, _)| (driver, *visit)))
