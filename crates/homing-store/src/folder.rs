@@ -98,10 +98,11 @@ impl Folder {
 
     /// Also shuts other users out of a store that was made readable to them.
     fn label(&self, inode: u64) -> io::Result<()> {
-        let photos = self.root.join(PHOTOS);
-        let mode = fs::metadata(&photos)?.mode();
-        if mode & 0o007 != 0 {
-            fs::set_permissions(photos, fs::Permissions::from_mode(mode & !0o007))?;
+        for directory in ["v1", PHOTOS].map(|it| self.root.join(it)) {
+            let mode = fs::metadata(&directory)?.mode();
+            if mode & 0o007 != 0 {
+                fs::set_permissions(directory, fs::Permissions::from_mode(mode & !0o007))?;
+            }
         }
         self.write(LABEL, label_for(inode).as_bytes())
     }

@@ -35,11 +35,14 @@ impl PhotoStore {
         &self,
         source: &Self,
     ) -> io::Result<impl Stream<Item = (PathBuf, Result<Imported, StoreError>)>> {
-        self.0
-            .shelf
-            .folder
-            .iter()
-            .try_for_each(Folder::expect_owner)?;
+        if let Some(folder) = &self.0.shelf.folder {
+            folder.expect_owner()?;
+            let theirs = source.0.shelf.folder.as_ref().map(Folder::identity);
+            if theirs.transpose()? == Some(folder.identity()?) {
+                let remedy = "this is the store itself: point courier.photos at the new store";
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, remedy));
+            }
+        }
         let objects = stream::iter(KEPT).flat_map(|area| source.0.shelf.objects.under(area));
         // Dots in names are escaped, so these are a file manager's or NFS's.
         let is_litter =

@@ -96,10 +96,14 @@ impl Origin {
         self.file.with_file_name("").join(path)
     }
 
+    pub fn is_overridden(&self, name: &str) -> bool {
+        self.overrides.iter().any(|set| set.name == name)
+    }
+
     /// Where the key `TABLE.KEY` was set, to begin an error message.
     pub fn at(&self, name: &str) -> String {
         let (table, key) = name.split_once('.').expect("a key with its table");
-        if self.overrides.iter().any(|set| set.name == name) {
+        if self.is_overridden(name) {
             return format!("command line: {name}");
         }
         let root = DeTable::parse(&self.text).ok();

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use homing_store::{Bucket, Credentials, Location, PhotoStore};
 use serde::Deserialize;
 
@@ -22,6 +22,13 @@ pub fn location(config: &Config) -> Result<Location> {
     let courier = config.courier.clone().unwrap_or_default();
     let url = courier.photos.to_string_lossy();
     if !url.contains("://") {
+        let key = "courier.photos";
+        let has_s3 = courier.s3 != S3::default() && !config.origin.is_overridden(key);
+        ensure!(
+            !has_s3 && !url.to_lowercase().starts_with("s3:"),
+            "{}: {url} is a folder, but the settings speak of S3: write s3://BUCKET, or remove [courier.s3]",
+            config.origin.at(key)
+        );
         return Ok(Location::Folder(config.origin.path(&courier.photos)));
     }
     let required = |value: Option<String>, key| {

@@ -143,3 +143,25 @@ async fn settings_before_and_after_a_subcommand_both_hold() {
         3
     );
 }
+
+#[tokio::test]
+async fn a_store_is_not_imported_into_itself() {
+    let dir = beside_an_old_store().await;
+    let import = ["photos", "import", "./old/", "--set=courier.photos=old"];
+    let error = output(dir.path(), &import, 2).await;
+    assert!(error.contains("this is the store itself"), "{error}");
+}
+
+#[tokio::test]
+async fn create_closes_all_of_a_copied_store_to_other_users() {
+    let dir = beside_an_old_store().await;
+    let top = dir.path().join("old/v1");
+    fs::set_permissions(&top, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    output(
+        dir.path(),
+        &["photos", "create", "--set=courier.photos=old"],
+        0,
+    )
+    .await;
+    assert_eq!(top.metadata().unwrap().mode() & 0o007, 0);
+}
