@@ -1,9 +1,12 @@
 //! `homing check`: reads all that a node would, and starts and writes nothing.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use homing_fleet::AddressError;
+use nix::errno::Errno;
+use nix::unistd::{AccessFlags, access};
 
 use crate::config::{Config, ConfigArgs};
 use crate::node::{self, Role, Tls};
@@ -26,12 +29,8 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         .fingerprints()
         .map(|print| print.to_string())
         .collect();
-    let seeds: Vec<_> = config
-        .seeds()
-        .await?
-        .iter()
-        .map(SocketAddr::to_string)
-        .collect();
+    let (seeds, unresolved) = config.look_up_seeds().await?;
+    let seeds = Vec::from_iter(seeds.iter().map(SocketAddr::to_string));
     let mut lines = vec![
         format!("{} is good", args.config.config.display()),
         format!("secret        {}", secrets.join(" and ")),
@@ -48,6 +47,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         };
         ensure!(!tunnel.ip().is_unspecified(), fault());
     }
+    expect_writable(&config, "node.state", config.node.state.as_ref())?;
     match args.role {
         Some(Role::Balancer) => {}
         None if !holds_tls_files(&config) => lines.push(
@@ -61,7 +61,24 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             }
         }
     }
-    Ok(lines.join("\n"))
+    unresolved.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
+}
+
+/// Fails unless this user can write the path, or make it.
+fn expect_writable(config: &Config, key: &str, path: Option<&PathBuf>) -> Result<()> {
+    let Some(path) = path.map(|path| config.origin.path(path)) else {
+        return Ok(());
+    };
+    // A node makes folders at any depth, but not those above a file.
+    let depth = if key == "log.tls_keys" { 2 } else { usize::MAX };
+    let path = std::path::absolute(path)?;
+    let mut tries = path
+        .ancestors()
+        .take(depth)
+        .map(|it| access(it, AccessFlags::W_OK));
+    let outcome = tries.find(|it| *it != Err(Errno::ENOENT));
+    (outcome.unwrap_or(Err(Errno::ENOENT)))
+        .with_context(|| format!("{}: cannot write {}", config.origin.at(key), path.display()))
 }
 
 fn holds_tls_files(config: &Config) -> bool {
@@ -90,8 +107,10 @@ fn backend(config: &Config) -> Result<[String; 2]> {
     if let Some(table) = &config.dispatch {
         node::dispatch::settings(config, table)?;
     }
+    expect_writable(config, "log.qlog", config.log.qlog.as_ref())?;
+    expect_writable(config, "log.tls_keys", config.log.tls_keys.as_ref())?;
     let tls = Tls::load(config)?;
-    tls.dates?;
+    tls.acceptable?;
     let left_s = tls.expiry_s - host::unix_time().cast_signed();
     let protocols: Vec<_> = tls
         .server

@@ -39,11 +39,11 @@ pub struct InitArgs {
     pub name: Vec<String>,
 }
 
-/// A name that a client can match: a DNS name, a wildcard for one, or an IP address.
+/// A name that a client can match: a DNS name, a wildcard before two labels or more, or an IP address.
 fn parse_name(text: &str) -> Result<String, &'static str> {
     let name = text.strip_suffix('.').unwrap_or(text);
     let matchable = match name.strip_prefix("*.") {
-        Some(domain) => DnsName::try_from(domain).is_ok(),
+        Some(domain) => domain.contains('.') && DnsName::try_from(domain).is_ok(),
         None => ServerName::try_from(name).is_ok(),
     };
     matchable.then(|| name.to_owned()).ok_or(

@@ -12,7 +12,12 @@ use crate::files::{self, unmarked};
 
 /// At least one certificate.
 pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let chain: Vec<_> = CertificateDer::pem_slice_iter(unmarked(&files::read(path)?))
+    let file = files::read(path)?;
+    // rustls knows a marker only on a line of its own, and takes any other for a comment. Files
+    // that were joined or pasted have them after another marker, an indent or a byte order mark.
+    let text = String::from_utf8_lossy(&file).replace("-----BEGIN ", "\n-----BEGIN ");
+    let text = Vec::from_iter(text.lines().map(str::trim)).join("\n");
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<_, _>>()
         .with_context(|| format!("{} is not valid PEM", path.display()))?;
     ensure!(
@@ -40,8 +45,23 @@ pub fn key(path: &Path) -> Result<PrivateKeyDer<'static>> {
         .with_context(|| format!("{} holds no unencrypted PEM private key", path.display()))
 }
 
-/// Fails if a phone whose clock is right would refuse the chain for its dates.
-pub fn ensure_current(chain: &[CertificateDer<'_>]) -> Result<()> {
+/// Fails if every phone whose clock is right would refuse this chain from a server.
+pub fn ensure_acceptable(chain: &[CertificateDer<'_>]) -> Result<()> {
+    let leaf = parse(&chain[0])?;
+    let subject = leaf.subject();
+    ensure!(
+        !leaf.is_ca(),
+        "the first certificate, of {subject}, is a CA's and not a server's"
+    );
+    let usage = leaf.extended_key_usage()?;
+    ensure!(
+        usage.is_none_or(|it| it.value.server_auth),
+        "the certificate of {subject} is not for server authentication"
+    );
+    ensure!(
+        leaf.subject_alternative_name()?.is_some(),
+        "the certificate of {subject} has no subjectAltName"
+    );
     for der in chain {
         let certificate = parse(der)?;
         let (subject, dates) = (certificate.subject(), certificate.validity());

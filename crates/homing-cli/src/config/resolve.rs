@@ -11,6 +11,7 @@ use homing_route::BackendRange;
 
 use super::{Config, Courier};
 use crate::node::Role;
+use crate::operator::NotYet;
 use crate::{Program, files, host};
 
 impl Config {
@@ -28,18 +29,25 @@ impl Config {
 
     /// The balancers' addresses in the fleet's own IP version. One name that resolves is enough.
     pub async fn seeds(&self) -> Result<Vec<SocketAddr>> {
+        Ok(self.look_up_seeds().await?.0)
+    }
+
+    /// Like [`Self::seeds`], and also says which names gave no address.
+    pub async fn look_up_seeds(&self) -> Result<(Vec<SocketAddr>, Option<NotYet>)> {
         let names = self.fleet.balancers.iter().map(ToString::to_string);
         let mut names = SeedNames::new(names, self.fleet.backend_network.addr());
-        let look_up = move || (names.look_up().pop(), Vec::from_iter(names.addresses()));
-        let (error, seeds) = tokio::task::spawn_blocking(look_up).await?;
-        if seeds.is_empty() {
-            let key = self.origin.at("fleet.balancers");
-            match error {
-                Some(error) => bail!("{key}: {error}"),
-                None => bail!("{key}: no address has the backend network's IP version"),
+        let look_up = move || (names.look_up(), Vec::from_iter(names.addresses()));
+        let (errors, seeds) = tokio::task::spawn_blocking(look_up).await?;
+        let key = self.origin.at("fleet.balancers");
+        let errors = Vec::from_iter(errors.iter().map(ToString::to_string)).join("; ");
+        let fault = (!errors.is_empty()).then(|| NotYet(format!("{key}: {errors}")));
+        match fault {
+            Some(fault) if seeds.is_empty() => bail!("{fault}"),
+            None if seeds.is_empty() => {
+                bail!("{key}: no address has the backend network's IP version")
             }
+            _ => Ok((seeds, fault)),
         }
-        Ok(seeds)
     }
 
     pub fn tunnel(&self, role: Role) -> Result<SocketAddr> {

@@ -10,7 +10,8 @@ use arc_swap::ArcSwap;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_dispatch::Dispatch;
-use homing_fleet::{Report, Secrets, WorkerConfig};
+use homing_fleet::{Report, Secrets, State, WorkerConfig};
+use rustls::pki_types::CertificateDer;
 
 use super::applications::Applications;
 use super::courier::CourierSlot;
@@ -51,6 +52,7 @@ struct Backend {
 struct Offer {
     applications: Applications,
     server: ServerConfig,
+    chain: Vec<CertificateDer<'static>>,
     expiry_s: i64,
     client_roots: Vec<u8>,
 }
@@ -58,9 +60,9 @@ struct Offer {
 impl Offer {
     fn load(config: &Config, courier: &CourierSlot, in_force: Option<&Self>) -> Result<Self> {
         let mut tls = Tls::load(config)?;
-        if let Err(error) = std::mem::replace(&mut tls.dates, Ok(())) {
+        if let Err(error) = std::mem::replace(&mut tls.acceptable, Ok(())) {
             // With no other chain to keep, the node goes on: its own clock may be what is wrong.
-            if in_force.is_some_and(|offer| offer.expiry_s != tls.expiry_s) {
+            if in_force.is_some_and(|offer| offer.chain != tls.chain) {
                 return Err(error);
             }
             tracing::error!(
@@ -88,6 +90,7 @@ impl Offer {
         Ok(Self {
             applications: Applications::open(config, courier)?,
             server,
+            chain: tls.chain,
             expiry_s: tls.expiry_s,
             client_roots: tls.client_roots,
         })
@@ -147,7 +150,10 @@ impl Service for Backend {
     }
 
     fn is_ready(&self) -> bool {
-        self.server.is_ready() && self.courier.dispatch().is_none_or(Dispatch::is_caught_up)
+        let has_room = |report: &Report| report.state != State::Full;
+        self.reports().iter().any(has_room)
+            && self.server.is_ready()
+            && self.courier.dispatch().is_none_or(Dispatch::is_caught_up)
     }
 
     fn is_alive(&self) -> bool {
@@ -236,7 +242,7 @@ fn add_sessions(metrics: &mut Metrics, stats: &ServerStats) {
     );
     let bounds = MOVE_BUCKETS.map(|bound| {
         if bound == Duration::MAX {
-            f64::MAX
+            f64::INFINITY
         } else {
             bound.as_secs_f64()
         }

@@ -70,7 +70,7 @@ impl Metrics {
 #[derive(Debug)]
 pub struct Histogram {
     pub sum: f64,
-    /// Each bucket's upper bound and its own count. The last bound is `f64::MAX`.
+    /// Each bucket's upper bound and its own count. The last bound is `f64::INFINITY`.
     pub buckets: Vec<(f64, u64)>,
 }
 

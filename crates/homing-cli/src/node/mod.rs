@@ -149,9 +149,15 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
     node.serve(&mut settings, &mut signals).await?;
     let _ = sd_notify::notify(&[NotifyState::Stopping]);
     tracing::info!(%tunnel, "draining");
+    let config = settings.config.clone();
+    let second_signal = async {
+        while signals.next().await == Request::Reload {
+            node.reload(&mut settings).await;
+        }
+    };
     tokio::select! {
-        () = node.service.drain(&settings.config) => {}
-        () = signals.stop() => {}
+        () = node.service.drain(&config) => {}
+        () = second_signal => {}
         () = put_off_the_stop_timeout() => {}
     }
     node.service.stop().await?;

@@ -1,5 +1,6 @@
 //! The settings in force, and how they change while a node runs.
 
+use std::mem::replace;
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
@@ -43,16 +44,17 @@ impl Settings {
 
     /// Changes nothing unless all of it is good.
     pub async fn reload(&mut self, service: &impl Service) -> Result<()> {
-        let config = self.args.load()?;
+        let mut config = self.args.load()?;
         let secrets = config.secrets()?;
         for report in service.reports() {
             keeps_what_is_needed(&secrets, report.secrets)?;
         }
         config.range()?;
+        let put_off = keep_what_is_fixed(&self.at_start, &mut config);
         let seeds = config.seeds().await.inspect_err(warn_of_seeds);
         service.reconfigure(&config)?;
 
-        for key in fixed_at_start(&self.at_start, &config) {
+        for key in put_off {
             tracing::warn!(key, "this change takes effect only at a restart");
         }
         self.seeds = seeds.unwrap_or_else(|_| self.seeds.clone());
@@ -85,11 +87,11 @@ fn keeps_what_is_needed(file: &Secrets, held: SecretUse) -> Result<()> {
     Ok(())
 }
 
-/// The keys that differ and that a running node cannot change.
-fn fixed_at_start(old: &Config, new: &Config) -> Vec<&'static str> {
+/// Puts back the keys that a running node cannot change, and names those that differed.
+fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
     macro_rules! changed {
         ($($table:ident.$key:ident),*) => {
-            [$((old.$table.$key != new.$table.$key)
+            [$((old.$table.$key != replace(&mut new.$table.$key, old.$table.$key.clone()))
                 .then_some(concat!(stringify!($table), ".", stringify!($key)))),*]
         };
     }

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use rustls::pki_types::CertificateDer;
 use rustls::server::WebPkiClientVerifier;
 
 use super::applications;
@@ -17,8 +18,9 @@ pub struct Tls {
     pub server: rustls::ServerConfig,
     /// When the chain expires, in Unix time.
     pub expiry_s: i64,
-    /// Why the chain is out of date by this machine's clock, if it is.
-    pub dates: Result<()>,
+    pub chain: Vec<CertificateDer<'static>>,
+    /// Why phones would refuse the chain, if they would. Its dates are judged by this machine's clock.
+    pub acceptable: Result<()>,
     /// A resumed session skips client authentication, so a ticket is tied to these roots.
     pub client_roots: Vec<u8>,
 }
@@ -33,7 +35,8 @@ impl Tls {
         let chain =
             pem::certificates(&chain_path).with_context(|| origin.at("backend.certificate"))?;
         let expiry_s = pem::expiry_s(&chain).with_context(|| origin.at("backend.certificate"))?;
-        let dates = pem::ensure_current(&chain).with_context(|| origin.at("backend.certificate"));
+        let acceptable =
+            pem::ensure_acceptable(&chain).with_context(|| origin.at("backend.certificate"));
         let key = pem::key(&key_path).with_context(|| origin.at("backend.key"))?;
         let protocols = applications::protocols(config);
 
@@ -56,7 +59,7 @@ impl Tls {
         let mut server = rustls::ServerConfig::builder_with_provider(homing::tls::provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(clients)
-            .with_single_cert(chain, key)
+            .with_single_cert(chain.clone(), key)
             .map_err(|error| match error {
                 rustls::Error::InconsistentKeys(_) => anyhow!(
                     "{} is not the key of {}",
@@ -71,7 +74,8 @@ impl Tls {
         Ok(Self {
             server,
             expiry_s,
-            dates,
+            chain,
+            acceptable,
             client_roots,
         })
     }

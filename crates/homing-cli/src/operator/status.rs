@@ -54,7 +54,8 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
     let mut nodes = processes(&link.nodes().await?);
-    nodes.extend(absent_seeds(&link, config.seeds().await?, &nodes).await);
+    let (seeds, unresolved) = config.look_up_seeds().await?;
+    nodes.extend(absent_seeds(&link, seeds, &nodes).await);
     nodes.sort_by_key(|process| (process.role, process.address));
     let status = FleetStatus {
         seen_by: link.balancer.address,
@@ -73,7 +74,7 @@ pub async fn run(args: StatusArgs) -> Result<()> {
         missing.is_empty(),
         NotYet(format!("missing balancers: {}", missing.join(", ")))
     );
-    Ok(())
+    unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
 /// The balancers of `fleet.balancers` that the fleet does not know, and that do not answer.

@@ -214,3 +214,69 @@ async fn check_names_a_fault_in_the_dispatch_table_and_keeps_a_password_to_itsel
         );
     }
 }
+
+#[tokio::test]
+async fn a_folder_beside_settings_for_a_bucket_is_refused() {
+    let dir = initialised().await;
+    let (endpoint, typo) = (
+        "--set=courier.s3.endpoint=http://127.0.0.1:9",
+        "--set=courier.photos=s3:/photos",
+    );
+    for set in [endpoint, typo] {
+        for command in [&["check", set][..], &["photos", "create", set]] {
+            let error = refusal(dir.path(), command).await;
+            assert!(error.contains("write s3://BUCKET"), "{error}");
+        }
+    }
+    let on_purpose = ["photos", "list", endpoint, "--set=courier.photos=photos"];
+    assert!(homing(dir.path(), &on_purpose).await.status.success());
+}
+
+/// The second certificate has expired, so a check that reads it says so.
+#[tokio::test]
+async fn no_certificate_of_a_joined_or_pasted_chain_is_skipped() {
+    let dir = initialised().await;
+    let leaf = fs::read_to_string(dir.path().join("server.pem")).unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let second = params
+        .self_signed(&rcgen::KeyPair::generate().unwrap())
+        .unwrap()
+        .pem();
+    for chain in [
+        format!("{}{second}", leaf.trim_end()),
+        format!("\u{feff}{leaf}\u{feff}{second}"),
+        format!("{leaf}  {}", second.replace('\n', "\n  ")),
+    ] {
+        fs::write(dir.path().join("server.pem"), &chain).unwrap();
+        let error = refusal(dir.path(), &["check"]).await;
+        assert!(error.contains("expired on"), "{error}\n{chain}");
+    }
+}
+
+#[tokio::test]
+async fn a_certificate_or_a_name_that_no_phone_accepts_is_refused() {
+    let dir = initialised().await;
+    for (name, cause) in [("ca", "is a CA's"), ("client", "not for server")] {
+        let chain = format!("--set=backend.certificate={name}.pem");
+        let key = format!("--set=backend.key={name}.key");
+        let error = refusal(dir.path(), &["check", &chain, &key]).await;
+        assert!(error.contains(cause), "{error}");
+    }
+    refusal(dir.path(), &["init", "--dir=new", "--name=*.internal"]).await;
+}
+
+#[tokio::test]
+async fn check_names_a_path_that_a_node_could_not_write() {
+    let dir = initialised().await;
+    for set in [
+        "node.state=ca.pem/state",
+        "log.qlog=ca.pem/qlog",
+        "log.tls_keys=absent/keys",
+    ] {
+        let error = refusal(dir.path(), &["check", "--set", set]).await;
+        assert!(error.contains("cannot write"), "{set}: {error}");
+    }
+    let good = ["check", "--set=node.state=a/b/c", "--set=log.tls_keys=keys"];
+    assert!(homing(dir.path(), &good).await.status.success());
+}

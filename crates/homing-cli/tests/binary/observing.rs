@@ -272,3 +272,45 @@ async fn idle_connections_do_not_keep_a_health_check_out() {
     let _idle: Vec<_> = (0..300).map(connect).collect();
     assert!(balancer.is_ready().await);
 }
+
+#[tokio::test]
+async fn a_full_backend_is_not_ready_until_it_has_room() {
+    let limits = ["--threads", "1", "--set", "backend.max_sessions=1"];
+    let fleet = Fleet::echoing(&[ONE_OF_EACH, &limits].concat()).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    let session = stock::session(&fleet).await;
+    let full = Some((503, "full".to_owned()));
+    let state = async || {
+        backend
+            .get("/ready")
+            .await
+            .map(|(status, body)| (status, body.trim().into()))
+    };
+    until("503", async || state().await == full).await;
+    session.close(0u32.into(), b"");
+    until("200", async || backend.is_ready().await).await;
+}
+
+#[tokio::test]
+async fn a_histogram_ends_with_an_infinite_bucket() {
+    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+    let (_, metrics) = fleet.nodes(Role::Backend)[0].get("/metrics").await.unwrap();
+    assert!(metrics.contains("homing_handover_seconds_bucket{le=\"+Inf\"}"));
+}
+
+#[tokio::test]
+async fn a_balancer_whose_name_has_no_address_is_missed() {
+    let fleet = Fleet::echoing(ONE_OF_EACH).await;
+    let known = fleet.nodes(Role::Balancer).remove(0);
+    // No resolver is asked for a name with so long a label.
+    let name = format!("{}.invalid", "b".repeat(64));
+    let set = format!(
+        "fleet.balancers=['{}', '{name}:4434']",
+        known.option("--tunnel")
+    );
+    for command in ["check", "status"] {
+        let output = fleet.homing(&[command, "--set", &set]).await;
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&name));
+    }
+}

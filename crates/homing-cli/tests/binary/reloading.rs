@@ -148,3 +148,69 @@ async fn the_fleet_secret_is_replaced_in_order_and_no_session_drops() {
         .await;
     assert!(String::from_utf8_lossy(&with_the_old.stderr).contains("another fleet secret"));
 }
+
+#[tokio::test]
+async fn a_reload_refuses_a_future_certificate_whose_chain_expires_with_the_old() {
+    let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    for (year, outcome) in [(2001, "reloaded"), (2201, "is not valid until")] {
+        let mut params = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+        params.not_before = rcgen::date_time_ymd(year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        let chain = params.self_signed(&key).unwrap().pem()
+            + &fs::read_to_string(fleet.dir().join("ca.pem")).unwrap();
+        fs::write(fleet.dir().join("server.pem"), chain).unwrap();
+        fs::write(fleet.dir().join("server.key"), key.serialize_pem()).unwrap();
+        backend.signal(nix::sys::signal::Signal::SIGHUP);
+        until(outcome, async || fleet.log().contains(outcome)).await;
+    }
+    assert_eq!(backend.metric("homing_config_failed_reloads").await, 1.0);
+}
+
+#[tokio::test]
+async fn a_reload_shares_the_limits_among_the_workers_that_run() {
+    let mut fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let mut backend = fleet.nodes(Role::Backend).remove(0);
+    fleet.kill(&backend).await;
+    let at = backend
+        .argv
+        .iter()
+        .position(|it| it == "--threads")
+        .unwrap();
+    backend.argv.drain(at..at + 2);
+    let path = fleet.dir().join("homing.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let write = |threads| {
+        fs::write(
+            &path,
+            text.replace(
+                "\n[backend]\n",
+                &format!("\n[backend]\nthreads = {threads}\n"),
+            ),
+        )
+    };
+    write(1).unwrap();
+    backend.pid = fleet.spawn(&backend);
+    until("the backend", async || backend.is_ready().await).await;
+    write(8).unwrap();
+    backend.signal(nix::sys::signal::Signal::SIGHUP);
+    until("the reload", async || fleet.log().contains("reloaded")).await;
+    stock::session(&fleet).await;
+    until("a report from after the reload", async || {
+        backend.metric("homing_sessions_started").await > 0.0
+    })
+    .await;
+    let budget = backend.metric("homing_buffer_budget_bytes").await;
+    assert_eq!(budget, f64::from(512 << 20));
+}
+
+#[tokio::test]
+async fn a_node_reloads_while_it_drains() {
+    let fleet = Fleet::echoing(&["--backends", "1", "--set", "backend.drain=10min"]).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    let session = stock::session(&fleet).await;
+    let _held = stock::open_stream(&session).await;
+    backend.signal(nix::sys::signal::Signal::SIGTERM);
+    until("the drain", async || !backend.is_ready().await).await;
+    fleet.reload("reloaded").await;
+}
