@@ -14,6 +14,7 @@ use hyper::body::{Body, Frame};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::half_close::HalfClose;
 use super::transport::Receiver;
 
 pub(super) struct RequestBody {
@@ -31,6 +32,7 @@ pub(super) struct Upload {
     shared: Arc<Shared>,
     /// The body has a receiver, as has each piece that hyper has yet to write.
     underway: watch::Sender<()>,
+    pub half_close: Arc<HalfClose>,
 }
 
 struct Shared {
@@ -63,9 +65,11 @@ impl Upload {
             service_read: AtomicBool::new(false),
             awaiting_client: AtomicBool::new(false),
         };
+        let underway = watch::Sender::new(());
         Self {
             shared: Arc::new(shared),
-            underway: watch::Sender::new(()),
+            half_close: Arc::new(HalfClose::new(underway.clone())),
+            underway,
         }
     }
 
@@ -87,6 +91,7 @@ impl Upload {
 
     /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.
     pub fn stop(&self) {
+        self.half_close.let_through();
         if let Some(reading) = self.shared.reading.lock().take() {
             reading.reader.wake();
         }

@@ -2,9 +2,9 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use http::{Extensions, Uri};
@@ -12,9 +12,11 @@ use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::client::legacy::Error;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::half_close::HalfClose;
 use crate::service::CONNECT_TIMEOUT;
 
 /// A phone may be out of coverage for this long, and a service may wait for it before it reads on.
@@ -23,7 +25,21 @@ const PHONE_PATIENCE: Duration = Duration::from_secs(180);
 #[derive(Clone)]
 pub(super) struct Connector(HttpConnector);
 
-pub(super) struct Link(TokioIo<TcpStream>, Used);
+pub(super) struct Link(TokioIo<TcpStream>, Used, Carrying);
+
+/// The last upload that a connection was given.
+#[derive(Clone, Default)]
+pub(super) struct Carrying(Arc<Mutex<Weak<HalfClose>>>);
+
+impl Carrying {
+    pub fn set(connection: &Connected, upload: &Arc<HalfClose>) {
+        let mut extras = Extensions::new();
+        connection.get_extras(&mut extras);
+        if let Some(Self(carrying)) = extras.get() {
+            *carrying.lock() = Arc::downgrade(upload);
+        }
+    }
+}
 
 /// Set once a connection has carried a response.
 #[derive(Clone, Default)]
@@ -70,13 +86,19 @@ impl Service<Uri> for Connector {
 
     fn call(&mut self, service: Uri) -> Self::Future {
         let connecting = self.0.call(service);
-        Box::pin(async { Ok(Link(connecting.await?, Used::default())) })
+        Box::pin(async {
+            Ok(Link(
+                connecting.await?,
+                Used::default(),
+                Carrying::default(),
+            ))
+        })
     }
 }
 
 impl Connection for Link {
     fn connected(&self) -> Connected {
-        Connected::new().extra(self.1.clone())
+        Connected::new().extra(self.1.clone()).extra(self.2.clone())
     }
 }
 
@@ -86,6 +108,17 @@ impl Read for Link {
         cx: &mut Context<'_>,
         buffer: ReadBufCursor<'_>,
     ) -> Poll<io::Result<()>> {
+        let upload = self.2.0.lock().upgrade();
+        if let Some(upload) = upload
+            && ready!(
+                self.0
+                    .inner()
+                    .poll_peek(cx, &mut tokio::io::ReadBuf::new(&mut [0]))
+            )? == 0
+            && upload.holds_back(cx)
+        {
+            return Poll::Pending;
+        }
         Pin::new(&mut self.0).poll_read(cx, buffer)
     }
 }

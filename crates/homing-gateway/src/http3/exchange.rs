@@ -1,7 +1,9 @@
 //! One request and its response.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use h3::error::{Code, StreamError};
@@ -9,10 +11,11 @@ use h3::server::{RequestResolver, RequestStream};
 use homing::Session;
 use http::{Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Empty};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
+use hyper_util::client::legacy::connect::capture_connection;
 
 use super::body::{BodyError, RequestBody, Upload};
-use super::connector::Used;
+use super::connector::{Carrying, Used};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
 
@@ -60,9 +63,9 @@ pub(super) async fn run(
         () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
-        Ok(is_success) => {
+        Ok(accepted) => {
             // After a success, the service may still be reading the request.
-            if *is_success {
+            if accepted.is_some() {
                 upload_over.await;
             }
             upload.stop();
@@ -78,14 +81,14 @@ pub(super) async fn run(
     }
 }
 
-/// Returns whether the status was a success.
+/// After a success it returns the spent body, since dropping that may close its connection.
 async fn answer(
     gateway: &HttpGateway,
     session: &Session,
     request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
-) -> Result<bool, Failure> {
+) -> Result<Option<Incoming>, Failure> {
     let (mut head, mut body) = match ask_service(gateway, session, request, upload).await {
         Ok(response) => response.into_parts(),
         Err(status) => {
@@ -96,10 +99,12 @@ async fn answer(
                 .insert(header::CONTENT_LENGTH, 0.into());
             send.send_response(response).await?;
             send.finish().await?;
-            return Ok(false);
+            return Ok(None);
         }
     };
     let is_success = head.status.is_success();
+    let is_unframed =
+        body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
     headers::remove_hop_by_hop(&mut head.headers);
     // A service that is still owed the request's body may not read on until it has written.
     let unless_owed = |sent: Result<(), StreamError>| match sent {
@@ -107,9 +112,21 @@ async fn answer(
         sent => sent,
     };
     unless_owed(send.send_response(Response::from_parts(head, ())).await)?;
-    while let Some(frame) =
-        (unless_stalled(gateway, upload, body.frame()).await).ok_or(Failure::Stalled)?
-    {
+    loop {
+        let frame = async {
+            match unless_half_closed(upload, body.frame()).await {
+                Some(frame) => frame,
+                None if is_unframed => None,
+                None => {
+                    upload.half_close.let_through();
+                    body.frame().await
+                }
+            }
+        };
+        let frame = unless_stalled(gateway, upload, frame).await;
+        let Some(frame) = frame.ok_or(Failure::Stalled)? else {
+            break;
+        };
         unless_owed(match frame?.into_data() {
             Ok(data) => send.send_data(data).await,
             Err(frame) => {
@@ -119,7 +136,21 @@ async fn answer(
         })?;
     }
     unless_owed(send.finish().await)?;
-    Ok(is_success)
+    Ok(is_success.then_some(body))
+}
+
+/// `None` if the service has half-closed during the upload, and nothing came before that.
+async fn unless_half_closed<T>(upload: &Upload, step: impl Future<Output = T>) -> Option<T> {
+    // A step that is pending only to let other tasks run must not count as waiting.
+    let mut step = pin!(tokio::task::unconstrained(step));
+    poll_fn(|cx| {
+        let is_half_closed = upload.half_close.is_held_back(cx);
+        match step.as_mut().poll(cx) {
+            Poll::Pending if is_half_closed => Poll::Ready(None),
+            polled => polled.map(Some),
+        }
+    })
+    .await
 }
 
 /// `None` if the service has neither done this nor read the request for the gateway's timeout.
@@ -158,8 +189,10 @@ async fn ask_service(
     }
     let repeat = (head.method.is_idempotent() && body.is_empty()).then(|| head.clone());
     let response = pin!(async {
-        let first = gateway.pool().request(Request::from_parts(head, body));
-        match (first.await, repeat) {
+        match (
+            send_request(gateway, Request::from_parts(head, body), upload).await,
+            repeat,
+        ) {
             // The service may have closed all its kept connections, so this takes a new one.
             (Err(error), Some(head)) if Used::was_behind(&error) => {
                 let request = Request::from_parts(head, Empty::<Bytes>::new());
@@ -185,4 +218,28 @@ async fn ask_service(
             Err(StatusCode::BAD_GATEWAY)
         }
     }
+}
+
+async fn send_request(
+    gateway: &HttpGateway,
+    mut request: Request<RequestBody>,
+    upload: &Upload,
+) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
+    if request.body().is_empty() {
+        return gateway.pool().request(request).await;
+    }
+    let mut connection = capture_connection(&mut request);
+    let mut response = gateway.pool().request(request);
+    tokio::select! {
+        biased;
+        outcome = &mut response => return outcome,
+        connected = connection.wait_for_connection_metadata() => {
+            connected.iter().for_each(|it| Carrying::set(it, &upload.half_close));
+        }
+    }
+    if let Some(outcome) = unless_half_closed(upload, &mut response).await {
+        return outcome;
+    }
+    upload.half_close.let_through();
+    response.await
 }

@@ -4,6 +4,7 @@ mod body;
 mod connector;
 mod exchange;
 mod frames;
+mod half_close;
 mod headers;
 mod transport;
 
@@ -37,8 +38,10 @@ const MAX_HEADER_BYTES: u64 = 64 * 1024;
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
 
-/// The least that a drained session stays open, for requests that crossed its GOAWAY to be rejected.
+/// The least that a session stays open once its GOAWAY has arrived, for requests that crossed it.
 const GOAWAY_LINGER: Duration = Duration::from_secs(1);
+
+const GOAWAY_CHECK: Duration = Duration::from_millis(100);
 
 /// The first stream that `h3` opens.
 const CONTROL_STREAM: homing::StreamId = homing::StreamId(3);
@@ -142,13 +145,19 @@ fn poll_control(
     }
 }
 
-/// Waits at least `GOAWAY_LINGER`, until the client has the GOAWAY, and until no request holds a
+/// Waits until the client has the GOAWAY, then for `GOAWAY_LINGER`, and until no request holds a
 /// clone of `requests`.
 async fn requests_done(session: &Session, requests: &Arc<()>) {
+    let in_flight = || session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
+    loop {
+        Box::pin(tokio::time::sleep(GOAWAY_CHECK)).await;
+        if in_flight().is_none_or(|bytes| bytes.is_empty()) {
+            break;
+        }
+    }
     loop {
         Box::pin(tokio::time::sleep(GOAWAY_LINGER)).await;
-        let in_flight = session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
-        if Arc::strong_count(requests) == 1 && in_flight.is_none_or(|bytes| bytes.is_empty()) {
+        if Arc::strong_count(requests) == 1 {
             return;
         }
     }

@@ -237,12 +237,21 @@ async fn flood_request(stream: &mut Stream) {
 enum Accepted {
     Stay,
     Drain,
+    /// The service half-closes after this response.
+    HalfClose(&'static str),
 }
 
 #[tokio::test]
 async fn a_request_that_was_accepted_early_is_passed_on_to_its_end() {
     play_all(
-        &[Accepted::Stay, Accepted::Drain],
+        &[
+            Accepted::Stay,
+            Accepted::Drain,
+            Accepted::HalfClose("Connection: close\r\nContent-Length: 0\r\n\r\n"),
+            Accepted::HalfClose("Content-Length: 2\r\n\r\nok"),
+            Accepted::HalfClose("Transfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"),
+            Accepted::HalfClose("\r\nok"),
+        ],
         async |ending, mut rng| {
             let mut browser = Browser::start().await;
             let rest = contents(rng.usize(1..3_000_000));
@@ -251,9 +260,25 @@ async fn a_request_that_was_accepted_early_is_passed_on_to_its_end() {
             let mut stream = browser.begin("POST", &headers, &["one"]).await;
             let mut service = browser.rig.accept().await;
             read_until(&mut service, "\r\n\r\none").await;
-            let accepted = b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n";
-            service.write_all(accepted).await.unwrap();
-            assert_eq!(response(&mut stream).await.unwrap().status(), 202);
+            service
+                .write_all(b"HTTP/1.1 202 Accepted\r\n")
+                .await
+                .unwrap();
+            if let Accepted::HalfClose(rest) = ending {
+                service.write_all(rest.as_bytes()).await.unwrap();
+                service.shutdown().await.unwrap();
+            } else {
+                service
+                    .write_all(b"Content-Length: 0\r\n\r\n")
+                    .await
+                    .unwrap();
+            }
+            let answer = response(&mut stream).await.unwrap();
+            let has_body = matches!(ending, Accepted::HalfClose(rest) if rest.contains("ok"));
+            assert_eq!(
+                (answer.status().as_u16(), answer.body() == b"ok"),
+                (202, has_body)
+            );
             if ending == Accepted::Drain {
                 browser.rig.server.drain(LONG_GRACE);
                 // A session with no request would be closed by then.

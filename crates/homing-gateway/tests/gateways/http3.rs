@@ -29,6 +29,15 @@ impl Browser {
         Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
 
+    async fn start_on(clock: &StillClock) -> Self {
+        let runtime = clock.runtime.clone();
+        let serve = move |service, session| {
+            runtime.spawn(HttpGateway::new(service).serve(session));
+            async {}
+        };
+        Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
+    }
+
     pub async fn connect(rig: Rig) -> Self {
         let config = quinn::ClientConfig::new(Arc::new(
             QuicClientConfig::try_from(rig.config.tls.clone()).unwrap(),
@@ -238,12 +247,7 @@ async fn a_service_that_hangs_up_or_is_dead_gives_a_502() {
 async fn a_request_that_meets_a_kept_connections_close_is_repeated_only_if_that_is_safe() {
     // The clock stands still, so the connection is kept however slow the machine is.
     let clock = StillClock::start();
-    let runtime = clock.runtime.clone();
-    let serve = move |service, session| {
-        runtime.spawn(HttpGateway::new(service).serve(session));
-        async {}
-    };
-    let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
+    let mut browser = Browser::start_on(&clock).await;
     let answer = async |service: &mut TcpStream| {
         let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
         service.write_all(answer).await.unwrap();
@@ -409,12 +413,7 @@ async fn draining_sends_goaway_and_finishes_the_request_in_flight() {
 async fn a_response_that_stalls_is_reset() {
     const TIMEOUT: Duration = Duration::from_secs(60);
     let clock = StillClock::start();
-    let runtime = clock.runtime.clone();
-    let serve = move |service, session| {
-        runtime.spawn(HttpGateway::new(service).serve(session));
-        async {}
-    };
-    let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
+    let mut browser = Browser::start_on(&clock).await;
     let (mut stream, mut service, _) = browser.get(&[]).await;
     let part = b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\none";
     service.write_all(part).await.unwrap();
@@ -459,4 +458,51 @@ async fn a_clients_goaway_leaves_no_request_unserved() {
     send.finish().unwrap();
     let head = read_until(&mut rig.accept().await, "\r\n").await;
     assert_eq!(head, "GET / HTTP/1.1\r\n");
+}
+
+#[tokio::test]
+async fn a_service_that_half_closes_before_its_answer_is_whole_fails_an_upload() {
+    let mut browser = Browser::start().await;
+    for part in ["", "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\none"] {
+        let mut stream = browser.begin("POST", &[], &["one"]).await;
+        let mut service = browser.rig.accept().await;
+        read_until(&mut service, "one").await;
+        service.write_all(part.as_bytes()).await.unwrap();
+        service.shutdown().await.unwrap();
+        let status = response(&mut stream).await.map(|it| it.status().as_u16());
+        assert_eq!(status.ok(), part.is_empty().then_some(502));
+    }
+}
+
+#[tokio::test]
+async fn a_drained_session_stays_open_until_its_goaway_has_arrived() {
+    let serve = |service, session| HttpGateway::new(service).serve(session);
+    let rig = Rig::start(HTTP3_ALPN, serve).await;
+    let link = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (mut config, server) = (rig.config.clone(), rig.config.server);
+    config.server = link.local_addr().unwrap();
+    let (set_dark, is_dark) = tokio::sync::watch::channel(false);
+    tokio::spawn(async move {
+        let (mut datagram, mut phone) = ([0; 2000], server);
+        while let Ok((length, from)) = link.recv_from(&mut datagram).await {
+            phone = if from == server { phone } else { from };
+            let to = if from == server { phone } else { server };
+            if !*is_dark.borrow() {
+                _ = link.send_to(&datagram[..length], to).await;
+            }
+        }
+    });
+    let session = homing::Client::new(config)
+        .unwrap()
+        .session()
+        .await
+        .unwrap();
+    let mut control = soon(session.accept_uni()).await.unwrap();
+    set_dark.send_replace(true);
+    rig.server.drain(Duration::from_secs(600));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    set_dark.send_replace(false);
+    let mut frames = Vec::new();
+    _ = soon(control.read_to_end(&mut frames)).await;
+    assert!(frames.ends_with(b"\x07\x01\0"), "{frames:?}");
 }

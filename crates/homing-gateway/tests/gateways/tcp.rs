@@ -196,3 +196,26 @@ fn a_service_is_a_host_and_a_port_and_nothing_else() {
         assert!(bad.parse::<Service>().is_err(), "{bad}");
     }
 }
+
+#[tokio::test]
+async fn a_connection_that_waits_for_a_stream_takes_one_of_the_next_session() {
+    let ask_to_move = std::sync::Arc::new(tokio::sync::Notify::new());
+    let asked = ask_to_move.clone();
+    let rig = Rig::start(TCP_ALPN, move |service, session| {
+        let (asked, first) = (asked.clone(), session.clone());
+        tokio::spawn(async move {
+            asked.notified().await;
+            first.with_connection(|session| session.ask_to_move());
+        });
+        TcpGateway::new(service).serve(session)
+    })
+    .await;
+    let (local, mut open) = (connect(&rig).await, Vec::new());
+    for _ in 0..100 {
+        open.push(pair(&rig, local).await);
+    }
+    let _waiting = TcpStream::connect(local).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    ask_to_move.notify_one();
+    rig.accept().await;
+}

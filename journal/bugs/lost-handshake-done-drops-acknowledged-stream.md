@@ -2,7 +2,8 @@
 
 Status: fixed
 
-The independent test of the transport suspected it by reading, and a test of the dialer showed it. If HANDSHAKE_DONE was lost, the client took and
+The independent test of the transport suspected it by reading, and that of the clients and connectors showed it on real processes.
+If HANDSHAKE_DONE was lost, the client took and
 acknowledged stream data, and a move then ended the handshake. A confirmation and a close in one packet also counted as a failed dial.
 
 Homing's servers send stream data only after the handshake, so such data confirms it. Early data from another server is dropped unacknowledged,
