@@ -16,7 +16,7 @@ pub enum Event {
     DamagedState(StoredError),
     /// An operator asks for a drain. Call `drain`: on a backend, for each of its workers.
     DrainRequested,
-    /// This worker was declared dead, so it has ended its sessions and begun a new incarnation.
+    /// This worker was declared dead, so it has ended the sessions that it had, and goes on in a new incarnation.
     Condemned,
     /// This balancer now resets the sessions of one incarnation of a worker.
     Died {
@@ -78,7 +78,9 @@ impl fmt::Display for Event {
             Self::SecretInUse(secret) => write!(f, "now using fleet secret {secret}"),
             Self::DamagedState(error) => write!(f, "{error}; rebuilding it from other nodes"),
             Self::DrainRequested => f.write_str("an operator asked for a drain"),
-            Self::Condemned => f.write_str("declared dead; ended every session and began anew"),
+            Self::Condemned => {
+                f.write_str("declared dead; ended the sessions that it had, and began anew")
+            }
             Self::Died {
                 worker,
                 incarnation,

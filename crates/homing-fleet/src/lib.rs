@@ -16,6 +16,7 @@ mod node;
 mod note;
 mod probe;
 mod report;
+mod roll;
 mod secret;
 mod shed;
 mod stored;

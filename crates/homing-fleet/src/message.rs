@@ -4,13 +4,14 @@
 //! which follows the message, and which release 0.1 ignores. Any other change needs a new
 //! [`VERSION`].
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKeys};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
+use crate::roll::Told;
 use crate::{Neighbours, Note, Report, State};
 
 const VERSION: u8 = 1;
@@ -53,6 +54,8 @@ pub(crate) enum Body {
     Response(Response),
     /// The secret that this message is sealed under has been retired.
     Retired,
+    /// In answer to an inquiry: workers that go on sending, though their ports are reported closed.
+    Speaking(Vec<SocketAddr>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +72,21 @@ pub(crate) struct Beat {
     pub condemned: Option<u32>,
     #[serde(skip)]
     pub extras: Extras,
+    /// `None` from releases up to 0.2.
+    #[serde(skip)]
+    pub tail: Option<Tail>,
+}
+
+/// The last part of a heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    pub roll: Option<Told>,
+    /// From a balancer: it hears too little of the fleet to know what the rest has decided.
+    pub out_of_touch: bool,
+    /// From a worker: its address as its IDs hold it.
+    pub named: Option<SocketAddrV4>,
+    /// From a worker: the incarnations that it left after long silences, and that sessions still use.
+    pub formers: Vec<u32>,
 }
 
 /// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.
@@ -133,7 +151,7 @@ impl Message {
         let ((impaired, mut extras), rest): ((Vec<usize>, Extras), _) =
             postcard::take_from_bytes(rest).unwrap_or_default();
         // Older releases end the trailer sooner, so each later part is read by itself.
-        let (greatest, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let (greatest, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         if let Some(Outlook { neighbours, .. }) = &mut extras.outlook {
             (neighbours.greatest, neighbours.greatest_silent) = greatest;
         }
@@ -143,6 +161,7 @@ impl Message {
         }
         if let Body::Beat(beat) = &mut message.body {
             beat.extras = extras;
+            beat.tail = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some(message)
     }
@@ -159,16 +178,16 @@ impl Message {
                 impaired.push(index);
             }
         }
-        let extras = match &mut self.body {
-            Body::Beat(beat) => std::mem::take(&mut beat.extras),
-            _ => Extras::default(),
+        let (extras, tail) = match &mut self.body {
+            Body::Beat(beat) => (std::mem::take(&mut beat.extras), beat.tail.take()),
+            _ => (Extras::default(), None),
         };
         let neighbours = extras.outlook.as_ref().map(|it| &it.neighbours);
         let greatest = neighbours.map_or((&None, &None), |it| (&it.greatest, &it.greatest_silent));
         let mut datagram = Vec::with_capacity(256);
         datagram.resize(HEADER_LEN, 0);
         datagram.push(VERSION);
-        let datagram = postcard::to_extend(&(self, impaired, &extras, greatest), datagram)
+        let datagram = postcard::to_extend(&(self, impaired, &extras, greatest, tail), datagram)
             .expect("plain data always encodes");
         let keys = std::iter::once(keys.current).chain(keys.other);
         keys.map(move |key| {

@@ -11,7 +11,8 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use crate::epoch::Epoch;
 use crate::keys::Keys;
-use crate::message::{Beat, Body, Extras, Message, Stamp};
+use crate::message::{Beat, Body, Extras, Message, Stamp, Tail};
+use crate::roll::{Hearsay, Roll};
 use crate::stored::Stored;
 use crate::timing::{FRESH, UNHEARD};
 use crate::{AddressError, Event, Report, Role, SecretUse, Secrets, State};
@@ -29,6 +30,7 @@ pub(crate) struct Node {
     pub rng: ChaCha12Rng,
     /// The latest time that any other node has echoed.
     pub reached: Option<Time>,
+    pub told: Hearsay,
     state: State,
     /// The fleet has retired the only secret that this node holds.
     pub is_retired: bool,
@@ -89,6 +91,7 @@ impl Node {
             run: rng.next_u64() | 1,
             rng,
             reached: None,
+            told: Hearsay::remembered(stored.roll),
             serial: 0,
             outbox: VecDeque::new(),
             events: damage.into_iter().collect(),
@@ -190,6 +193,18 @@ impl Node {
             urgent: false,
             condemned: None,
             extras: Extras::default(),
+            tail: Some(Tail {
+                roll: self.told.retold(),
+                ..Tail::default()
+            }),
+        }
+    }
+
+    /// Takes what any node's heartbeat says of the whole fleet.
+    pub fn learn(&mut self, now: Time, beat: &Beat) {
+        self.epoch.merge(now, beat.report.epoch, &beat.news);
+        if let Some(told) = beat.tail.as_ref().and_then(|tail| tail.roll) {
+            self.told.take(now, told);
         }
     }
 
@@ -301,7 +316,7 @@ impl Node {
     }
 
     /// Offers the driver a new state file if the last one is out of date.
-    pub fn store(&mut self, now: Time, mut balancers: Vec<SocketAddr>) {
+    pub fn store(&mut self, now: Time, mut balancers: Vec<SocketAddr>, roll: Option<Roll>) {
         if self.state == State::Starting {
             return;
         }
@@ -310,6 +325,7 @@ impl Node {
             epoch: self.epoch.number(),
             epoch_age_secs: self.epoch.age_secs(now) / STORED_AGE_STEP_SECS * STORED_AGE_STEP_SECS,
             balancers,
+            roll,
         };
         if self.on_disk.as_ref() != Some(&stored) {
             self.to_store = Some(stored.to_file(&self.keys.secrets));

@@ -6,6 +6,7 @@ use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::Secrets;
+use crate::roll::Roll;
 use crate::secret::Secret;
 
 const MAGIC: &[u8; 12] = b"homing-state";
@@ -17,6 +18,9 @@ pub(crate) struct Stored {
     pub epoch: u32,
     pub epoch_age_secs: u32,
     pub balancers: Vec<SocketAddr>,
+    /// It follows the rest, where releases up to 0.2 write nothing and read nothing.
+    #[serde(skip)]
+    pub roll: Option<Roll>,
 }
 
 impl Stored {
@@ -36,11 +40,15 @@ impl Stored {
         {
             return Err(StoredError::Damaged);
         }
-        postcard::from_bytes(body).map_err(|_| StoredError::Damaged)
+        let (stored, rest) = postcard::take_from_bytes(body).map_err(|_| StoredError::Damaged)?;
+        Ok(Self {
+            roll: postcard::from_bytes(rest).unwrap_or_default(),
+            ..stored
+        })
     }
 
     pub fn to_file(&self, secrets: &Secrets) -> Vec<u8> {
-        let mut file = postcard::to_extend(self, [&MAGIC[..], &[VERSION]].concat())
+        let mut file = postcard::to_extend(&(self, self.roll), [&MAGIC[..], &[VERSION]].concat())
             .expect("plain data always encodes");
         let tag = hmac::sign(&key(secrets.newest()), &file);
         file.extend_from_slice(tag.as_ref());

@@ -17,6 +17,9 @@ pub const UNANSWERED: Duration = Duration::from_millis(200);
 /// A starting balancer has heard every living worker after this long.
 pub const CATCH_UP: Duration = Duration::from_millis(600);
 
+/// A living worker has sent its next heartbeat after this long.
+pub const NEXT_BEAT: Duration = Duration::from_millis(550);
+
 /// One missed heartbeat. The worker gets no new sessions, and the other balancers are asked about it.
 pub const OVERDUE: Duration = Duration::from_millis(650);
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use homing_quic::Time;
 
 use super::Balancer;
-use crate::timing::UNHEARD;
+use crate::roll::{Roll, Told};
+use crate::timing::{SILENT_VERDICT, UNHEARD};
 use crate::{Report, Role, State};
 
 /// A balancer's vote. A backend has the same, shared among its workers.
@@ -18,13 +19,17 @@ pub(super) const PAUSE: Duration = Duration::from_millis(800);
 /// others hear.
 #[derive(Default)]
 pub(super) struct Footing {
-    /// Since when it has been fit to judge. For that it hears more than half of the fleet, or else
+    /// Since when it has been in touch with the fleet. For that it hears more than half of it, or else
     /// some node and every balancer that is not known to have stopped.
     pub fit_since: Option<Time>,
+    /// Since when it has counted silence: it is fit, and not just by a guess at the fleet's size.
+    pub judging_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
-    /// It has heard every balancer at once, so it has known every worker.
-    was_ever_whole: bool,
+    /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
+    count: Option<Roll>,
+    /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
+    pub among_older: bool,
     /// The latest time at which something that it sent is known to have reached another node.
     /// It lags by a tick, so that an inquiry made after a cut heals is answered before a verdict.
     pub reached: Option<Time>,
@@ -42,36 +47,70 @@ impl Footing {
 
 impl Balancer {
     pub(super) fn find_footing(&mut self, now: Time) {
-        let (heard, all) = self.votes(now);
-        let informed = self.state() != State::Starting && heard > VOTE;
-        let whole = informed && self.peers.are_all_accounted_for(now);
-        let most = informed && 2 * heard > all;
-        let footing = &mut self.footing;
         if now - self.last_tick > PAUSE {
-            (footing.fit_since, footing.woke) = (None, now);
+            (self.footing.fit_since, self.footing.judging_since) = (None, None);
+            self.footing.woke = now;
         }
-        footing.was_ever_whole |= whole;
+        let knew_fleet = self.footing.count.is_some();
+        let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
+        // With no word of the fleet's size, phones' IDs are the only sign of nodes beyond a cut.
+        let (heard, known) = self.votes(now, !knew_fleet && told.is_none());
+        let count = Roll {
+            nodes: ((known + VOTE / 2) / VOTE) as u32,
+            balancers: self.peers.iter().count() as u32 + 1,
+        };
+        let floor = told.filter(|_| !knew_fleet).unwrap_or_default();
+        let all = known.max(VOTE * u64::from(floor.nodes));
+        let is_sure =
+            knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
+        let informed = self.state() != State::Starting && heard > VOTE;
+        let hears_a_worker = self.members.any_reporting();
+        let least = if knew_fleet { firsthand } else { told };
+        let whole = informed
+            && self.peers.are_all_accounted_for(now)
+            && least.map_or(knew_fleet || hears_a_worker, |it| {
+                count.balancers >= it.balancers
+            });
+        // Shares are rounded down, which must not break a tie.
+        let half = informed && (2 * heard).abs_diff(all) < VOTE >> 10;
+        let most = informed && !half && 2 * heard > all;
+
+        let footing = &mut self.footing;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
-        footing.leads = most || informed && 2 * heard == all && self.peers.hears_lowest(now);
+        footing.judging_since =
+            (whole || most && is_sure).then(|| footing.judging_since.unwrap_or(now));
+        footing.leads = most || half && self.peers.hears_lowest(now);
+        // After a verdict's time, the nodes that it has never heard have lost their votes.
+        let knows_fleet = knew_fleet
+            || told
+                .is_some_and(|told| count.nodes >= told.nodes && count.balancers >= told.balancers)
+            || whole && hears_a_worker && firsthand.is_none()
+            || (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
+        footing.count = knows_fleet.then_some(count);
         footing.reached = footing.reached_next;
-        footing.reached_next = if self.peers.is_only_balancer(now) {
+        let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers == 1);
+        footing.reached_next = if may_be_alone && self.peers.is_only_balancer(now) {
             Some(now)
         } else {
             self.node.reached
         };
     }
 
-    /// The votes of the nodes that it hears, itself included, and of all.
-    fn votes(&self, now: Time) -> (u64, u64) {
+    /// The size of the fleet, as this balancer tells it.
+    pub(super) fn roll(&self) -> Option<Told> {
+        let firsthand = true;
+        let own = self.footing.count.map(|roll| Told { roll, firsthand });
+        own.or(self.node.told.retold())
+    }
+
+    /// The votes of the nodes that it hears, itself included, and of all that it knows. Workers known
+    /// only from phones' IDs seldom count, since replaying old IDs must not undo a majority.
+    fn votes(&self, now: Time, strangers_count: bool) -> (u64, u64) {
         let share = |report: Report| match report.role {
             Role::Worker { workers, .. } => VOTE / u64::from(workers.max(1)),
             Role::Balancer { .. } => VOTE,
         };
         let members = self.members.by_address.values();
-        // Workers known only from phones' IDs count at first, or a balancer that starts on the small
-        // side of a partition would take that side for the fleet. Later such IDs are old ones, and
-        // replaying them must not undo a majority.
-        let strangers_count = !self.footing.was_ever_whole;
         let members =
             members.filter(|it| it.report.is_some() || strangers_count && it.doubt.is_some());
         let usual = members.clone().find_map(|it| it.report).map_or(VOTE, share);
@@ -82,8 +121,6 @@ impl Balancer {
             heard += vote * u64::from(contact.is_heard(now));
             all += vote;
         }
-        // Shares are rounded down, which must not break a tie.
-        let tie = (2 * heard).abs_diff(all) < VOTE >> 10;
-        (heard, if tie { 2 * heard } else { all })
+        (heard, all)
     }
 }

@@ -99,6 +99,8 @@ pub struct Sightings {
     pub(super) strangers: FxHashMap<Owner, u32>,
     /// Nodes that hold only a retired secret.
     pub(super) retired: FxHashMap<SocketAddr, Retired>,
+    /// Public addresses that phones sent to, and that were taken for other balancers' alone.
+    pub(super) publics: FxHashSet<SocketAddr>,
 }
 
 impl Sightings {
@@ -168,10 +170,14 @@ impl Forwarder {
             heard,
             strangers,
             retired,
+            publics,
             ..
         } = &self.sightings;
         let news = *epoch > self.view.epoch()
-            || !(heard.is_empty() && strangers.is_empty() && retired.is_empty());
+            || !(heard.is_empty()
+                && strangers.is_empty()
+                && retired.is_empty()
+                && publics.is_empty());
         news.then(|| std::mem::take(&mut self.sightings))
     }
 
@@ -184,6 +190,9 @@ impl Forwarder {
         ecn: u8,
         buffer: &mut [u8],
     ) -> Action {
+        if self.view.elsewhere.contains_key(&public) {
+            self.sightings.publics.insert(public);
+        }
         let header = Header {
             kind: Kind::ToBackend,
             ecn,
@@ -230,7 +239,13 @@ impl Forwarder {
                 if len == 0 {
                     return Action::Drop(Discard::SignOfLife);
                 }
-                to_phone(&header, header.ecn, len)
+                match self.view.elsewhere.get(&header.public) {
+                    // Out-of-date views must not pass a reply round for ever.
+                    Some(&to) if !self.view.elsewhere.values().any(|it| *it == from) => {
+                        Action::ToFleet { to }
+                    }
+                    _ => to_phone(&header, header.ecn, len),
+                }
             }
             Kind::ToBackend => Action::Drop(Discard::Malformed),
         }
@@ -246,7 +261,7 @@ impl Forwarder {
             self.sightings.epoch = self.sightings.epoch.max(found.epoch());
             self.found = Some(found.into());
         }
-        Some(self.view.route_under(self.found.as_ref()?, packet))
+        Some(self.view.route_under_other(self.found.as_ref()?, packet))
     }
 
     #[cold]

@@ -11,7 +11,7 @@ use super::footing::PAUSE;
 use super::{Balancer, Sightings, TICK};
 use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
-use crate::message::{Beat, Body, Message};
+use crate::message::{Beat, Body, Message, Tail};
 use crate::node::Contact;
 use crate::timing::{OVERDUE, UNANSWERED, before};
 use crate::{Cause, Event, Role, State};
@@ -42,7 +42,7 @@ impl Balancer {
             Body::Retired => return self.update_state(now),
             Body::Challenge { from_balancer } => !from_balancer,
             Body::Beat(beat) => matches!(beat.report.role, Role::Worker { .. }),
-            Body::Inquiry(_) | Body::Testimony(_) => false,
+            Body::Inquiry(_) | Body::Testimony(_) | Body::Speaking(_) => false,
         };
         match message.from.filter(|sender| *sender != self.node.address) {
             Some(sender) if from_worker => self.hear_worker(now, sender, &message),
@@ -63,10 +63,14 @@ impl Balancer {
         for address in sightings.heard {
             self.hear_tunnel(now, address, in_step);
         }
+        for public in sightings.publics {
+            self.changed |= self.ways_out.gain(public);
+        }
         for (node, retired) in sightings.retired {
             self.tell_retired(now, node, retired);
         }
         for (owner, epoch) in sightings.strangers {
+            let owner = self.members.resolve(owner);
             self.note_id_epoch(now, owner, epoch);
             if self.members.note_stranger(now, owner) {
                 (self.changed, self.next_tick) = (true, now);
@@ -84,7 +88,9 @@ impl Balancer {
     /// Any such packet shows that its worker lives. One that is `in_step` with this balancer's epoch
     /// also keeps the balancer in service.
     fn hear_tunnel(&mut self, now: Time, address: SocketAddr, in_step: bool) {
-        let Some(worker) = self.config.range.compress(address) else {
+        // Another balancer may pass a reply on.
+        let worker = self.config.range.compress(address);
+        let Some(worker) = worker.filter(|_| self.peers.get(address).is_none()) else {
             return;
         };
         // After a pause, the packet may have lain in the socket for any time.
@@ -112,7 +118,9 @@ impl Balancer {
         };
         let member = self.members.by_address.entry(worker).or_default();
         let (run_before, echoed_before) = (member.contact.stamp.run, member.contact.reached);
-        if !self.node.admit(now, sender, message, &mut member.contact) {
+        let is_fresh = self.node.admit(now, sender, message, &mut member.contact);
+        member.note_voice(now, message);
+        if !is_fresh {
             // This may be a replay, so it casts no new doubt on a worker that has been heard.
             if member.contact.heard.is_none() || member.is_deaf(now) {
                 member.deaf = Some(now);
@@ -157,7 +165,7 @@ impl Balancer {
         let (report, Role::Worker { incarnation, .. }) = (beat.report, beat.report.role) else {
             return;
         };
-        self.node.epoch.merge(now, report.epoch, &beat.news);
+        self.learn(now, beat);
         for &address in &beat.balancers {
             self.peers.add(now, address);
         }
@@ -165,6 +173,22 @@ impl Balancer {
             worker,
             incarnation,
         };
+        let tail = beat.tail.clone().unwrap_or_default();
+        if let Some(named) = tail.named.filter(|named| *named != worker) {
+            for &incarnation in tail.formers.iter().chain([&incarnation]) {
+                let named = Owner {
+                    worker: named,
+                    incarnation,
+                };
+                self.changed |= self.members.note_alias(named, worker);
+            }
+        }
+        let condemned = tail.formers.into_iter().rfind(|&incarnation| {
+            self.members.deaths.contains_key(&Owner {
+                worker,
+                incarnation,
+            })
+        });
         let member = self.members.by_address.entry(worker).or_default();
         if self.members.deaths.contains_key(&owner) {
             // Its old IDs must not go to it, least of all from the kernel, which knows no deaths.
@@ -186,8 +210,26 @@ impl Balancer {
         }
         let balancers = self.gossip(report.state == State::Starting);
         self.beat_worker(now, worker, |beat| {
-            (beat.balancers, beat.urgent) = (balancers, urgent)
+            (beat.balancers, beat.urgent, beat.condemned) = (balancers, urgent, condemned)
         });
+    }
+
+    fn learn(&mut self, now: Time, beat: &Beat) {
+        self.node.learn(now, beat);
+        self.footing.among_older |= beat.tail.is_none();
+    }
+
+    /// What it says to workers and balancers alike.
+    fn beat(&self, now: Time) -> Beat {
+        let mut beat = self.node.beat(now, self.report());
+        let publics = self.config.publics.iter().take(MAX_PUBLICS);
+        beat.extras.publics = Some(publics.copied().collect());
+        beat.tail = Some(Tail {
+            roll: self.roll(),
+            out_of_touch: self.footing.fit_since.is_none(),
+            ..Tail::default()
+        });
+        beat
     }
 
     fn hear_peer(&mut self, now: Time, sender: SocketAddr, message: &Message) {
@@ -212,7 +254,8 @@ impl Balancer {
         match &message.body {
             Body::Beat(beat) => {
                 peer.report = Some(beat.report);
-                self.node.epoch.merge(now, beat.report.epoch, &beat.news);
+                peer.publics = beat.extras.publics.clone().unwrap_or_default();
+                self.learn(now, beat);
                 self.knows_epoch |= beat.report.state.has_caught_up();
                 for &address in &beat.balancers {
                     if self.peers.add(now, address) {
@@ -230,6 +273,7 @@ impl Balancer {
                 Time::from_micros(message.echo.micros),
                 findings,
             ),
+            Body::Speaking(workers) => self.spare(Time::from_micros(message.echo.micros), workers),
             _ => self.beat_peer(now, sender, true),
         }
         if let Some((report, heard)) = replaced {
@@ -257,7 +301,7 @@ impl Balancer {
         let beat = Beat {
             balancers: self.gossip(newcomer),
             urgent,
-            ..self.node.beat(now, self.report())
+            ..self.beat(now)
         };
         self.node.send(now, address, echo, Body::Beat(beat));
     }
@@ -272,14 +316,12 @@ impl Balancer {
         let echo = member
             .map(|member| member.contact.stamp)
             .unwrap_or_default();
-        let mut beat = self.node.beat(now, self.report());
+        let mut beat = self.beat(now);
         if let Some(member) = member.filter(|_| self.is_ready()) {
             let random = self.node.rng.next_u32();
             beat.extras.outlook = Some(self.directory.outlook(worker, member, random));
         }
         beat.extras.shedding = self.shedding;
-        let publics = self.config.publics.iter().take(MAX_PUBLICS);
-        beat.extras.publics = Some(publics.copied().collect());
         edit(&mut beat);
         self.node.send(
             now,

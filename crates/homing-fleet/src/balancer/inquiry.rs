@@ -12,7 +12,7 @@ use super::{Balancer, TICK};
 use crate::Cause;
 use crate::epoch::whole_millis;
 use crate::message::{Body, Finding, PAGE, Suspect};
-use crate::timing::{BEAT, OVERDUE, UNHEARD, before};
+use crate::timing::{BEAT, NEXT_BEAT, OVERDUE, UNHEARD, before};
 
 /// How many other workers are asked to answer at each inquiry about a closed port.
 const BYSTANDERS: usize = 4;
@@ -79,18 +79,42 @@ impl Balancer {
 
     pub(super) fn testify(&mut self, now: Time, asker: SocketAddr, suspects: &[Suspect]) {
         let suspects = suspects.iter().take(PAGE);
+        let speaks = |worker: &SocketAddr| {
+            let worker = self.config.range.compress(*worker);
+            (worker.and_then(|it| self.members.by_address.get(&it)))
+                .is_some_and(|member| member.speaks_by > now + NEXT_BEAT)
+        };
+        let speaking: Vec<_> = suspects
+            .clone()
+            .map(|it| it.worker)
+            .filter(speaks)
+            .collect();
         let findings = suspects.filter_map(|it| self.finding(now, it)).collect();
         if let Some(peer) = self.peers.get(asker) {
             let echo = peer.contact.stamp;
+            if !speaking.is_empty() {
+                self.node.send(now, asker, echo, Body::Speaking(speaking));
+            }
             self.node.send(now, asker, echo, Body::Testimony(findings));
         }
     }
 
+    /// A witness that was `asked` then hears these workers, though their ports are reported closed.
+    pub(super) fn spare(&mut self, asked: Time, workers: &[SocketAddr]) {
+        let range = &self.config.range;
+        for worker in workers.iter().filter_map(|it| range.compress(*it)) {
+            if let Some(member) = self.members.by_address.get_mut(&worker) {
+                // No longer than this, so that it is never passed on as firsthand.
+                member.speaks_by = member.speaks_by.max(asked + NEXT_BEAT);
+            }
+        }
+    }
+
     fn finding(&mut self, now: Time, suspect: &Suspect) -> Option<Finding> {
-        let owner = Owner {
+        let owner = self.members.resolve(Owner {
             worker: self.config.range.compress(suspect.worker)?,
             incarnation: suspect.incarnation,
-        };
+        });
         if self.members.deaths.contains_key(&owner) {
             return Some(Finding::Dead {
                 worker: suspect.worker,

@@ -6,8 +6,9 @@ use std::net::{SocketAddr, SocketAddrV4};
 use homing_quic::Time;
 use homing_route::Owner;
 
+use crate::message::Message;
 use crate::node::Contact;
-use crate::timing::UNHEARD;
+use crate::timing::{NEXT_BEAT, UNHEARD};
 use crate::{Note, Report, Role, SecretUse, Secrets, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
@@ -21,6 +22,9 @@ pub(super) struct Members {
     pub by_address: BTreeMap<SocketAddrV4, Member>,
     /// When each death was learnt.
     pub deaths: BTreeMap<Owner, Time>,
+    /// The owners that IDs name by another range than this balancer's, and where each really is.
+    /// In IPv6, which bits of an address an ID holds depends on the length of the network's prefix.
+    pub aliases: BTreeMap<Owner, SocketAddrV4>,
 }
 
 /// One worker's address, and whatever process is there.
@@ -44,6 +48,10 @@ pub(super) struct Member {
     pub echo_moved: Time,
     /// When it was last asked for a heartbeat.
     pub prodded: Time,
+    /// The run and serial of its process's latest message, whether or not that showed that it hears.
+    voice: Option<(u64, u64)>,
+    /// A report of a closed port brings no verdict before then, since its process may speak again.
+    pub speaks_by: Time,
     pub doubt: Option<Doubt>,
 }
 
@@ -90,6 +98,22 @@ impl Member {
             }
         }
         before
+    }
+
+    /// A firewall that rejects packets looks like a dead process, but it may let heartbeats out.
+    pub fn note_voice(&mut self, now: Time, message: &Message) {
+        let (run, serial) = (message.stamp.run, message.serial);
+        let is_new = self.voice.is_none_or(|last| match last.0 == run {
+            true => serial > last.1,
+            false => run == self.contact.stamp.run,
+        });
+        if is_new {
+            // A dead process's last heartbeats may come late.
+            let outlived_report = self.port_closed().is_some_and(|at| now - at >= NEXT_BEAT);
+            let wait = if outlived_report { UNHEARD } else { NEXT_BEAT };
+            self.voice = Some((run, serial));
+            self.speaks_by = self.speaks_by.max(now + wait);
+        }
     }
 
     /// It and this balancer hear each other.
@@ -164,6 +188,26 @@ impl Members {
             (doubt.port_closed, doubt.asking_since, doubt.next_inquiry) = (None, now, now);
         }
         news
+    }
+
+    /// The IDs that name `named` belong to the worker at `worker`. True if that is news.
+    pub fn note_alias(&mut self, named: Owner, worker: SocketAddrV4) -> bool {
+        let member = self.by_address.get_mut(&named.worker);
+        if let Some(doubt) = member.and_then(|it| it.doubt.as_mut()) {
+            doubt.silent_since.remove(&named.incarnation);
+        }
+        self.aliases.insert(named, worker) != Some(worker)
+    }
+
+    /// The owner of the IDs that name this one.
+    pub fn resolve(&self, named: Owner) -> Owner {
+        let worker = self.aliases.get(&named).copied().unwrap_or(named.worker);
+        Owner { worker, ..named }
+    }
+
+    /// Whether it hears some worker's heartbeats.
+    pub fn any_reporting(&self) -> bool {
+        (self.by_address.values()).any(|it| it.report.is_some() && it.is_heard())
     }
 
     pub fn heard(&self) -> Vec<SocketAddrV4> {

@@ -18,6 +18,7 @@ mod retired;
 mod rotation;
 mod verdict;
 mod view;
+mod way_out;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -52,8 +53,8 @@ pub struct BalancerConfig {
     /// No fleet has run under this secret, so no phone holds an ID. Otherwise a balancer that has no
     /// running one to catch up from keeps every key for `phone_memory`.
     pub new_fleet: bool,
-    /// Public addresses that it can send from. Workers are told the first eight, and learn of any
-    /// other when a packet for it comes through this balancer.
+    /// Public addresses that it can send from. Other nodes are told the first eight. Workers learn
+    /// of any other when a packet for it comes through this balancer.
     pub publics: Vec<SocketAddr>,
 }
 
@@ -82,6 +83,7 @@ pub struct Balancer {
     started: Time,
     footing: Footing,
     outrun: Outrun,
+    ways_out: way_out::WaysOut,
     next_retired_log: Time,
     /// When any other node last gave a sign of life.
     heard_anyone: Option<Time>,
@@ -128,9 +130,11 @@ impl Balancer {
                 &members,
                 None,
                 Arc::default(),
+                Default::default(),
             )),
             footing: Footing::default(),
             outrun: Outrun::default(),
+            ways_out: way_out::WaysOut::default(),
             next_retired_log: now,
             searches_rationed: false,
             config,
@@ -202,6 +206,7 @@ impl Balancer {
             self.last_tick = now;
             self.judge(now);
             self.watch_peers(now);
+            self.find_ways_out(now);
             let since = before(now, self.config.phone_memory);
             self.census = self.members.census(since, &self.node.keys.secrets);
             self.ration_searches(now);
@@ -262,6 +267,7 @@ impl Balancer {
             &self.members,
             self.stranded_epoch(now),
             self.view.searches.clone(),
+            self.ways_out.elsewhere.clone(),
         ));
         self.directory = directory::Directory::new(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);
@@ -333,6 +339,7 @@ impl Balancer {
         for address in self.peers.addresses() {
             self.beat_peer(now, address, self.state() == State::Starting);
         }
-        self.node.store(now, self.peers.proven());
+        let roll = self.roll().map(|told| told.roll);
+        self.node.store(now, self.peers.proven(), roll);
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Peers {
 pub(super) struct Peer {
     pub contact: Contact,
     pub report: Option<Report>,
+    /// Some public addresses that it can send from.
+    pub publics: Vec<SocketAddr>,
     /// When its port was last reported closed, if it has not been heard since.
     pub port_closed: Option<Time>,
     /// It has been reported missing.
@@ -171,7 +173,7 @@ impl Peers {
         let mut events = Vec::new();
         self.peers.retain(|&address, peer| {
             let last = peer.last_heard();
-            let watched = footing.fit_since.map(|since| now - since.max(last));
+            let watched = footing.judging_since.map(|since| now - since.max(last));
             peer.written_off |= watched >= Some(SILENT_VERDICT);
             if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
                 events.push(Event::BalancerBack(address));

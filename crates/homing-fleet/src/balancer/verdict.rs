@@ -9,7 +9,7 @@ use super::footing::Footing;
 use super::members::Member;
 use super::{Balancer, TICK};
 use crate::message::{Body, Finding, PAGE};
-use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, OVERDUE, SILENT_VERDICT, UNHEARD};
+use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, NEXT_BEAT, OVERDUE, SILENT_VERDICT, UNHEARD};
 use crate::{Cause, Event};
 
 /// This many deaths are kept however old they are. An ID routes for days, and one whose owner is
@@ -66,17 +66,15 @@ impl Balancer {
             let lapsed = doubt.relay.take_if(|(_, heard)| now - *heard >= OVERDUE);
             self.changed |=
                 lapsed.is_some() || silence >= Some(UNHEARD) && self.view.is_direct(worker);
-            verdicts.extend(
-                member
-                    .verdicts(now, &self.footing)
-                    .map(|(incarnation, cause)| {
-                        let owner = Owner {
-                            worker,
-                            incarnation,
-                        };
-                        (owner, cause)
-                    }),
-            );
+            verdicts.extend(member.verdicts(now, &self.footing, self.started).map(
+                |(incarnation, cause)| {
+                    let owner = Owner {
+                        worker,
+                        incarnation,
+                    };
+                    (owner, cause)
+                },
+            ));
         }
         self.announce(now, verdicts);
         // Most often only a heartbeat was lost, which need trouble no other balancer.
@@ -147,6 +145,11 @@ impl Balancer {
             deaths.retain(|_, learnt| *learnt > last_to_go || now - *learnt < MEMORY);
             self.changed |= deaths.len() != times.len();
         }
+        let members = &self.members.by_address;
+        self.members.aliases.retain(|&named, &mut worker| {
+            members.get(&worker).is_some_and(Member::may_be_alive)
+                || deaths.contains_key(&Owner { worker, ..named })
+        });
         // A contact outlasts its worker for as long as a recorded heartbeat could pass as fresh.
         self.members.by_address.retain(|_, member| {
             member.is_heard()
@@ -159,19 +162,25 @@ impl Balancer {
 
 impl Member {
     /// The incarnations that are dead beyond doubt.
-    fn verdicts(&self, now: Time, footing: &Footing) -> impl Iterator<Item = (u32, Cause)> {
+    fn verdicts(
+        &self,
+        now: Time,
+        footing: &Footing,
+        started: Time,
+    ) -> impl Iterator<Item = (u32, Cause)> {
         self.doubt.iter().flat_map(move |doubt| {
             // An answer from another node tells a dead process from a firewall that refuses all.
             let closed = doubt.port_closed.is_some()
                 && footing.reached >= Some(doubt.asking_since + TICK / 2)
                 && doubt.relay.is_none()
+                && now >= self.speaks_by.max(started + NEXT_BEAT)
                 && now - doubt.asking_since.max(footing.woke) >= CLOSED_VERDICT;
             let cause = if closed {
                 Cause::PortClosed
             } else {
                 Cause::Silence
             };
-            let watched = move |since: Time| Some(now - since.max(footing.fit_since?));
+            let watched = move |since: Time| Some(now - since.max(footing.judging_since?));
             (doubt.silent_since.iter())
                 .filter(move |(_, since)| closed || watched(**since) >= Some(SILENT_VERDICT))
                 .map(move |(incarnation, _)| (*incarnation, cause))

@@ -30,6 +30,10 @@ pub struct View {
     /// The workers whose ports are reported closed, and that await a verdict.
     pub(super) closed: FxHashSet<SocketAddrV4>,
     pub(super) dead: FxHashSet<Owner>,
+    /// The workers that IDs name by another range than this balancer's.
+    aliases: FxHashMap<Owner, SocketAddrV4>,
+    /// The public addresses that this balancer lacks, and another balancer that has each.
+    pub(super) elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     pub(super) placement: Placement,
 }
 
@@ -48,6 +52,7 @@ impl View {
         members: &Members,
         stranded: Option<u32>,
         searches: Arc<AtomicU8>,
+        elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     ) -> Self {
         let keys = &node.keys;
         let reach = members.by_address.iter().filter_map(|(worker, member)| {
@@ -93,6 +98,8 @@ impl View {
                 .filter_map(|(worker, it)| it.port_closed().map(|_| *worker))
                 .collect(),
             dead: members.deaths.keys().copied().collect(),
+            aliases: members.aliases.clone().into_iter().collect(),
+            elsewhere,
         }
     }
 
@@ -107,16 +114,28 @@ impl View {
 
     #[inline(always)]
     pub(super) fn route<'a>(&self, packet: &'a [u8]) -> Decision<'a> {
-        let routed = route(packet, &self.keys.ids, &self.range);
+        let routed = self.route_under(&self.keys, packet);
         match (routed, &self.stranded) {
             (Decision::Owner { .. }, _) | (_, None) => routed,
-            (_, Some(keys)) => self.route_under(keys, packet),
+            (_, Some(keys)) => self.route_under_other(keys, packet),
         }
     }
 
     #[cold]
-    pub(super) fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
-        route(packet, &keys.ids, &self.range)
+    pub(super) fn route_under_other<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
+        self.route_under(keys, packet)
+    }
+
+    #[inline(always)]
+    fn route_under<'a>(&self, keys: &Keys, packet: &'a [u8]) -> Decision<'a> {
+        let mut routed = route(packet, &keys.ids, &self.range);
+        if !self.aliases.is_empty()
+            && let Decision::Owner { decoded, .. } = &mut routed
+            && let Some(worker) = self.aliases.get(&decoded.id.owner)
+        {
+            decoded.id.owner.worker = *worker;
+        }
+        routed
     }
 
     pub(super) fn is_direct(&self, worker: SocketAddrV4) -> bool {
@@ -137,10 +156,15 @@ impl View {
 
     /// The workers that a packet may be sent straight to, with no further thought.
     pub fn direct(&self) -> impl Iterator<Item = SocketAddrV4> {
-        let direct = self
-            .reach
-            .iter()
-            .filter(|(_, reach)| **reach == Reach::Direct);
+        let living = self.aliases.iter().filter(|(named, worker)| {
+            !self.dead.contains(&Owner {
+                worker: **worker,
+                ..**named
+            })
+        });
+        let ambiguous: FxHashSet<_> = living.map(|(named, _)| named.worker).collect();
+        let direct = (self.reach.iter())
+            .filter(move |(worker, reach)| **reach == Reach::Direct && !ambiguous.contains(worker));
         direct.map(|(worker, _)| *worker)
     }
 

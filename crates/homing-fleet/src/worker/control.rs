@@ -15,7 +15,7 @@ use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook, Stamp};
 use crate::node::Contact;
 use crate::probe::{Hop, Probe};
-use crate::timing::{BEAT, EAGER_BEAT, FRESH, MAYBE_CONDEMNED};
+use crate::timing::{BEAT, EAGER_BEAT, FRESH};
 use crate::{Event, Neighbours, Note, Report, Role, State};
 
 /// Between looks at which balancers have gone quiet.
@@ -35,8 +35,6 @@ pub(super) struct Control {
     pub next_check: Time,
     /// When a balancer last answered a heartbeat.
     pub answered: Time,
-    /// The incarnation that it left after a long silence, which a late answer may yet condemn.
-    pub former: Option<u32>,
     note: Option<Note>,
     /// The fullest recent account of the fleet, and when it came.
     outlook: Option<(Time, Outlook)>,
@@ -50,7 +48,6 @@ impl Control {
             next_beat: now,
             next_check: now,
             answered: now,
-            former: None,
             note: None,
             outlook: None,
             attendance: Attendance::default(),
@@ -176,6 +173,7 @@ impl Worker {
             _ => return,
         };
         let mut contact = self.links.contact(sender);
+        let reached_before = contact.reached;
         if !self.node.admit(now, sender, message, &mut contact) {
             return;
         }
@@ -193,6 +191,12 @@ impl Worker {
                         beat.extras.shedding,
                     );
                 }
+                // A balancer that hears nothing still asks for heartbeats, and must get no replies.
+                if !beat.urgent || contact.reached != reached_before {
+                    for quiet in self.links.answered(now, link, beat) {
+                        self.beat_one(now, quiet);
+                    }
+                }
                 self.hear_beat(now, link, message.stamp, beat);
             }
             None => self.beat_one(now, link),
@@ -200,10 +204,7 @@ impl Worker {
     }
 
     fn hear_beat(&mut self, now: Time, link: u16, stamp: Stamp, beat: &Beat) {
-        for quiet in self.links.answered(now, link, beat) {
-            self.beat_one(now, quiet);
-        }
-        self.node.epoch.merge(now, beat.report.epoch, &beat.news);
+        self.node.learn(now, beat);
         if let Some(outlook) = &beat.extras.outlook {
             self.control.take_outlook(now, outlook);
         } else if beat.extras.publics.is_none() && beat.report.state == State::Ready {
@@ -215,33 +216,23 @@ impl Worker {
                 self.beat_one(now, new);
             }
         }
-        let present = self.listener.issuer().owner().incarnation;
-        let condemned =
-            (beat.condemned).is_some_and(|it| it == present || Some(it) == self.control.former);
+        let condemned = (beat.condemned).is_some_and(|dead| self.obey_verdict(now, dead));
+        if beat.tail.as_ref().is_none_or(|tail| !tail.out_of_touch) {
+            let heard = self.links.get_mut(link).contact.reached;
+            self.take_assurance(now, heard.unwrap_or_default());
+        }
         let silence = now - std::mem::replace(&mut self.control.answered, now);
         self.control.attendance.answered(now, silence, condemned);
         if let Some(outlook) = &beat.extras.outlook {
             let backends = outlook.neighbours.backends.saturating_add(1);
             self.control.attendance.count(now, stamp, backends);
         }
-        if condemned && self.state() != State::Stopped {
-            self.control.former = None;
-            // Its reset tokens are out, so anyone could end its sessions.
-            self.listener.abandon_all(now);
-            self.listener.issuer_mut().forget_all();
-            self.node.emit(Event::Condemned);
-            self.reincarnate(now);
+        if condemned {
             self.beat_all(now);
         } else if self.state() == State::Starting && beat.report.state.has_caught_up() {
             self.node.set_state(self.serving_state());
             self.node.choose_secret(self.links.secrets(now));
             self.mint_under_keys(now);
-            self.beat_all(now);
-        } else if silence >= MAYBE_CONDEMNED && self.state().is_serving() {
-            // A balancer that is away just now may know of a verdict that this one has forgotten.
-            // New sessions must not fall under it.
-            self.control.former = Some(present);
-            self.reincarnate(now);
             self.beat_all(now);
         } else if beat.urgent {
             self.beat_one(now, link);
@@ -295,7 +286,8 @@ impl Worker {
         for link in self.links.indexes() {
             self.beat_one(now, link);
         }
-        self.node.store(now, self.links.proven());
+        self.node
+            .store(now, self.links.proven(), self.node.told.roll);
         // Workers that start together drift apart, so that their heartbeats do not come in bursts.
         let gap = if self.state() == State::Starting {
             EAGER_BEAT
@@ -323,6 +315,9 @@ impl Worker {
             ..self.node.beat(now, self.report())
         };
         beat.extras.note = self.control.note.clone();
+        let tail = beat.tail.get_or_insert_default();
+        tail.named = Some(self.listener.issuer().owner().worker);
+        tail.formers = self.formers();
         let link = self.links.get_mut(link);
         let (address, echo) = (link.address, link.contact.stamp);
         self.node.send(now, address, echo, Body::Beat(beat));
@@ -335,7 +330,7 @@ impl Worker {
         }
     }
 
-    fn reincarnate(&mut self, now: Time) {
+    pub(super) fn reincarnate(&mut self, now: Time) {
         self.listener
             .issuer_mut()
             .reincarnate(self.node.rng.next_u64());

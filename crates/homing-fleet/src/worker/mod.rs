@@ -7,6 +7,7 @@ mod impairment;
 mod intake;
 mod issuer;
 mod links;
+mod lives;
 mod presence;
 mod queues;
 
@@ -98,6 +99,7 @@ pub struct Worker {
     followed: Arc<Keys>,
     server: ServerConfig,
     control: Control,
+    lives: lives::Lives,
     intake: Intake,
     queues: queues::Queues,
     drain: Option<Drain>,
@@ -145,6 +147,7 @@ impl Worker {
             links,
             ticketer,
             control: Control::new(now),
+            lives: lives::Lives::new(now),
             intake: Intake::default(),
             queues: Default::default(),
             drain: None,
@@ -203,6 +206,10 @@ impl Worker {
         if header.epoch > self.node.epoch.number() {
             self.node.raise_epoch(now, header.epoch);
             self.follow_keys(now);
+        }
+        let has_long_header = |packet: &&mut [u8]| matches!(packet, [0x80..=0xff, ..]);
+        if self.lives.must_shield_newcomers(now) && packets.iter().any(has_long_header) {
+            self.leave_doubtful_life(now);
         }
         let Some(local) = self.links.name(now, from, header.public) else {
             return self.stats.malformed += packets.len() as u64;

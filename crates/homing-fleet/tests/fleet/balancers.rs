@@ -438,3 +438,60 @@ fn a_mute_balancer_stays_out_of_service_while_the_workers_are_behind_its_epoch()
     assert_eq!(rig.workers[0].core.report().epoch, 1);
     assert!(!rig.balancers[0].core.is_ready());
 }
+
+#[test]
+fn a_balancer_with_a_wider_ipv6_network_routes_the_ids_of_workers_with_the_old_one() {
+    use homing_fleet::{BackendRange, Balancer, BalancerConfig, Forwarder, Worker, WorkerConfig};
+    use homing_quic::IdIssuer;
+
+    let address = |text: &str| text.parse::<std::net::SocketAddr>().unwrap();
+    let front = address("[fd00:1::1]:7000");
+    // The second is new, and is where the first's IDs would lead by the wider network.
+    let backs = [
+        (address("[fd00:0:0:1::1]:7100"), 64),
+        (address("[fd00::1]:7100"), 48),
+    ];
+    let range = |prefix| BackendRange::new(backs[0].0.ip(), prefix, 7100..=7100).unwrap();
+    let (mut now, secrets) = (homing_fleet::Time::ZERO, crate::rig::secrets);
+    let config = BalancerConfig::new(front, range(48), Vec::new());
+    let mut core = Balancer::new(now, config, secrets(), None, [0; 32]).unwrap();
+    let mut workers = backs.map(|(back, prefix)| {
+        let config = WorkerConfig::new(back, range(prefix), vec![front]);
+        let server = crate::rig::Tls::new().server;
+        let worker = Worker::new(now, config, server, secrets(), None, [prefix; 32]);
+        (back, worker.unwrap())
+    });
+    let mut buffer = [0; homing_fleet::MAX_DATAGRAM];
+    for _ in 0..200 {
+        now += ms(10);
+        core.handle_timeout(now);
+        for (back, worker) in &mut workers {
+            worker.handle_timeout(now);
+            while let Some(sent) = worker.poll_transmit(now, &mut buffer) {
+                core.handle_datagram(now, *back, &buffer[..sent.len]);
+            }
+        }
+        while let Some((to, mut datagram)) = core.poll_transmit() {
+            let (_, worker) = workers.iter_mut().find(|it| it.0 == to).unwrap();
+            worker.receive(now, front, &mut datagram);
+        }
+    }
+    let mut forwarder = Forwarder::new(core.view().clone(), [0; 32]);
+    for (back, worker) in &mut workers {
+        let issuer = worker.listener_mut().issuer_mut();
+        let serial = issuer.reserve().unwrap();
+        let (id, _) = issuer.mint(serial).unwrap();
+        let mut packet = [
+            &[0; homing_route::tunnel::HEADER_LEN][..],
+            &[0x40],
+            &id,
+            &[0; 30],
+        ]
+        .concat();
+        let action = forwarder.phone_packet(now, front, front, 0, &mut packet);
+        assert_eq!(action, homing_fleet::Action::ToFleet { to: *back });
+        // The kernel program goes by the ID's address alone.
+        let named = issuer.owner().worker;
+        assert!(core.view().direct().all(|it| it != named));
+    }
+}

@@ -11,6 +11,9 @@ fn a_silent_balancer_does_not_slow_the_verdict_on_a_closed_port() {
         let mut rig = Rig::new(3, 5);
         rig.cut_off([balancer(1)]);
         rig.run(ms(2000 + 50 * phase));
+        // The verdict also waits for one missed heartbeat, which is due by the end of the limit.
+        rig.workers[0].life = Life::Vanished;
+        rig.run(ms(300));
         rig.workers[0].life = Life::Killed;
         rig.balancers[0].core.port_closed(rig.now, worker(0));
         rig.until(ms(350), "the verdict", |rig| {
@@ -189,4 +192,31 @@ fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
     rig.until(ms(350), "the verdict", |rig| {
         rig.deaths().contains(&worker(0))
     });
+}
+
+#[test]
+fn a_worker_whose_firewall_rejects_every_balancer_for_8_s_loses_no_session() {
+    for (phase, busy) in (0..10).flat_map(|phase| [(phase, false), (phase, true)]) {
+        let mut rig = Rig::busy(2, 3, 12);
+        let every = busy.then_some(ms(50));
+        rig.phones.iter_mut().for_each(|phone| phone.every = every);
+        rig.run(ms(1000 + 50 * phase));
+        rig.refuse = Box::new(|sent| sent.to == worker(0));
+        (rig.phones.iter_mut()).for_each(|phone| phone.every = Some(ms(250)));
+        rig.run(secs(8));
+        rig.heal();
+        assert!(rig.deaths().is_empty(), "phase {phase}, busy {busy}");
+        rig.run(secs(5));
+        rig.assert_flowing();
+    }
+}
+
+#[test]
+fn a_balancer_that_misses_a_rejecting_workers_heartbeats_takes_anothers_word_for_them() {
+    let mut rig = Rig::busy(2, 3, 12);
+    rig.refuse = Box::new(|sent| sent.to == worker(0));
+    rig.run(secs(1));
+    rig.lose = Box::new(|sent| (sent.from, sent.to) == (worker(0), balancer(0)));
+    rig.run(secs(7));
+    assert!(rig.deaths().is_empty());
 }

@@ -298,3 +298,56 @@ fn a_third_of_the_fleet_is_found_dead_in_time_though_half_of_all_packets_are_los
         assert_eq!(rig.deaths(), (40..60).map(worker).collect());
     }
 }
+
+/// Phones' packets come to a balancer each second, whether or not it is ready.
+fn offer_ids(rig: &mut Rig, index: usize, phones: &[usize], seconds: u64) {
+    for _ in 0..seconds {
+        for &phone in phones {
+            let phone = &rig.phones[phone];
+            rig.arrive(index, phone.address(0), &phone.last_sent.clone());
+        }
+        rig.run(secs(1));
+    }
+}
+
+#[test]
+fn balancers_that_restart_on_the_small_side_of_a_cut_reset_nothing() {
+    for seed in 0..60 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::busy(4, 5, 30);
+        rig.run(secs(2));
+        // Both seeds may be on the small side.
+        let (balancers, workers) = (rng.usize(1..=2), rng.usize(..=2));
+        rig.cut_off((0..balancers).map(balancer).chain((0..workers).map(worker)));
+        let mut restarts = Vec::new();
+        for _ in 0..rng.u8(1..=3) {
+            rig.run(ms(rng.u64(..3000)));
+            let disk = rng.choice([Disk::Kept, Disk::Empty]).unwrap();
+            restarts.push((rng.usize(..balancers), disk));
+            rig.start_balancer(restarts[restarts.len() - 1].0, disk);
+        }
+        let phone = [rig.phones_of(4)[0]];
+        offer_ids(&mut rig, restarts[restarts.len() - 1].0, &phone, 28);
+        let small_side: Vec<_> = (0..workers).map(worker).collect();
+        let deaths = rig.deaths();
+        assert!(
+            deaths.iter().all(|it| small_side.contains(it)),
+            "{balancers} balancers, {workers} workers, {restarts:?}: {deaths:?}"
+        );
+        rig.heal();
+        rig.assert_flowing_except(&Vec::from_iter(0..workers));
+    }
+}
+
+#[test]
+fn a_balancer_that_restarts_on_the_large_side_of_a_cut_still_finds_the_dead() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::busy(2, 4, 24);
+        rig.run(secs(2));
+        let phone = [rig.phones_of(0)[0]];
+        (rig.balancers[1].life, rig.workers[0].life) = (Life::Vanished, Life::Vanished);
+        rig.start_balancer(0, disk);
+        offer_ids(&mut rig, 0, &phone, 14);
+        assert_eq!(rig.deaths(), [worker(0)].into());
+    }
+}

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing_fleet::{Action, Forwarder};
-use homing_route::tunnel::HEADER_LEN;
+use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 
-use crate::rig::{Life, PUBLIC, Rig, balancer, ms, secs, worker};
+use crate::rig::{Life, PUBLIC, Rig, balancer, ms, own_public, secs, worker};
 
 /// Where balancer 0 would send a packet for the only worker.
 fn next_hop(rig: &Rig) -> SocketAddr {
@@ -115,4 +115,49 @@ fn one_lost_answer_casts_no_doubt() {
         rig.run(secs(2));
         assert!(std::sync::Arc::ptr_eq(&view, rig.balancers[0].core.view()));
     }
+}
+
+/// What `index` does with the worker's reply to a phone that sent to `public`.
+fn way_of_reply(rig: &mut Rig, index: usize, from: SocketAddr, public: SocketAddr) -> Action {
+    let header = Header {
+        kind: Kind::ToPhone,
+        client: rig.phones[0].address(0),
+        public,
+        ..Header::control(0)
+    };
+    let node = &mut rig.balancers[index];
+    let mut buffer = vec![0x40; HEADER_LEN + 40];
+    header.seal_in_place(&node.core.view().tunnel_keys().current, &mut buffer);
+    node.forwarder.fleet_packet(rig.now, from, &mut buffer)
+}
+
+#[test]
+fn a_reply_leaves_from_the_balancer_that_has_its_public_address() {
+    let mut rig = Rig::busy(3, 1, 3);
+    let relay = settle_on_a_relay(&mut rig);
+    let is_sent = |action| matches!(action, Action::ToPhone { .. });
+    assert_eq!(
+        way_of_reply(&mut rig, relay, worker(0), own_public(0)),
+        Action::ToFleet { to: balancer(0) }
+    );
+    assert!(is_sent(way_of_reply(
+        &mut rig,
+        0,
+        balancer(relay),
+        own_public(0)
+    )));
+    assert!(is_sent(way_of_reply(&mut rig, relay, worker(0), PUBLIC)));
+
+    // The address moves to the relay's machine.
+    let (phone, now) = (&rig.phones[0], rig.now);
+    let mut buffer = [&[0; HEADER_LEN], &phone.last_sent[..]].concat();
+    let forwarder = &mut rig.balancers[relay].forwarder;
+    forwarder.phone_packet(now, phone.address(0), own_public(0), 0, &mut buffer);
+    rig.run(secs(1));
+    assert!(is_sent(way_of_reply(
+        &mut rig,
+        relay,
+        worker(0),
+        own_public(0)
+    )));
 }

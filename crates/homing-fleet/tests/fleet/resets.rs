@@ -465,3 +465,69 @@ fn phones_with_no_other_backend_are_told_within_15_s_though_a_balancer_is_silent
     (rig.balancers[0].life, rig.workers[0].life) = (Life::Vanished, Life::Vanished);
     rig.until(secs(13), "they are reset", |rig| all_reset(rig, &phones));
 }
+
+#[test]
+fn a_worker_that_has_yet_to_hear_of_its_death_loses_only_its_older_sessions() {
+    let mut rig = Rig::busy(2, 1, 3);
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    // Balancer 1 misses the verdict, and then gives the worker sessions.
+    rig.start_balancer(2, Disk::Empty);
+    rig.start_balancer(3, Disk::Empty);
+    rig.run(secs(2));
+    rig.lose = Box::new(|sent| {
+        let ends = [sent.from, sent.to];
+        ends.contains(&worker(0)) || ends.contains(&balancer(1))
+    });
+    rig.run(secs(14));
+    assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
+    rig.lose = Box::new(|sent| {
+        let ends = [sent.from, sent.to];
+        let is_open = ends.contains(&worker(0)) && ends.contains(&balancer(1));
+        sent.is_control() || !is_open
+    });
+    for index in [0, 2, 3] {
+        rig.balancers[index].life = Life::Paused;
+    }
+    rig.run(secs(1));
+    rig.dial(1);
+    rig.run(ms(5));
+    let first = rig.phones[3].last_sent.clone();
+    rig.arrive(1, rig.phones[3].address(0), &first);
+    rig.run(ms(10));
+    assert_eq!(
+        rig.workers[0]
+            .core
+            .listener()
+            .stats()
+            .handshakes_in_progress,
+        1
+    );
+    rig.heal();
+    rig.balancers
+        .iter_mut()
+        .for_each(|it| it.life = Life::Running);
+    rig.run(secs(3));
+    assert!(rig.events.contains(&(worker(0), Event::Condemned)));
+    assert_eq!(rig.workers[0].core.listener().stats().sessions, 1);
+    let phone = &rig.phones[3];
+    assert!(phone.session.close_reason().is_none() && phone.echoed > 0);
+}
+
+#[test]
+fn a_verdict_reached_across_a_cut_ends_no_session_that_began_after_the_cut() {
+    let mut rig = Rig::busy(2, 4, 16);
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    rig.cut_off([balancer(0), worker(0)]);
+    rig.run(secs(14));
+    assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
+    rig.balancers[1].life = Life::Paused;
+    rig.heal();
+    rig.run(secs(2));
+    rig.phones.clear();
+    rig.connect(24);
+    rig.phones_of(0);
+    rig.balancers[1].life = Life::Running;
+    rig.run(secs(3));
+    assert!(rig.events.contains(&(worker(0), Event::Condemned)));
+    rig.assert_flowing();
+}

@@ -361,15 +361,27 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Ends every session and handshake, sending nothing, with `CloseReason::Reset`: for a worker
     /// that was declared dead. Afterwards no old serial names a session, so the issuer may start anew.
     pub fn abandon_all(&mut self, now: Time) {
-        let keys: Vec<u32> = self.slots.iter().map(|(key, _)| key as u32).collect();
+        self.abandon_where(now, |_| true);
+        self.next_retry_id = None;
+        self.replies.clear();
+    }
+
+    /// Ends in the same way only those that began under an earlier generation of IDs than this.
+    pub fn abandon_older(&mut self, now: Time, generation: u32) {
+        self.abandon_where(now, |slot| {
+            (slot.first_block).is_some_and(|first| first.generation < generation)
+        });
+    }
+
+    fn abandon_where(&mut self, now: Time, ends: impl Fn(&Slot) -> bool) {
+        let ending = self.slots.iter().filter(|(_, slot)| ends(slot));
+        let keys: Vec<u32> = ending.map(|(key, _)| key as u32).collect();
         for key in keys {
             self.slots[key as usize]
                 .session
                 .abandon(now, CloseReason::Reset);
             self.review(key);
         }
-        self.next_retry_id = None;
-        self.replies.clear();
     }
 
     pub fn issuer(&self) -> &I {

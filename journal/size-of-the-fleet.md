@@ -1,0 +1,23 @@
+# Every node remembers the size of the fleet
+
+A majority means nothing to a balancer that does not know the whole. One that started during a cut knew only its own side.
+
+**Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the nodes with a vote, and the balancers that it remembers.
+Every other node repeats them and writes them to its state file (`homing-fleet/src/roll.rs`). Only a present count from such a balancer can lower them.
+A newcomer takes them as a floor under its own count. It knows the fleet, and drops the floor, when one of these holds:
+
+- It knows as many nodes and balancers itself.
+- It hears every balancer and some worker, and no running balancer knows better. This is the start of a whole fleet.
+- It has counted silence for 12 s, after which a veteran would have written the missing nodes off too.
+
+With no floor from anybody, it counts silence only when it hears every balancer that it knows of. It still rotates keys by its own count, since it
+then holds every key for 200 s anyway. Beside nodes of release 0.2, which tell no size, it falls back on its own count and phones' IDs.
+
+**Rejected.** A flag by which a fit balancer admits a newcomer. A balancer stays fit for 1.5 s into a cut, but hears only its own side's workers after 650 ms,
+so a newcomer could be admitted in between. A size does not depend on who is heard just now. The flag would also have stopped all verdicts in a fleet of two balancers, once one
+was lost and the other restarted.
+
+**Formats.** The numbers travel in a part of the trailer that is parsed by itself, because release 0.2 would discard a changed `Extras` whole. In the state file they follow
+the old fields, where 0.2 reads nothing.
+
+**What cannot be known.** If every node on one side has lost its disk, and that side has every seed, it looks exactly like a new fleet.
