@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homing_sim::check::Promise;
 use homing_sim::deterministic::{
-    DEGRADED, Settings, Simulation, failure, play, replay_command, scenario_text, sweep,
+    LAST_PARTS, Settings, Simulation, failure, play, replay_command, scenario_text, sweep,
 };
 use homing_sim::scenario::Scenario;
 
@@ -58,13 +58,13 @@ fn seeds_that_once_found_faults_pass() {
         68877, 91345, 211230, 62061, 308149, 484938, 499938, 35181, 19210, 199292, 13235, 30744,
         74923, 2199091, 1084669, 1142910, 4122700, 4186031, 4146823, 7036147, 4239538, 4241666,
         88689, 1139783, 4182343, 6229571, 3061953, 6197433, 7092680, 6094866, 6040647, 20304441,
-        30100440, 714002, 51310516, 56009227, 56024433, 58207251, 61922603, 300092935,
+        30100440, 714002, 51310516, 56009227, 56024433, 58207251, 61922603, 300092935, 3245, 6635,
     ];
     let dense = [
         44787, 51552, 58303, 145597, 184901, 316527, 425947, 689063, 766882, 777722, 789870,
         1087405, 2023385, 2218586, 3223117, 908211, 920361, 643595, 911321, 919043, 924267, 651707,
         828407, 1028011, 50017713, 50045073, 52031827, 52255810, 3044359, 60403811, 60626467,
-        64004468, 220027406, 301220875,
+        64004468, 220027406, 301220875, 1123, 2404, 33847,
     ];
     let all = seeds.map(|seed| (seed, false)).into_iter();
     for (seed, dense) in all.chain(dense.map(|seed| (seed, true))) {
@@ -72,8 +72,9 @@ fn seeds_that_once_found_faults_pass() {
             dense,
             ..Settings::default()
         };
-        // These seeds were found before any degraded a node, so each also runs as it was then.
-        if let Some((text, _)) = scenario_text(seed, dense).split_once(DEGRADED) {
+        // These seeds were found before the last kinds of event, so each also runs as it was then.
+        let text = scenario_text(seed, dense);
+        for (text, _) in LAST_PARTS.iter().filter_map(|part| text.split_once(part)) {
             let simulation = Simulation::new(Arc::new(scenario(text)), &settings).unwrap();
             let (mut results, _) = simulation.run().unwrap();
             results.keep_only_used_ids();

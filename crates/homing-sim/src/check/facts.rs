@@ -83,6 +83,8 @@ pub enum Fault {
     CutFromBalancer(u32),
     /// Up and ready, but its traffic is delayed or lost in part.
     Degraded,
+    /// Cut from other nodes, at least one way, and not from phones.
+    Apart,
 }
 
 /// A rate that the scenario schedules.

@@ -130,7 +130,7 @@ impl FaultLog {
         self.during(Node::Backend(backend), from, until)
             .any(|span| match span.fault {
                 Fault::Dead | Fault::Stopping => true,
-                Fault::Paused | Fault::Cut => {
+                Fault::Paused | Fault::Cut | Fault::Apart => {
                     let (began, ended) = match silence {
                         Some((began, ended))
                             if span.from.saturating_sub(ended) < SILENCES_APART =>
@@ -149,20 +149,22 @@ impl FaultLog {
                 Fault::CutFromConfig => self.out_of_reach(backend, span, until, true),
                 Fault::Degraded => false,
             })
+            || self.outnumbered(backend, from, until)
     }
 
-    /// Whether a backend may have taken a session at `opened` without knowing that it had been
-    /// declared dead: it was lately silent for longer than P3 covers, and no balancer has been well since.
-    pub fn may_be_condemned(&self, backend: u32, opened: Duration) -> bool {
-        let unwell_since = |number| {
-            let spans = self.during(Node::Balancer(number), opened, opened);
-            spans.map(|span| span.from).min().unwrap_or(opened)
-        };
-        let balancers = 0..self.size.map_or(0, |size| size.0);
-        let since = balancers.map(unwell_since).max().unwrap_or(opened);
-        let since = since.max(opened.saturating_sub(SILENCE_SURVIVED));
-        let mut spans = self.during(Node::Backend(backend), since, opened);
-        !spans.any(|span| span.fault == Fault::Dead) && self.lost(backend, since, opened)
+    /// Whether a balancer was apart in this time, and the nodes that ran unharmed beside this backend
+    /// were no majority with a balancer in it. The backend is then the one that is cut off.
+    fn outnumbered(&self, backend: u32, from: Duration, until: Duration) -> bool {
+        let balancers = || (0..self.size.map_or(0, |size| size.0)).map(Node::Balancer);
+        let mut spans = balancers().flat_map(|node| self.during(node, from, until));
+        spans.any(|span| {
+            let (from, until) = (span.from, span.until.min(until));
+            span.fault == Fault::Apart
+                && until.saturating_sub(from) > SILENCE_SURVIVED
+                && (!self.most_ran(from, until)
+                    || self.hit(Node::Backend(backend), from, until)
+                    || balancers().all(|node| self.hit(node, from, until)))
+        })
     }
 
     /// Whether no fault hit most of the fleet in this time.

@@ -308,9 +308,7 @@ impl Session {
         if let Ending::Failed(_) = ending {
             results.sessions.broken += 1;
             results.check(Promise::P3, at, false, describe);
-        } else if faults.lost(owner, self.opened, at)
-            || *ending == Ending::Reset && faults.may_be_condemned(owner, self.opened)
-        {
+        } else if faults.lost(owner, self.opened, at) {
             // A session that the application left has not ended, even if its owner was lost.
             results.sessions.ended_with_owner += u64::from(*ending != Ending::Left);
             self.judge_close(at, true, faults, results);

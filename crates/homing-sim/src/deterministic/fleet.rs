@@ -252,27 +252,22 @@ impl Fleet {
             self.traffic.bytes += datagram.len() as u64;
         }
         let Some(receiver) = node_at(to) else { return };
-        if self
-            .machine(sender)
-            .is_none_or(|machine| machine.blocks(receiver, &datagram))
-        {
-            return;
-        }
-        let Some(machine) = self
-            .machine(receiver)
-            .filter(|machine| !machine.blocks(sender, &datagram))
-        else {
+        let [Some(from), Some(machine)] = [sender, receiver].map(|node| match node {
+            Node::Balancer(number) => self.balancers.get(number as usize),
+            Node::Backend(number) => self.backends.get(number as usize),
+        }) else {
             return;
         };
-        if machine.process.is_none() {
-            return self
-                .network
-                .hand_over(self.clock, sender, Arrival::PortClosed(to));
+        if from.is_cut_from(machine, &datagram) {
+            return;
         }
-        let ends = [sender, receiver].map(|node| match node {
-            Node::Balancer(number) => &self.balancers[number as usize].degradations,
-            Node::Backend(number) => &self.backends[number as usize].degradations,
-        });
+        if machine.rejects() {
+            if !machine.is_cut_from(from, &datagram) {
+                (self.network).hand_over(self.clock, sender, Arrival::PortClosed(to));
+            }
+            return;
+        }
+        let ends = [&from.degradations, &machine.degradations];
         if let Some(delay) = Degradation::cross(ends.into_iter().flatten(), &mut self.random) {
             let (arrival, ends) = (
                 Arrival::FromNode(address(sender), datagram),

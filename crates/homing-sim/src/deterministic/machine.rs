@@ -156,13 +156,24 @@ impl Machine {
         self.cuts.contains(&CutFrom::All)
     }
 
-    /// Whether a cut loses this datagram between the machine and `peer`.
-    pub fn blocks(&self, peer: Node, datagram: &[u8]) -> bool {
-        self.cuts.iter().any(|cut| match *cut {
-            CutFrom::All => true,
-            CutFrom::Config => is_message(datagram),
-            CutFrom::Balancer(number) => peer == Node::Balancer(number),
-        })
+    /// Whether a cut loses this datagram on its way from the machine to `receiver`.
+    pub fn is_cut_from(&self, receiver: &Self, datagram: &[u8]) -> bool {
+        let blocks = |machine: &Self, peer: &Self, one_way| {
+            machine.cuts.iter().any(|cut| match *cut {
+                CutFrom::All => true,
+                CutFrom::Config => is_message(datagram),
+                CutFrom::Balancer(number) => peer.node == Node::Balancer(number),
+                CutFrom::Rest => !peer.cuts.contains(cut),
+                CutFrom::Inbound | CutFrom::Outbound => *cut == one_way,
+                CutFrom::InboundRejected => false,
+            })
+        };
+        blocks(self, receiver, CutFrom::Outbound) || blocks(receiver, self, CutFrom::Inbound)
+    }
+
+    /// Whether it answers other nodes with a report of a closed port.
+    pub fn rejects(&self) -> bool {
+        self.process.is_none() || self.cuts.contains(&CutFrom::InboundRejected)
     }
 }
 

@@ -22,7 +22,7 @@ use clap::{ArgGroup, value_parser};
 use homing_quic::TransportConfig;
 
 pub use self::fleet::Traffic;
-pub use self::random::{DEGRADED, scenario_text};
+pub use self::random::{LAST_PARTS, scenario_text};
 pub use self::seeds::{Sweep, failure, sweep};
 pub use self::simulation::{Settings, Simulation};
 use crate::check::Promise;

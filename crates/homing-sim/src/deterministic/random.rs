@@ -35,11 +35,18 @@ pub fn scenario_text(seed: u64, dense: bool) -> String {
         draw.text += DEGRADED;
         draw.degrade();
     }
+    if draw.duration_ms == 30_000 && draw.chance(0.4) {
+        draw.text += APART;
+        draw.apart();
+    }
     draw.text
 }
 
-/// What comes before a scenario's last event, if that degrades a node.
-pub const DEGRADED: &str = "\n# A node is up and unwell.";
+const DEGRADED: &str = "\n# A node is up and unwell.";
+const APART: &str = "\n# Some nodes are apart from the rest.";
+
+/// What comes before each of the last kinds of event in a scenario that has them.
+pub const LAST_PARTS: [&str; 2] = [DEGRADED, APART];
 
 struct Draw {
     random: SmallRng,
@@ -286,6 +293,55 @@ impl Draw {
             }
             _ => others(self.backends, backend).for_each(|it| self.lasting("cut", "backend", it)),
         }
+    }
+
+    /// A cut that phones cross: of one node in one direction, or of a zone.
+    fn apart(&mut self) {
+        let smaller_side = (self.balancers + self.backends - 1) / 2;
+        if self.balancers > 1 && smaller_side > 0 && self.chance(0.7) {
+            return self.zone(smaller_side);
+        }
+        // A rejecting firewall in front of a silent process cannot be told from its death.
+        let silencers = [r#"do = "cut""#, r#"do = "pause""#, DEGRADED];
+        let is_heard = !silencers.iter().any(|it| self.text.contains(it));
+        self.event_within("cut", 10_000);
+        let (target, nodes) =
+            self.pick(&[("balancer", self.balancers), ("backend", self.backends)]);
+        self.word("target", target);
+        let first = self.below(nodes);
+        self.set("first", first);
+        let ways = ["inbound", "outbound", "inbound, rejected"];
+        self.one_of("from", &ways[..2 + usize::from(is_heard)]);
+        self.one_of("for", &["2s", "7s", "18s"]);
+    }
+
+    /// At `most` this many nodes are cut off together, at once or in steps, and some restart meanwhile.
+    fn zone(&mut self, most: u32) {
+        let balancers = 1 + self.below(most.min(self.balancers - 1));
+        let backends = self.below((most - balancers).min(self.backends - 1) + 1);
+        let (start, step) = (self.below(4_000), self.pick(&[0, 0, 700, 2_000]));
+        for (target, count) in [("balancer", balancers), ("backend", backends)] {
+            for number in 0..count {
+                let late = step * self.below(3);
+                self.hit("cut", target, number, start + late);
+                self.word("from", "rest");
+                self.millis("for", 24_000 - late);
+                for _ in 0..self.pick(&[0, 1, 1, 2]) {
+                    let at = start + self.below(8_000);
+                    self.hit("kill", target, number, at);
+                    self.one_of("for", &["50ms", "500ms"]);
+                    self.one_of("disk", &["kept", "empty", "old"]);
+                }
+            }
+        }
+    }
+
+    fn hit(&mut self, verb: &str, target: &str, number: u32, at_ms: u32) {
+        self.header("[[events]]");
+        self.millis("at", at_ms);
+        self.word("do", verb);
+        self.word("target", target);
+        self.set("first", number);
     }
 
     fn lasting(&mut self, verb: &str, target: &str, number: u32) {

@@ -1,7 +1,7 @@
 //! Cuts and detours through the delay line, as firewall rules in a network namespace that only this run uses.
 
 use std::fs;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::process::Command;
 
 use anyhow::Context;
@@ -45,9 +45,16 @@ impl Firewall {
         degraded: impl Iterator<Item = Node>,
     ) -> anyhow::Result<()> {
         let mut script = String::from("flush chain ip homing cuts");
+        let zone = cuts.iter().filter(|cut| cut.1 == CutFrom::Rest);
+        let zone: Vec<_> = zone.map(|cut| *layout.tunnel(cut.0).ip()).collect();
+        let rest = hosts_but(layout, &zone);
         for &(node, from) in cuts {
-            for rule in rules(layout, layout.tunnel(node), from) {
-                script += &format!("; add rule ip homing cuts {rule} drop");
+            let verdict = match from {
+                CutFrom::InboundRejected => "reject",
+                _ => "drop",
+            };
+            for rule in rules(layout, layout.tunnel(node), from, &rest) {
+                script += &format!("; add rule ip homing cuts {rule} {verdict}");
             }
         }
         for rule in detours(layout, degraded) {
@@ -80,22 +87,35 @@ fn detours(layout: &Layout, degraded: impl Iterator<Item = Node>) -> Vec<String>
     restore.into_iter().chain(divert).collect()
 }
 
+/// The fleet's other addresses, as a set for `nft`.
+fn hosts_but(layout: &Layout, left_out: &[Ipv4Addr]) -> String {
+    let hosts = layout.balancer_hosts.iter().chain(&layout.backend_hosts);
+    let hosts = hosts.filter(|host| !left_out.contains(host));
+    let hosts: Vec<_> = hosts.map(Ipv4Addr::to_string).collect();
+    format!("{{ {} }}", hosts.join(", "))
+}
+
 /// Packets are dropped on arrival, so that their sender sees no error.
-fn rules(layout: &Layout, node: SocketAddrV4, from: CutFrom) -> [String; 2] {
+fn rules(layout: &Layout, node: SocketAddrV4, from: CutFrom, rest: &str) -> Vec<String> {
     let (ip, port) = (node.ip(), node.port());
+    let inbound = |others: &str| format!("ip saddr {others} ip daddr {ip} udp dport {port}");
+    let outbound = |others: &str| format!("ip saddr {ip} udp sport {port} ip daddr {others}");
     match from {
-        CutFrom::All => [format!("ip saddr {ip}"), format!("ip daddr {ip}")],
+        CutFrom::All => vec![format!("ip saddr {ip}"), format!("ip daddr {ip}")],
+        CutFrom::Rest => vec![inbound(rest), outbound(rest)],
+        CutFrom::Inbound | CutFrom::InboundRejected => vec![inbound(&hosts_but(layout, &[]))],
+        CutFrom::Outbound => vec![outbound(&hosts_but(layout, &[]))],
         CutFrom::Config => {
             // The six bits of the tunnel header that give its kind, counted from the UDP header.
             let control = format!("@th,72,6 {}", Kind::Control as u8);
-            [
+            vec![
                 format!("ip saddr {ip} udp sport {port} {control}"),
                 format!("ip daddr {ip} udp dport {port} {control}"),
             ]
         }
         CutFrom::Balancer(number) => {
             let balancer = *layout.tunnel(Node::Balancer(number)).ip();
-            [
+            vec![
                 format!("ip saddr {ip} ip daddr {balancer}"),
                 format!("ip saddr {balancer} ip daddr {ip}"),
             ]

@@ -97,6 +97,7 @@ pub fn show_notice(notice: &Notice) {
         (Fault::Stopping, _) => "is asked to stop".into(),
         (Fault::Paused, _) => "is paused".into(),
         (Fault::Cut, _) => "is cut off".into(),
+        (Fault::Apart, _) => "is cut off from other nodes".into(),
         (Fault::Degraded, _) => "is slow or lossy".into(),
         (Fault::CutFromConfig, _) => "is cut off from keys and membership".into(),
         (Fault::CutFromBalancer(number), _) => format!("is cut off from balancer {number}"),

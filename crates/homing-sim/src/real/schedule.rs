@@ -37,6 +37,7 @@ impl Hit {
             FaultKind::Cut {
                 from: CutFrom::Balancer(n),
             } => Fault::CutFromBalancer(n),
+            FaultKind::Cut { .. } => Fault::Apart,
             FaultKind::Degrade(_) => Fault::Degraded,
         }
     }

@@ -170,4 +170,12 @@ pub enum CutFrom {
     Config,
     /// A backend's traffic with the balancer of this number.
     Balancer(u32),
+    /// Its traffic with the nodes that have no such cut. Phones still reach it.
+    Rest,
+    /// What other nodes send to it.
+    Inbound,
+    /// The same, and its machine reports the port closed.
+    InboundRejected,
+    /// What it sends to other nodes.
+    Outbound,
 }

@@ -326,7 +326,7 @@ fn p3_counts_an_owner_as_cut_off_once_its_heartbeats_reach_no_balancer_for_20_s(
 }
 
 #[test]
-fn p3_excuses_a_session_begun_after_a_long_cut_only_briefly_and_while_no_balancer_has_been_well() {
+fn p3_excuses_no_session_that_began_after_a_long_cut() {
     let broken = |cut_millis, is_degraded, later_millis| {
         let mut run = Run::new();
         run.judge.expect_fleet(2, 5);
@@ -343,7 +343,7 @@ fn p3_excuses_a_session_begun_after_a_long_cut_only_briefly_and_while_no_balance
         (run.judge).session_ended(run.now, second, Ending::Reset);
         run.broken()
     };
-    assert_eq!(broken(20_001, true, 2000), []);
+    assert_eq!(broken(20_001, true, 2000), [Promise::P3]);
     assert_eq!(broken(20_000, true, 2000), [Promise::P3]);
     assert_eq!(broken(20_001, false, 2000), [Promise::P3]);
     assert_eq!(broken(20_001, true, 8001), [Promise::P3]);
@@ -678,4 +678,24 @@ fn load_that_comes_over_a_second_late_was_not_offered() {
             .offered(Duration::from_millis(late_ms), Load::Pings, Duration::ZERO);
     }
     assert_eq!(run.results().offered[&Load::Pings], (2, 1));
+}
+
+#[test]
+fn p3_excuses_only_the_side_of_a_partition_that_is_no_majority() {
+    let broken = |apart: &[Node]| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        for &node in apart {
+            run.begin(node, Fault::Apart);
+        }
+        run.wait(13_000);
+        run.judge.session_ended(run.now, PHONE, Ending::Reset);
+        run.broken()
+    };
+    let [balancer, other] = [0, 1].map(Node::Balancer);
+    let [a, b, c] = [0, 1, 2].map(Node::Backend);
+    assert_eq!(broken(&[balancer, a, b]), [Promise::P3]);
+    assert_eq!(broken(&[balancer, a, b, c]), []);
+    assert_eq!(broken(&[balancer, other]), []);
+    assert_eq!(broken(&[balancer, OWNER]), []);
 }

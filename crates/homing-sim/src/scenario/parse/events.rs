@@ -226,15 +226,21 @@ fn pause(table: &Table, _: &Scenario) -> Parsed<EventKind> {
 }
 
 fn cut(table: &Table, _: &Scenario) -> Parsed<EventKind> {
+    const CHOICES: &str =
+        r#""all", "config", "rest", "inbound", "inbound, rejected", "outbound" or "balancer N""#;
     table.allow(&[COMMON_KEYS, FAULT_KEYS, &["from"]])?;
     let from = table.or("from", CutFrom::All, |value| {
         match value.get_ref().as_str() {
             Some("all") => Ok(CutFrom::All),
             Some("config") => Ok(CutFrom::Config),
+            Some("rest") => Ok(CutFrom::Rest),
+            Some("inbound") => Ok(CutFrom::Inbound),
+            Some("inbound, rejected") => Ok(CutFrom::InboundRejected),
+            Some("outbound") => Ok(CutFrom::Outbound),
             other => other
                 .and_then(|text| text.strip_prefix("balancer ")?.trim().parse().ok())
                 .map(CutFrom::Balancer)
-                .ok_or_else(|| expected("\"all\", \"config\" or \"balancer N\"", value)),
+                .ok_or_else(|| expected(CHOICES, value)),
         }
     })?;
     if matches!(from, CutFrom::Balancer(_)) && target(table)? != Target::Nodes(Role::Backend) {
