@@ -3,6 +3,7 @@
 //! The application reports the phone's networks to one [`Networks`], and gives that to a
 //! [`Courier`] or a [`StreamClient`]. Everything runs on one background thread.
 
+mod arrivals;
 mod courier;
 mod error;
 mod link;

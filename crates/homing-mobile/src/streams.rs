@@ -7,13 +7,17 @@ use std::sync::Arc;
 use homing::{RecvStream, SendStream, StreamError};
 use parking_lot::Mutex;
 
+use crate::arrivals::{Arrival, Arrivals, InUse};
 use crate::link::Link;
 use crate::runtime::apart;
 use crate::{HomingError, LinkEvent, Networks, Settings};
 
 /// Opens streams to a fleet. They survive a change of network, and end with their backend.
 #[derive(uniffi::Object)]
-pub struct StreamClient(Arc<Link>);
+pub struct StreamClient {
+    link: Arc<Link>,
+    arrivals: Arc<Arrivals>,
+}
 
 /// A stream in both directions. Releasing it before `finish` resets it.
 #[derive(uniffi::Object)]
@@ -21,6 +25,7 @@ pub struct ByteStream {
     link: Arc<Link>,
     send: Half<SendStream>,
     recv: Half<RecvStream>,
+    _session: InUse,
 }
 
 /// Callers take turns, and `abort` can still reach the stream while one of them waits.
@@ -40,47 +45,58 @@ impl StreamClient {
         alpn: String,
         networks: Option<Arc<Networks>>,
     ) -> Result<Self, HomingError> {
-        Link::open(settings, alpn.as_bytes(), networks).map(Self)
+        let link = Link::open(settings, alpn.as_bytes(), networks)?;
+        let arrivals = Arc::new(Arrivals::new());
+        Ok(Self { link, arrivals })
     }
 
     /// A new stream on the newest session, which is dialled first if need be.
     pub async fn open_stream(&self) -> Result<ByteStream, HomingError> {
-        let (link, client) = (self.0.clone(), self.0.client()?);
-        self.0
+        let (link, client) = (self.link.clone(), self.link.client()?);
+        let arrivals = self.arrivals.clone();
+        self.link
             .run(apart(async move {
                 let session = client.session().await.map_err(|it| link.dial_failure(it))?;
+                let in_use = arrivals.watch(&client, &session);
                 let (send, recv) = session.open_bi().await.map_err(StreamError::Closed)?;
                 // An empty write announces the stream, for services that speak first.
                 _ = session.with_connection(|connection| connection.write(send.id(), &[]));
-                Ok(ByteStream::new(link, (send, recv)))
+                Ok(ByteStream::new(link, ((send, recv), in_use)))
             }))
             .await
     }
 
-    /// The next stream that a backend opens. The client stays connected while this waits.
+    /// The next stream that a backend has opened, on any of the last 16 sessions, even one that has
+    /// ended. The client stays connected while this waits.
     pub async fn accept_stream(&self) -> Result<ByteStream, HomingError> {
-        let (link, client) = (self.0.clone(), self.0.client()?);
-        self.0.run(apart(async move {
+        let (link, client) = (self.link.clone(), self.link.client()?);
+        let arrivals = self.arrivals.clone();
+        let stay_connected = apart(async move {
             let mut session = client.session().await.map_err(|it| link.dial_failure(it))?;
             loop {
-                session = tokio::select! {
-                    biased;
-                    Ok(halves) = session.accept_bi() => return Ok(ByteStream::new(link, halves)),
-                    next = client.session_after(&session) => next,
-                };
+                arrivals.watch(&client, &session);
+                session = client.session_after(&session).await;
             }
-        }))
-        .await
+        });
+        let accept = async {
+            tokio::select! {
+                biased;
+                Some(arrival) = self.arrivals.next() => Ok(ByteStream::new(self.link.clone(), arrival)),
+                failure = stay_connected => failure,
+            }
+        };
+        self.link.run(accept).await
     }
 
     /// The next event. Only the latest 16 are kept.
     pub async fn next_event(&self) -> Result<LinkEvent, HomingError> {
-        self.0.next_event().await
+        self.link.next_event().await
     }
 
     /// Ends every call that is waiting. The session closes once its streams are released too.
     pub async fn shutdown(&self) {
-        self.0.shutdown().await;
+        self.arrivals.close();
+        self.link.shutdown().await;
     }
 }
 
@@ -132,9 +148,14 @@ impl ByteStream {
 }
 
 impl ByteStream {
-    fn new(link: Arc<Link>, (send, recv): (SendStream, RecvStream)) -> Self {
+    fn new(link: Arc<Link>, ((send, recv), in_use): Arrival) -> Self {
         let (send, recv) = (Half::new(send), Half::new(recv));
-        Self { link, send, recv }
+        Self {
+            link,
+            send,
+            recv,
+            _session: in_use,
+        }
     }
 }
 

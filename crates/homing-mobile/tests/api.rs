@@ -12,9 +12,6 @@ use tokio::io::AsyncWriteExt;
 
 /// A server that opens a stream of its own, and echoes the client's until they begin with `!`.
 fn start_server() -> (Server, Settings) {
-    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    let key = identity.signing_key.serialize_der().try_into().unwrap();
-    let config = homing::tls::server_config(vec![identity.cert.der().clone()], key, b"test");
     let serve = |session: Session| async move {
         let (mut greeting, _unread) = session.open_bi().await.unwrap();
         greeting.write_all(b"hello").await.unwrap();
@@ -33,6 +30,15 @@ fn start_server() -> (Server, Settings) {
             });
         }
     };
+    serve_with(serve)
+}
+
+fn serve_with<F: Future<Output = ()> + Send + 'static>(
+    serve: impl Fn(Session) -> F + Send + Sync + 'static,
+) -> (Server, Settings) {
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let key = identity.signing_key.serialize_der().try_into().unwrap();
+    let config = homing::tls::server_config(vec![identity.cert.der().clone()], key, b"test");
     let server = Server::bind(([127, 0, 0, 1], 0).into(), config.unwrap(), serve).unwrap();
     let settings = Settings {
         address: format!("localhost:{}", server.local_addr().port()),
@@ -113,6 +119,31 @@ async fn a_stream_that_the_backend_opens_is_accepted() {
     let client = connect(settings);
     let stream = client.accept_stream().await.unwrap();
     assert_eq!(stream.read().await, Ok(Some(b"hello".to_vec())));
+}
+
+#[tokio::test]
+async fn a_stream_that_came_between_two_calls_is_accepted_after_its_session_has_ended() {
+    let (sessions, mut served) = tokio::sync::mpsc::unbounded_channel();
+    let (_server, settings) = serve_with(move |session: Session| {
+        _ = sessions.send(session.clone());
+        async move { drop(session.closed().await) }
+    });
+    let client = connect(settings);
+    drop(client.open_stream().await.unwrap());
+    let session = served.recv().await.unwrap();
+    for message in 0..3 {
+        let (mut send, _unread) = session.open_bi().await.unwrap();
+        send.write_all(&[message]).await.unwrap();
+        send.finish().unwrap();
+        assert_eq!(send.stopped().await, Ok(None));
+    }
+    session.close(0, "");
+    while !matches!(client.next_event().await, Ok(LinkEvent::Closed { .. })) {}
+    for message in 0..3 {
+        let stream = tokio::time::timeout(Duration::from_secs(30), client.accept_stream());
+        let stream = stream.await.unwrap().unwrap();
+        assert_eq!(stream.read().await, Ok(Some(vec![message])));
+    }
 }
 
 #[tokio::test]
