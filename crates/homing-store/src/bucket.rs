@@ -6,10 +6,11 @@ use std::{fmt, io};
 
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, PutMode, PutPayload, RetryConfig};
+use object_store::{ObjectStore, PutMode, PutPayload, RetryConfig};
 
 use crate::StoreError;
 use crate::claims::{self, Storage};
+use crate::client::Clients;
 use crate::layout::{self, CLAIMS, LABEL};
 use crate::shelf::Objects;
 
@@ -70,10 +71,8 @@ impl Bucket {
             retry_timeout: Duration::from_secs(5),
             ..RetryConfig::default()
         };
-        // An outage can leave every idle connection dead, and each would then hang a request.
-        let options = ClientOptions::new().with_pool_idle_timeout(Duration::from_secs(3));
         let builder = AmazonS3Builder::new()
-            .with_client_options(options.with_allow_http(true))
+            .with_http_connector(Clients::new().map_err(io::Error::other)?)
             .with_endpoint(&self.endpoint)
             .with_region(&self.region)
             .with_bucket_name(name)

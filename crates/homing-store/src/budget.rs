@@ -16,6 +16,10 @@ const DRIVER_BLOCKS: usize = 128;
 /// A write outlives its stream and its session, so their limits do not bound the writes.
 const WRITES: usize = 256;
 const DRIVER_WRITES: usize = 16;
+/// A bucket takes a photo whole, so a spooled one comes back into memory to be sent.
+const SENDING_BLOCKS: usize = 4096;
+/// One photo of the largest size.
+const DRIVER_SENDING_BLOCKS: usize = 1024;
 /// Each unfinished photo that has left memory holds a file open.
 const DRIVER_DRAFTS: usize = 256;
 
@@ -23,6 +27,7 @@ const DRIVER_DRAFTS: usize = 256;
 pub(crate) struct Budget {
     blocks: Arc<Semaphore>,
     writes: Arc<Semaphore>,
+    sending: Arc<Semaphore>,
     shares: Registry<Share>,
 }
 
@@ -31,6 +36,7 @@ pub(crate) struct Budget {
 pub(crate) struct Share {
     pub blocks: Allowance,
     pub writes: Allowance,
+    sending: Allowance,
     pub drafts: Arc<Semaphore>,
 }
 
@@ -40,7 +46,7 @@ pub(crate) struct Allowance {
     common: Arc<Semaphore>,
 }
 
-/// One block or one write. Dropping it gives it back.
+/// Some blocks, or one write. Dropping it gives it back.
 pub(crate) type Grant = [OwnedSemaphorePermit; 2];
 
 impl Budget {
@@ -48,6 +54,7 @@ impl Budget {
         Self {
             blocks: Arc::new(Semaphore::new(BLOCKS)),
             writes: Arc::new(Semaphore::new(WRITES)),
+            sending: Arc::new(Semaphore::new(SENDING_BLOCKS)),
             shares: Registry::new(),
         }
     }
@@ -64,8 +71,17 @@ impl Budget {
         self.shares.get(driver, || Share {
             blocks: allowance(DRIVER_BLOCKS, &self.blocks),
             writes: allowance(DRIVER_WRITES, &self.writes),
+            sending: allowance(DRIVER_SENDING_BLOCKS, &self.sending),
             drafts: Arc::new(Semaphore::new(DRIVER_DRAFTS)),
         })
+    }
+}
+
+impl Share {
+    /// Waits for the memory to send a spool of this size from.
+    pub async fn room_to_send(&self, bytes: u64) -> Grant {
+        let blocks = (bytes.div_ceil(BLOCK_BYTES as u64)).min(DRIVER_SENDING_BLOCKS as u64);
+        self.sending.clone().take_many(blocks as u32).await
     }
 }
 
@@ -76,7 +92,30 @@ impl Allowance {
     }
 
     pub async fn take(self) -> Grant {
-        let take = async |pool: Arc<Semaphore>| pool.acquire_owned().await.expect("never closed");
+        self.take_many(1).await
+    }
+
+    async fn take_many(self, count: u32) -> Grant {
+        let take = async |pool: Arc<Semaphore>| {
+            pool.acquire_many_owned(count).await.expect("never closed")
+        };
         [take(self.own).await, take(self.common).await]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_drivers_large_photos_leave_room_to_send_anothers() {
+        let budget = Budget::new();
+        let (ann, bob) = (budget.share("ann"), budget.share("bob"));
+        let mut anns = Vec::from_iter((0..16).map(|_| Box::pin(ann.room_to_send(32_000_000))));
+        let sending = Vec::from_iter(anns.iter_mut().filter_map(|it| it.now_or_never()));
+        assert!(!sending.is_empty());
+        assert!(bob.room_to_send(600_000).now_or_never().is_some());
     }
 }

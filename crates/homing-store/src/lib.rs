@@ -7,6 +7,7 @@
 mod bucket;
 mod budget;
 mod claims;
+mod client;
 mod directory;
 mod folder;
 mod health;

@@ -169,6 +169,39 @@ mod tests {
         objects.exists("AProxysPage").await.unwrap_err();
     }
 
+    #[tokio::test]
+    async fn the_page_that_a_redirect_leads_to_is_neither_a_write_nor_a_photo() {
+        let objects = service(|request| match request.starts_with("GET /page") {
+            true => reply(200, 9, "Back soon"),
+            false => reply(303, 0, "").replace("etag", "location: /page\r\netag"),
+        });
+        let names = ("ann".into(), "1".into());
+        let outcome = Races::CreateIfAbsent
+            .put(&objects, &names, "x".into())
+            .await;
+        assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
+    }
+
+    /// The service never answers, and the clock runs as fast as it can.
+    #[tokio::test(start_paused = true)]
+    async fn a_large_photo_is_given_the_time_that_a_slow_link_needs() {
+        static CONNECTED: std::sync::Barrier = std::sync::Barrier::new(2);
+        let objects = service(|_| {
+            CONNECTED.wait();
+            String::new()
+        });
+        let (photo, began) = (vec![0; 32_000_000], tokio::time::Instant::now());
+        // While a blocking task runs, the clock stands, so connecting cannot time out.
+        let connecting = tokio::task::spawn_blocking(|| CONNECTED.wait());
+        objects.put_once("1", photo.into()).await.unwrap_err();
+        connecting.await.unwrap();
+        assert!(
+            began.elapsed() > Duration::from_secs(320),
+            "{:?}",
+            began.elapsed()
+        );
+    }
+
     /// The stored photo's body never comes, so a writer that reads it never answers.
     #[tokio::test]
     async fn a_photo_of_another_size_is_a_conflict_without_being_read() {

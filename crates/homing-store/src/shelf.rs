@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
@@ -18,9 +18,6 @@ use crate::registry::Registry;
 use crate::spool::Spool;
 use crate::threads::blocking;
 use crate::{StoreError, layout};
-
-/// A bucket takes a photo whole. This bounds the spooled photos that are in memory to be sent.
-const SENDING_KIB: u32 = 128 * 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -43,8 +40,7 @@ pub(crate) struct Shelf {
     pub objects: Objects,
     /// Does the writing, unless the store is a bucket.
     pub folder: Option<Folder>,
-    sending: Semaphore,
-    /// One write at a time for each delivery, so that one death cannot leave two rival claims.
+    /// One write at a time for each delivery, so that a process does not race with itself.
     deliveries: Registry<Mutex<()>>,
 }
 
@@ -86,7 +82,6 @@ impl Shelf {
             location,
             objects,
             folder,
-            sending: Semaphore::new(SENDING_KIB as usize),
             deliveries: Registry::new(),
         })
     }
@@ -190,8 +185,6 @@ impl Shelf {
                 .put(&self.objects, names, pieces.into_iter().collect())
                 .await;
         };
-        let kib = (spool.bytes / 1024).min(SENDING_KIB.into());
-        let _room = self.sending.acquire_many(kib as u32).await;
         let first = blocking(move || spool.read());
         let photo = [first.await?].into_iter().chain(pieces).collect();
         races.put(&self.objects, names, photo).await
@@ -210,6 +203,14 @@ fn prefix_of(root: &std::path::Path) -> io::Result<object_store::path::Path> {
 }
 
 impl Draft {
+    /// How much of it must be in memory to be sent.
+    pub fn spooled_bytes(&self) -> u64 {
+        match self {
+            Self::InFolder(_) => 0,
+            Self::Spooled(spool) => spool.bytes,
+        }
+    }
+
     fn append(
         draft: Option<Self>,
         folder: Option<Folder>,

@@ -172,7 +172,15 @@ impl Job {
     ) -> Result<Option<Kept>, StoreError> {
         let health = &self.store.0.health;
         let in_turn = async {
-            let turn = self.share.writes.clone().take().await;
+            let draft = kept
+                .as_ref()
+                .and_then(|kept| kept.0.as_ref())
+                .filter(|_| whole);
+            let room = self
+                .share
+                .room_to_send(draft.map_or(0, Draft::spooled_bytes))
+                .await;
+            let turn = (room, self.share.writes.clone().take().await);
             health.usable().await;
             let place = health.place_in_a_slow_store(whole).await;
             let identity = health.usable().await;
