@@ -95,11 +95,18 @@ pub async fn run(args: UpArgs) -> Result<()> {
         ready = fleet.ready() => ready?,
         () = signals.stop() => return Ok(()),
     }
-    files::write(
-        &manifest,
-        serde_json::to_string_pretty(&fleet)?,
-        Readers::Anyone,
-    )?;
+    // Each node's `argv` is in it, with any password that a URL holds.
+    let has_password = fleet
+        .nodes
+        .iter()
+        .flat_map(|node| &node.argv)
+        .any(|it| it.starts_with("dispatch.nats=") && it.contains('@'));
+    let readers = if has_password {
+        Readers::Owner
+    } else {
+        Readers::Anyone
+    };
+    files::write(&manifest, serde_json::to_string_pretty(&fleet)?, readers)?;
     report(format_args!(
         "{} balancers and {} backends are serving on {}. See {}. Ctrl-C stops them.",
         args.balancers,
@@ -254,6 +261,13 @@ impl Manifest {
         let mut nodes = Vec::new();
         for ((role, port), admin_port) in balancers.chain(backends).zip(FIRST_ADMIN_PORT..) {
             let admin = SocketAddr::new(seed.ip(), admin_port);
+            // Another fleet's node there would answer `/ready` for this one.
+            std::net::TcpListener::bind(admin).with_context(|| {
+                format!(
+                    "a {} could not start: {admin} is taken, perhaps by another fleet",
+                    role.name()
+                )
+            })?;
             let mut argv = vec![program.display().to_string(), role.name().to_owned()];
             let mut option = |name: &str, value: &dyn ToString| {
                 argv.extend([name.to_owned(), value.to_string()])

@@ -244,3 +244,17 @@ async fn a_draining_balancer_forwards_for_as_long_as_phones_are_routed_to_it() {
     session.close(0_u8.into(), b"");
     until("the exit", async || balancer.get("/live").await.is_none()).await;
 }
+
+#[tokio::test]
+async fn up_does_not_take_another_fleets_nodes_for_its_own() {
+    let (fleet, copy) = (Fleet::up(&[]).await, TempDir::new().unwrap());
+    assert!(homing(copy.path(), &["init"]).await.status.success());
+    std::fs::copy(
+        fleet.dir().join("homing.toml"),
+        copy.path().join("homing.toml"),
+    )
+    .unwrap();
+    let output = homing(copy.path(), &["up", "--dir", "."]).await;
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    assert!(!copy.path().join("fleet.json").exists());
+}
