@@ -148,6 +148,7 @@ fn poll_control(
 /// Waits until the client has the GOAWAY, then for `GOAWAY_LINGER`, and until no request holds a
 /// clone of `requests`.
 async fn requests_done(session: &Session, requests: &Arc<()>) {
+    let began = tokio::time::Instant::now();
     let in_flight = || session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
     loop {
         Box::pin(tokio::time::sleep(GOAWAY_CHECK)).await;
@@ -155,6 +156,8 @@ async fn requests_done(session: &Session, requests: &Arc<()>) {
             break;
         }
     }
+    // A client that was out of reach may wait as long again before it resends a request.
+    Box::pin(tokio::time::sleep(began.elapsed())).await;
     loop {
         Box::pin(tokio::time::sleep(GOAWAY_LINGER)).await;
         if Arc::strong_count(requests) == 1 {

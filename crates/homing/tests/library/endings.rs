@@ -266,3 +266,39 @@ async fn a_time_limit_closes_a_session_that_is_in_use_and_keeps_no_other_open() 
         bounded(server.stopped()).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_session_closed_for_memory_gives_a_stalled_reader_its_acknowledged_streams() {
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let handler = move |session: Session| {
+        let report = report.clone();
+        async move {
+            let (_send, mut first) = session.accept_bi().await.unwrap();
+            first.read_u8().await.unwrap();
+            session.closed().await;
+            while let Ok((_send, mut recv)) = session.accept_bi().await {
+                _ = report.send(read_all(&mut recv, Duration::ZERO).await);
+            }
+        }
+    };
+    let mut config = server_config();
+    config.memory = 1 << 20;
+    let server = Server::bind(any_port(), config, handler).unwrap();
+    bounded(async {
+        let session = client(server.local_addr()).session().await.unwrap();
+        let mut acknowledged = Vec::new();
+        while let Ok((mut send, recv)) = session.open_bi().await
+            && send.write_all(&pattern(30_000)).await.is_ok()
+            && send.finish().is_ok()
+            && send.stopped().await == Ok(None)
+        {
+            acknowledged.push(recv);
+        }
+        assert_eq!(server.stats().listener.overload.evictions, 1);
+        assert!(acknowledged.len() > 1);
+        for _ in 1..acknowledged.len() {
+            assert!(reports.recv().await == Some((pattern(30_000), Ok(()))));
+        }
+    })
+    .await;
+}
