@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::StoreError;
 use crate::pace::{Pace, SLOW};
 use crate::shelf::Identity;
+use crate::trail::step::Step;
 
 /// How long a photo waits for a store in trouble. Then it is refused, and waits on the phone.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -103,6 +104,8 @@ pub(crate) struct Health {
     pub pace: Mutex<Pace>,
     /// The backend is sending its phones to others, so no photo should wait here.
     pub is_emptying: AtomicBool,
+    /// The store takes no write, but has every step that this backend knows of, such as this one.
+    pub readable: Mutex<Option<Step>>,
     places: Arc<Semaphore>,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
@@ -117,6 +120,7 @@ impl Health {
             suspicion: Notify::new(),
             pace: Mutex::default(),
             is_emptying: false.into(),
+            readable: Mutex::default(),
             places: Arc::new(Semaphore::new(SLOW_STORE_PLACES)),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),

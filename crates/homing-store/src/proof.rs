@@ -253,6 +253,20 @@ impl Proof {
         Ok(verdict)
     }
 
+    /// For a store that takes no write: this backend's last step, if that was taken at this location
+    /// and the store lacks no step that it knows of. Such a store may be read, and nothing more.
+    pub async fn may_read(
+        &mut self,
+        site: Site<'_>,
+        peers: Option<&Peers>,
+    ) -> io::Result<Option<Step>> {
+        self.found.clear();
+        let is_sound = self.is_at_home
+            && peers.is_some_and(|it| it.has_greatest)
+            && !self.lacks_a_step(site, &Others::of(peers), false).await?;
+        Ok(site.trail.last().filter(|_| is_sound))
+    }
+
     /// Chooses the note of a backend that is not proven. It tells what speaks against its store,
     /// unless the proven backends have another. Then it tells what may speak against theirs.
     async fn stand(&mut self, site: Site<'_>, others: &Others, now: Instant) -> io::Result<()> {

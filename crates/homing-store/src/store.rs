@@ -196,9 +196,20 @@ impl PhotoStore {
         .await
     }
 
-    /// The names in a set. It fails while the store is in trouble, and never answers from another.
+    /// The names in a set. It never answers from another store, and may from one that is full.
     pub async fn marks(&self, set: &str) -> io::Result<Vec<String>> {
         let parent = format!("{MARKS}/{set}");
+        let readable = self.0.health.readable.lock().clone();
+        if let Some(step) = readable {
+            let read = self.run(async move |it| {
+                let names = it.0.shelf.objects.names(&parent).await?;
+                let replaced = || io::Error::other("another store has taken this one's place");
+                (!step.is_lacking(&it.0.shelf).await?)
+                    .then_some(names)
+                    .ok_or_else(replaced)
+            });
+            return self.0.health.patiently(read).await;
+        }
         self.in_proven_store(async move |it| {
             let Inner { shelf, trail, .. } = &*it.0;
             trail.read(shelf, shelf.objects.names(&parent)).await

@@ -16,7 +16,7 @@ use crate::proof::{Doubt, Peers, Proof, Site};
 use crate::shelf::{Identity, Shelf};
 use crate::store::Inner;
 use crate::threads::{RUNTIME, blocking};
-use crate::trail::step;
+use crate::trail::step::{self, Step};
 use crate::{PhotoStore, trial};
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
@@ -122,18 +122,34 @@ struct Checker {
 
 impl Checker {
     async fn check(&mut self, store: &Inner, fleet: &impl Fleet) -> Result<Identity, Trouble> {
-        let (
-            Inner {
-                shelf,
-                health,
-                trail,
-                ..
-            },
-            peers,
-        ) = (store, fleet.peers());
+        let verdict = self.prove(store, fleet).await;
+        let readable = match verdict.as_ref().map_err(|trouble| trouble.cause) {
+            Err(Cause::Full | Cause::Failed) => self.may_read(store, fleet).await.ok().flatten(),
+            _ => None,
+        };
+        *store.health.readable.lock() = readable;
+        verdict
+    }
+
+    async fn may_read(&mut self, store: &Inner, fleet: &impl Fleet) -> io::Result<Option<Step>> {
+        let site = self.site(store, store.shelf.identify().await?);
+        self.proof.may_read(site, fleet.peers().as_ref()).await
+    }
+
+    fn site<'a>(&self, Inner { shelf, trail, .. }: &'a Inner, identity: Identity) -> Site<'a> {
+        Site {
+            shelf,
+            trail,
+            identity,
+            is_copy: self.is_copy,
+        }
+    }
+
+    async fn prove(&mut self, store: &Inner, fleet: &impl Fleet) -> Result<Identity, Trouble> {
+        let (shelf, health, peers) = (&store.shelf, &store.health, fleet.peers());
         self.proof.hear(peers.as_ref(), Instant::now()).await;
-        let is_due =
-            self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY) || self.proof.is_broken(trail);
+        let is_due = self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY)
+            || self.proof.is_broken(&store.trail);
         let identity = match self.identity {
             Some(identity) if !is_due => identity,
             _ => {
@@ -149,12 +165,7 @@ impl Checker {
                 identity
             }
         };
-        let site = Site {
-            shelf,
-            trail,
-            identity,
-            is_copy: self.is_copy,
-        };
+        let site = self.site(store, identity);
         let verdict = (self.proof).advance(site, peers.as_ref(), is_due, Instant::now());
         let unproven = |doubt: Doubt| Cause::Unproven.because(doubt);
         verdict.await?.map(|()| identity).map_err(unproven)

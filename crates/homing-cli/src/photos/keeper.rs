@@ -45,6 +45,12 @@ impl Keeper {
         Some(store.watch(server, config.state_dir(Role::Backend).ok()))
     }
 
+    /// Whether a store that is watched can give receipts. A rolling restart must not go on before that.
+    pub fn is_ready(&self) -> bool {
+        let store = self.watched.get().and(self.store.get());
+        store.is_none_or(|store| store.trouble().is_none())
+    }
+
     pub fn metrics(&self, metrics: &mut Metrics) {
         let Some(store) = self.watched.get().and(self.store.get()) else {
             return;

@@ -292,3 +292,21 @@ async fn a_store_that_does_not_answer_impairs_its_backend_until_it_does() {
     fs::write(&label, text).unwrap();
     backend.becomes(None).await;
 }
+
+#[tokio::test]
+async fn revocations_are_read_from_a_store_that_takes_no_write_unless_it_is_an_older_one() {
+    let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+    let start = || Backend::start_with(root.path(), Some(state.path()));
+    let first = start();
+    first.becomes(None).await;
+    first.store.mark("revoked", "ann").await.unwrap();
+    drop(first);
+    let incoming = root.path().join("v1/incoming");
+    fs::rename(&incoming, root.path().join("away")).unwrap();
+    fs::write(&incoming, "").unwrap();
+    let backend = start();
+    backend.becomes(Some(Cause::Failed)).await;
+    assert_eq!(backend.store.marks("revoked").await.unwrap(), ["ann"]);
+    fs::rename(root.path().join("v1/checks"), root.path().join("later")).unwrap();
+    backend.store.marks("revoked").await.unwrap_err();
+}
