@@ -57,6 +57,9 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             lines.extend(backend(&config)?);
             if config.served_courier().is_some_and(|it| !it.discard) {
                 let store = photos::connect(&config).await?;
+                let fault = || format!("courier.photos: cannot use {}", store.location());
+                store.check_copy().await.with_context(fault)?;
+                store.check_races().await.with_context(fault)?;
                 lines.push(format!("photos        {}", photos::describe(&store)));
             }
         }

@@ -54,13 +54,15 @@ pub(crate) enum Doubt {
     )]
     Lacks(Step),
     #[error(
-        "the folder is a copy. Give this backend the right one, or accept this one with `homing photos create`"
+        "the folder is a copy. Use the right one, or accept this one with `homing photos create`"
     )]
     Copy,
     #[error("no balancer has said which backends there are")]
     NoFleet,
     #[error("no other backend has yet seen this one's mark in its own store")]
     Unwitnessed,
+    #[error("no backend has been proven yet")]
+    Founding,
     #[error(
         "other backends are silent or cannot reach their store, so nothing shows that this is it. \
          Wait for them, or accept this store with `homing photos create`"
@@ -238,9 +240,10 @@ impl Proof {
             (_, Some(peers)) if peers.has_greatest => self.may_found(site, &others).await?,
             _ => Err(Doubt::NoFleet),
         };
-        self.founding_since = verdict.is_ok().then(|| self.founding_since.unwrap_or(now));
+        let is_founding = matches!(verdict, Ok(()) | Err(Doubt::Founding | Doubt::Split));
+        self.founding_since = is_founding.then(|| self.founding_since.unwrap_or(now));
         if !is_witnessed && self.founding_since.is_some_and(|at| now - at < FOUNDING) {
-            verdict = Err(Doubt::Unwitnessed);
+            verdict = Err(Doubt::Founding);
         }
         if verdict.is_ok() && !self.take_store(site, &others, is_witnessed, now).await? {
             verdict = Err(Doubt::Unwitnessed);
@@ -391,7 +394,7 @@ impl Proof {
                 return Ok(Err(Doubt::Split));
             }
             if founder.goes_before(&self.note) {
-                return Ok(Err(Doubt::Unwitnessed));
+                return Ok(Err(Doubt::Founding));
             }
         }
         Ok(Ok(()))

@@ -13,6 +13,7 @@ use crate::claims::Storage;
 use crate::folder::Folder;
 use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
+use crate::proof::Doubt;
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
 use crate::trail::Trail;
@@ -112,6 +113,14 @@ impl PhotoStore {
             Ok(Identity::Bucket(races)) => Some(races),
             _ => None,
         }
+    }
+
+    /// Fails if the store is a copy of a folder, which no operator has accepted.
+    pub async fn check_copy(&self) -> io::Result<()> {
+        let folder = self.0.shelf.folder.clone();
+        let is_original = blocking(move || folder.map_or(Ok(true), |it| it.is_original()));
+        let copy = || io::Error::other(Doubt::Copy);
+        is_original.await?.then_some(()).ok_or_else(copy)
     }
 
     /// Fails if a bucket's service does not settle races in the way that its label says.

@@ -153,6 +153,7 @@ impl Service for Backend {
         let has_room = |report: &Report| report.state != State::Full;
         self.reports().iter().any(has_room)
             && self.server.is_ready()
+            && self.courier.photos.is_ready()
             && self.courier.dispatch().is_none_or(Dispatch::is_caught_up)
     }
 

@@ -40,6 +40,8 @@ async fn a_restored_store_stops_the_fleet_until_it_is_accepted_and_the_loss_is_d
             .contains("it lacks photos that were confirmed up to 20")
     })
     .await;
+    let refusal = output(fleet.dir(), &["check"], 2).await;
+    assert!(refusal.contains("the folder is a copy"), "{refusal}");
     let report = output(fleet.dir(), &["photos", "create"], 0).await;
     assert!(report.contains("Backends last used it at 20"), "{report}");
     all_become(&backends, true).await;
@@ -55,7 +57,7 @@ async fn a_fleet_that_starts_afresh_on_another_store_waits_until_that_is_accepte
     let backends = fleet.nodes(Role::Backend);
     all_become(&backends, true).await;
     let set = "--set=courier.photos=moved";
-    output(fleet.dir(), &["photos", set, "create"], 0).await;
+    PhotoStore::open(&fleet.dir().join("moved")).unwrap();
     upload(&phone(&fleet, "ann").await, "1", b"a porch")
         .await
         .unwrap();
@@ -68,6 +70,14 @@ async fn a_fleet_that_starts_afresh_on_another_store_waits_until_that_is_accepte
     for backend in &mut moved {
         backend.argv.push(set.into());
         fleet.spawn(backend);
+    }
+    // A rolling restart would go on at the first 200.
+    for backend in &moved {
+        until("the log to say why", async || {
+            assert!(!backend.is_ready().await);
+            fleet.log().contains("it lacks photos")
+        })
+        .await;
     }
     all_become(&moved, false).await;
 
