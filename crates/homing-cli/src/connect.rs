@@ -84,8 +84,7 @@ impl ConnectArgs {
 }
 
 fn system_roots() -> Result<RootCertStore> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let roots = pem::system_roots();
     ensure!(
         !roots.is_empty(),
         "this system has no trusted roots: name some with --ca"

@@ -38,6 +38,12 @@ pub fn roots(path: &Path) -> Result<RootCertStore> {
     Ok(roots)
 }
 
+pub fn system_roots() -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots
+}
+
 pub fn key(path: &Path) -> Result<PrivateKeyDer<'static>> {
     // The parser's own error may quote a line of the key.
     PrivateKeyDer::from_pem_slice(unmarked(&files::read_secret(path)?))

@@ -100,6 +100,14 @@ impl Origin {
         self.overrides.iter().any(|set| set.name == name)
     }
 
+    /// Fails if every user can read the file that set this key.
+    pub fn expect_private(&self, name: &str) -> Result<()> {
+        if !self.is_overridden(name) {
+            crate::files::read_secret(&self.file)?;
+        }
+        Ok(())
+    }
+
     /// Where the key `TABLE.KEY` was set, to begin an error message.
     pub fn at(&self, name: &str) -> String {
         let (table, key) = name.split_once('.').expect("a key with its table");

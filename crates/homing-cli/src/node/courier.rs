@@ -34,17 +34,24 @@ impl CourierSlot {
     /// Starts the courier, or gives the running one these settings.
     pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
         let settings = courier_settings(config, table)?;
+        // The first store is kept for good, so whatever can refuse these settings comes before it.
+        let table = config
+            .dispatch
+            .as_ref()
+            .filter(|_| self.service.get().is_none());
+        let dispatch = table
+            .map(|table| dispatch::settings(config, table))
+            .transpose()?;
         let store = self.photos.store(config)?;
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
             return Ok(Arc::clone(service));
         }
         let courier = Courier::new(settings, Some(store.clone()));
-        let dispatch = config.dispatch.as_ref().map(|table| -> Result<_> {
+        let dispatch = dispatch.map(|settings| {
             let server = Arc::clone(&self.server);
             let fleet = move || server.get()?.upgrade()?.presence();
-            let (settings, ledger) = (dispatch::settings(config, table)?, Revoked(store));
-            Ok(Dispatch::start(settings, courier.clone(), ledger, fleet)?)
+            Dispatch::start(settings, courier.clone(), Revoked(store), fleet)
         });
         let dispatch = dispatch.transpose()?;
         if let Some(setup) = &Program::running().courier {

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use homing_dispatch::{ConnectOptions, Dispatch, Ledger, Settings};
+use homing_dispatch::{ConnectOptions, Dispatch, Ledger, ServerAddr, Settings};
 use percent_encoding::percent_decode_str;
 
 use super::metrics::Metrics;
@@ -13,29 +13,59 @@ use crate::{files, pem};
 
 /// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
 pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
-    let origin = &config.origin;
     let mut options = log_in(config, table)?;
-    if let Some(ca) = &table.ca {
-        let ca = origin.path(ca);
-        pem::roots(&ca).with_context(|| origin.at("dispatch.ca"))?;
-        options = options.add_root_certificates(ca).require_tls(true);
+    if table.ca.is_some() || table.certificate.is_some() || table.key.is_some() {
+        options = options
+            .tls_client_config(tls(config, table)?)
+            .require_tls(true);
     }
-    match (&table.certificate, &table.key) {
-        (Some(chain), Some(key)) => {
-            let (chain, key) = (origin.path(chain), origin.path(key));
-            pem::certificates(&chain).with_context(|| origin.at("dispatch.certificate"))?;
-            pem::key(&key).with_context(|| origin.at("dispatch.key"))?;
-            options = options.add_client_certificate(chain, key).require_tls(true);
-        }
-        (None, None) => {}
-        (Some(_), None) => bail!("{} needs dispatch.key", origin.at("dispatch.certificate")),
-        (None, Some(_)) => bail!("{} needs dispatch.certificate", origin.at("dispatch.key")),
-    }
+    // The client logs its URLs, and `log_in` has taken what it needs from them.
+    let anonymous = |server: &ServerAddr| {
+        let mut url = server.clone().into_inner();
+        _ = (url.set_username(""), url.set_password(None));
+        ServerAddr::from_url(url)
+    };
     Ok(Settings {
-        servers: table.nats.0.clone(),
+        servers: table
+            .nats
+            .0
+            .iter()
+            .map(anonymous)
+            .collect::<Result<_, _>>()?,
         options,
         prefix: table.prefix.clone(),
     })
+}
+
+/// The client is given what was read and checked here, and not the paths to read in its own way.
+fn tls(config: &Config, table: &config::Dispatch) -> Result<rustls::ClientConfig> {
+    let origin = &config.origin;
+    let roots = match &table.ca {
+        Some(ca) => pem::roots(&origin.path(ca)).with_context(|| origin.at("dispatch.ca"))?,
+        None => pem::system_roots(),
+    };
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let tls = rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots);
+    match (&table.certificate, &table.key) {
+        (Some(chain), Some(key)) => {
+            let (chain, key) = (origin.path(chain), origin.path(key));
+            let chain =
+                pem::certificates(&chain).with_context(|| origin.at("dispatch.certificate"))?;
+            let key = pem::key(&key).with_context(|| origin.at("dispatch.key"))?;
+            let mismatch = || {
+                format!(
+                    "{}: not the key of dispatch.certificate",
+                    origin.at("dispatch.key")
+                )
+            };
+            tls.with_client_auth_cert(chain, key).with_context(mismatch)
+        }
+        (None, None) => Ok(tls.with_no_client_auth()),
+        (Some(_), None) => bail!("{} needs dispatch.key", origin.at("dispatch.certificate")),
+        (None, Some(_)) => bail!("{} needs dispatch.certificate", origin.at("dispatch.key")),
+    }
 }
 
 fn log_in(config: &Config, table: &config::Dispatch) -> Result<ConnectOptions> {
@@ -43,6 +73,19 @@ fn log_in(config: &Config, table: &config::Dispatch) -> Result<ConnectOptions> {
         let file = files::read_secret(&config.origin.path(path))?;
         Ok(str::from_utf8(files::unmarked(&file))?.trim().to_owned())
     };
+    let is_token = |url: &ServerAddr| url.username().is_some() && table.password_file.is_none();
+    if (table.nats.0.iter()).any(|url| url.password().is_some() || is_token(url)) {
+        let fault = || {
+            format!(
+                "{} holds a secret, which could go in dispatch.password_file",
+                config.origin.at("dispatch.nats")
+            )
+        };
+        config
+            .origin
+            .expect_private("dispatch.nats")
+            .with_context(fault)?;
+    }
     if let Some(path) = &table.credentials {
         let options = secret(path).and_then(|text| Ok(ConnectOptions::with_credentials(&text)?));
         return options.with_context(|| config.origin.at("dispatch.credentials"));

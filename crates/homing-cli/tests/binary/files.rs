@@ -280,3 +280,33 @@ async fn check_names_a_path_that_a_node_could_not_write() {
     let good = ["check", "--set=node.state=a/b/c", "--set=log.tls_keys=keys"];
     assert!(homing(dir.path(), &good).await.status.success());
 }
+
+#[tokio::test]
+async fn a_file_with_a_nats_password_or_token_is_a_secret() {
+    for login in ["ann:hunter2", "hunter2"] {
+        let dir = initialised().await;
+        let file = dir.path().join("homing.toml");
+        edit(&file, |text| {
+            format!("{text}\n[dispatch]\nnats = 'nats://{login}@127.0.0.1'")
+        });
+        let error = refusal(dir.path(), &["check"]).await;
+        assert!(
+            error.contains("open to every user") && !error.contains("hunter2"),
+            "{error}"
+        );
+        fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+        assert!(homing(dir.path(), &["check"]).await.status.success());
+    }
+}
+
+#[tokio::test]
+async fn check_names_a_nats_key_that_is_another_certificates() {
+    let dir = initialised().await;
+    let sets = ["nats=127.0.0.1", "certificate=client.pem", "key=server.key"];
+    let sets = sets.map(|it| format!("--set=dispatch.{it}"));
+    let error = refusal(dir.path(), &["check", &sets[0], &sets[1], &sets[2]]).await;
+    assert!(
+        error.contains("not the key of dispatch.certificate"),
+        "{error}"
+    );
+}

@@ -314,3 +314,14 @@ async fn a_balancer_whose_name_has_no_address_is_missed() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(&name));
     }
 }
+
+#[tokio::test]
+async fn a_nats_password_reaches_neither_the_log_nor_other_users() {
+    let url = format!("nats://ann:hunter2@{}:9", any_port().ip());
+    let more = ["--nats", &url, "--set", "log.level=debug"];
+    let fleet = Fleet::up(&[ONE_OF_EACH, &more].concat()).await;
+    until("a try", async || fleet.log().contains("trouble with NATS")).await;
+    assert!(!fleet.log().contains("hunter2"));
+    let manifest = fs::metadata(fleet.dir().join("fleet.json")).unwrap();
+    assert_eq!(manifest.permissions().mode() & 0o077, 0);
+}

@@ -9,7 +9,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use homing_courier::PhotoStore;
 use tempfile::TempDir;
 
-use super::{copy, output, release};
+use super::{copy, output, phone, release, upload};
+use crate::support::{Fleet, Role, until};
 
 /// A new fleet's folder, with the first release's three photos in `old`.
 async fn beside_an_old_store() -> TempDir {
@@ -164,4 +165,35 @@ async fn create_closes_all_of_a_copied_store_to_other_users() {
     )
     .await;
     assert_eq!(top.metadata().unwrap().mode() & 0o007, 0);
+}
+
+#[tokio::test]
+async fn a_refused_reload_does_not_choose_the_store() {
+    let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let (path, backend) = (
+        fleet.dir().join("homing.toml"),
+        &fleet.nodes(Role::Backend)[0],
+    );
+    let text = fs::read_to_string(&path).unwrap();
+    output(
+        fleet.dir(),
+        &["photos", "create", "--set=courier.photos=right"],
+        0,
+    )
+    .await;
+    for (tables, outcome) in [
+        (
+            "[dispatch]\nnats = '127.0.0.1:9'\npassword_file = 'absent'",
+            "reload refused",
+        ),
+        ("[courier]\nphotos = 'right'", "reloaded"),
+    ] {
+        fs::write(&path, format!("{text}\n{tables}")).unwrap();
+        backend.signal(nix::sys::signal::Signal::SIGHUP);
+        until(outcome, async || fleet.log().contains(outcome)).await;
+    }
+    upload(&phone(&fleet, "ann").await, "1", b"porch")
+        .await
+        .unwrap();
+    assert!(fleet.dir().join("right/v1/photos/ann/1").exists());
 }
