@@ -13,7 +13,7 @@ with lines, and merged, for the values. We did not try a layered configuration c
 Polling the secret file would spare the operator a signal. But a file of two secrets that is caught
 half-copied is a valid file of one, and taking it would end sessions. So a node reads it when told to, and
 refuses a file that lacks a secret that it still needs. `keys retire-secret` makes the same check across the
-fleet first. The order cannot then go wrong even if files are edited by hand.
+fleet first. [Replacing the secret](replacing-the-secret.md) says what a node needs.
 
 ## Liveness does not end the process
 

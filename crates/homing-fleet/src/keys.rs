@@ -1,7 +1,7 @@
 //! The keys that a node holds in one epoch.
 
 use homing_quic::ResetToken;
-use homing_route::tunnel::{TunnelKey, TunnelKeys};
+use homing_route::tunnel::{Header, TunnelKey, TunnelKeys};
 use homing_route::{Attempt, ID_LEN, IdKey, KeyTable};
 use siphasher::sip128::SipHasher24;
 
@@ -52,6 +52,17 @@ impl Keys {
         } else {
             &self.secrets.old
         }
+    }
+
+    /// Whether a datagram of the tunnel is sealed under the newest secret.
+    #[cold]
+    pub fn is_under_newest(&self, datagram: &[u8]) -> bool {
+        let newest = self.tunnel.other.filter(|_| !self.uses_new);
+        let keys = TunnelKeys {
+            current: newest.unwrap_or(self.tunnel.current),
+            other: None,
+        };
+        Header::open(&keys, datagram).is_ok()
     }
 
     /// The token of an ID that `attempt` opened.

@@ -15,6 +15,7 @@ mod message;
 mod node;
 mod note;
 mod probe;
+pub mod replacement;
 mod report;
 mod roll;
 mod secret;

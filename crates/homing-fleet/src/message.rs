@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
 use crate::roll::Told;
-use crate::{Neighbours, Note, Report, State};
+use crate::{Fingerprint, Neighbours, Note, Report, State};
 
 const VERSION: u8 = 1;
 
@@ -45,7 +45,7 @@ pub(crate) enum Body {
     Challenge {
         from_balancer: bool,
     },
-    Beat(Beat),
+    Beat(Box<Beat>),
     /// Asks another balancer what it knows of some workers.
     Inquiry(Vec<Suspect>),
     /// What the sender knows of some workers, in answer to an inquiry or after a verdict of its own.
@@ -87,6 +87,10 @@ pub(crate) struct Tail {
     pub named: Option<SocketAddrV4>,
     /// From a worker: the incarnations that it left after long silences, and that sessions still use.
     pub formers: Vec<u32>,
+    /// From a balancer: another, which may be forwarding, is not known to hold its new secret.
+    pub awaits_a_peer: bool,
+    /// The secrets that lost workers' phones may hold IDs from, and for how many seconds more.
+    pub secret_holds: Vec<(Fingerprint, u32)>,
 }
 
 /// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.

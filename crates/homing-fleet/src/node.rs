@@ -12,10 +12,11 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::epoch::Epoch;
 use crate::keys::Keys;
 use crate::message::{Beat, Body, Extras, Message, Stamp, Tail};
+use crate::replacement::SecretHolds;
 use crate::roll::{Hearsay, Roll};
 use crate::stored::Stored;
 use crate::timing::{FRESH, UNHEARD};
-use crate::{AddressError, Event, Report, Role, SecretUse, Secrets, State};
+use crate::{AddressError, Event, Fingerprint, Report, Role, SecretUse, Secrets, State};
 
 const MAX_QUEUED_DATAGRAMS: usize = 1 << 16;
 const MAX_QUEUED_EVENTS: usize = 1 << 12;
@@ -27,12 +28,13 @@ pub(crate) struct Node {
     pub address: SocketAddr,
     pub keys: Arc<Keys>,
     pub epoch: Epoch,
+    pub secret_holds: SecretHolds,
     pub rng: ChaCha12Rng,
     /// The latest time that any other node has echoed.
     pub reached: Option<Time>,
     pub told: Hearsay,
     state: State,
-    /// The fleet has retired the only secret that this node holds.
+    /// The fleet has retired the newest secret that this node holds.
     pub is_retired: bool,
     had_state: bool,
     is_balancer: bool,
@@ -84,6 +86,7 @@ impl Node {
             address,
             keys: Arc::new(Keys::new(secrets, false, stored.epoch)),
             epoch: Epoch::new(now, stored.epoch, stored.epoch_age_secs),
+            secret_holds: SecretHolds::default(),
             state: State::Starting,
             is_retired: false,
             had_state: file.is_some(),
@@ -137,21 +140,17 @@ impl Node {
         }
     }
 
-    /// Uses the new secret if all of `others` hold it, or if one of them holds nothing else.
-    /// `None` is a node that has not said.
-    pub fn choose_secret(&mut self, others: impl Iterator<Item = Option<SecretUse>>) {
-        let Some(new) = &self.keys.secrets.new else {
-            return;
-        };
-        let (mut any, mut all, mut forced) = (false, true, false);
-        for other in others {
-            let holds_new = other.is_some_and(|other| other.holds(new.fingerprint));
-            let holds_old =
-                other.is_some_and(|other| other.holds(self.keys.secrets.old.fingerprint));
-            (any, all, forced) = (true, all && holds_new, forced || holds_new && !holds_old);
+    /// Does nothing unless it holds two secrets.
+    pub fn use_new_secret(&mut self, uses_new: bool) {
+        if self.keys.secrets.new.is_some() && uses_new != self.keys.uses_new {
+            self.derive_keys(self.keys.secrets.clone(), uses_new);
         }
-        if any && (all || forced) != self.keys.uses_new {
-            self.derive_keys(self.keys.secrets.clone(), all || forced);
+    }
+
+    /// Has the fleet's balancers keep these secrets.
+    pub fn hold_secrets(&mut self, secrets: impl IntoIterator<Item = Fingerprint>, until: Time) {
+        for secret in secrets {
+            self.secret_holds.hold(&self.keys.secrets, secret, until);
         }
     }
 
@@ -178,10 +177,11 @@ impl Node {
                 old: secrets.old.fingerprint,
                 new: secrets.new.as_ref().map(|new| new.fingerprint),
                 uses_new: self.keys.uses_new,
-                needs_old: !self.keys.uses_new,
-                needs_new: self.keys.uses_new,
+                needs_old: false,
+                needs_new: false,
             },
         }
+        .needing([self.keys.in_use().fingerprint])
     }
 
     pub fn beat(&self, now: Time, report: Report) -> Beat {
@@ -195,6 +195,7 @@ impl Node {
             extras: Extras::default(),
             tail: Some(Tail {
                 roll: self.told.retold(),
+                secret_holds: self.secret_holds.news(now),
                 ..Tail::default()
             }),
         }
@@ -203,7 +204,9 @@ impl Node {
     /// Takes what any node's heartbeat says of the whole fleet.
     pub fn learn(&mut self, now: Time, beat: &Beat) {
         self.epoch.merge(now, beat.report.epoch, &beat.news);
-        if let Some(told) = beat.tail.as_ref().and_then(|tail| tail.roll) {
+        let Some(tail) = &beat.tail else { return };
+        (self.secret_holds).merge(now, &self.keys.secrets, &tail.secret_holds);
+        if let Some(told) = tail.roll {
             self.told.take(now, told);
         }
     }
@@ -213,12 +216,16 @@ impl Node {
         let (header, payload) = Header::open(&self.keys.tunnel, datagram).ok()?;
         self.raise_epoch(now, header.epoch);
         let message = (header.kind == Kind::Control).then(|| Message::parse(payload))??;
-        // Retirement is for good, so a replay is as true as the original. A node that holds a newer
-        // secret ignores the word, which whoever has the old secret could forge.
-        let secrets = &self.keys.secrets;
-        if matches!(message.body, Body::Retired) && secrets.new.is_none() && !self.is_retired {
+        // Retirement is for good, so a replay is as true as the original. The word counts only under
+        // the newest secret, since whoever has an older one could forge it.
+        if matches!(message.body, Body::Retired)
+            && !self.is_retired
+            && self.keys.is_under_newest(datagram)
+        {
             self.is_retired = true;
-            self.emit(Event::OwnSecretRetired(secrets.old.fingerprint));
+            self.emit(Event::OwnSecretRetired(
+                self.keys.secrets.newest().fingerprint,
+            ));
         }
         Some(message)
     }

@@ -21,6 +21,19 @@ pub struct Report {
     pub secrets: SecretUse,
 }
 
+impl Report {
+    /// Adds to the secrets that it needs. A node that takes no traffic needs none.
+    pub(crate) fn needing(mut self, secrets: impl IntoIterator<Item = Fingerprint>) -> Self {
+        if !matches!(self.state, State::Starting | State::LacksSecret) {
+            for secret in secrets {
+                self.secrets.needs_old |= secret == self.secrets.old;
+                self.secrets.needs_new |= Some(secret) == self.secrets.new;
+            }
+        }
+        self
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Balancer {
@@ -45,8 +58,7 @@ pub enum State {
     Full,
     /// A balancer that hears no other node, or that the rest of the fleet runs on without.
     Isolated,
-    /// A balancer that lacks a fleet secret that some worker uses or some session holds IDs from,
-    /// or any node whose only secret has been retired.
+    /// It takes no traffic for lack of a fleet secret that others use, or its newest has been retired.
     LacksSecret,
     Draining,
     /// Drained. The process may exit once it has sent what is queued.
@@ -97,10 +109,10 @@ pub struct SecretUse {
     pub old: Fingerprint,
     pub new: Option<Fingerprint>,
     pub uses_new: bool,
-    /// It uses the old secret, or a session still holds an ID from it. The old secret may be
-    /// removed when this is false on every node.
+    /// It uses the old secret, or a phone may hold an ID from it: on a worker one of its own, on a
+    /// balancer any. The old secret may be removed when this is false on every node.
     pub needs_old: bool,
-    /// The same for the new secret, which a worker may have used and then left again.
+    /// The same for the new secret.
     pub needs_new: bool,
 }
 
@@ -109,10 +121,14 @@ impl SecretUse {
         self.old == fingerprint || self.new == Some(fingerprint)
     }
 
-    /// The secrets that a balancer must hold to route all of this node's sessions.
-    pub fn needed(&self) -> impl Iterator<Item = Fingerprint> {
+    /// The secrets that a balancer must hold to serve all of this node's phones.
+    pub fn needed(&self) -> impl Iterator<Item = Fingerprint> + use<> {
         let old = self.needs_old.then_some(self.old);
         old.into_iter().chain(self.new.filter(|_| self.needs_new))
+    }
+
+    pub fn newest(&self) -> Fingerprint {
+        self.new.unwrap_or(self.old)
     }
 
     pub fn in_use(&self) -> Fingerprint {

@@ -3,8 +3,8 @@
 use std::mem::replace;
 use std::net::SocketAddr;
 
-use anyhow::{Result, ensure};
-use homing_fleet::{SecretUse, Secrets};
+use anyhow::Result;
+use homing_fleet::Secrets;
 
 use super::Service;
 use crate::config::{Config, ConfigArgs};
@@ -47,7 +47,7 @@ impl Settings {
         let mut config = self.args.load()?;
         let secrets = config.secrets()?;
         for report in service.reports() {
-            keeps_what_is_needed(&secrets, report.secrets)?;
+            secrets.can_replace(report.secrets)?;
         }
         config.range()?;
         let put_off = keep_what_is_fixed(&self.at_start, &mut config);
@@ -69,22 +69,6 @@ fn warn_of_seeds(error: &anyhow::Error) {
         cause = format!("{error:#}"),
         "no balancer was found by name; trying again"
     );
-}
-
-/// Dropping a secret too soon would end every session that holds an ID from it.
-fn keeps_what_is_needed(file: &Secrets, held: SecretUse) -> Result<()> {
-    for needed in held
-        .needs_old
-        .then_some(held.old)
-        .into_iter()
-        .chain([held.in_use()])
-    {
-        ensure!(
-            file.fingerprints().any(|secret| secret == needed),
-            "the secret file lacks {needed}, which is in use: replace it with `homing keys new-secret`"
-        );
-    }
-    Ok(())
 }
 
 /// Puts back the keys that a running node cannot change, and names those that differed.

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use homing_fleet::admin::{NodeStatus, Request, Response};
+use homing_fleet::admin::{Request, Response};
+use homing_fleet::replacement::{Addresses, Replacement};
 use homing_fleet::{Secrets, State};
 use serde::Serialize;
 
@@ -61,7 +62,7 @@ pub async fn run(args: KeysArgs) -> Result<String> {
             let remaining = remaining
                 .context("the file holds one secret: `homing keys new-secret` comes first")?;
             let status = KeyStatus::gather(&Link::open(&config).await?).await?;
-            if let Some(reason) = status.retirement_waits() {
+            if let Some(reason) = status.retirement_waits {
                 bail!(NotYet(format!("the old secret stays for now: {reason}")));
             }
             Ok(format!("{}\n{NEXT_STEP}.", write(&config, &remaining)?))
@@ -136,61 +137,30 @@ struct KeyStatus {
     secrets: Vec<String>,
     lack_newest_secret: Vec<SocketAddr>,
     need_old_secret: Vec<SocketAddr>,
+    retirement_waits: Option<String>,
     balancer_state: &'static str,
 }
 
 impl KeyStatus {
     async fn gather(link: &Link) -> Result<Self> {
         let nodes = link.nodes().await?;
-        let those = |test: &dyn Fn(&NodeStatus) -> bool| {
-            let running = nodes
-                .iter()
-                .filter(|node| node.report.state != State::Stopped);
-            running
-                .filter(|node| test(node))
-                .map(|node| node.address)
-                .collect()
-        };
         let report = link.balancer.report;
-        let newest = link
-            .secrets
-            .fingerprints()
-            .last()
-            .expect("a file holds at least one");
+        let behind = (nodes.iter())
+            .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);
+        let replacement = Replacement::new(&link.secrets, link.balancer, &nodes);
+        let is_replacing = link.secrets.fingerprints().count() > 1;
         Ok(Self {
             epoch: report.epoch,
             epoch_age_s: link.balancer.epoch_age_secs,
             oldest_epoch_in_use: report.oldest_epoch,
-            behind: those(&|node| node.report.epoch < report.epoch),
+            behind: behind.map(|node| node.address).collect(),
             rotation_waits: link.balancer.rotation_waits.map(|wait| wait.to_string()),
             secrets: fingerprints(&link.secrets),
-            lack_newest_secret: those(&|node| !node.report.secrets.holds(newest)),
-            need_old_secret: those(&|node| {
-                node.report.secrets.old != newest && node.report.secrets.needs_old
-            }),
+            retirement_waits: replacement.waits().filter(|_| is_replacing),
+            lack_newest_secret: replacement.lack_newest,
+            need_old_secret: replacement.need_old,
             balancer_state: report.state.name(),
         })
-    }
-
-    fn retirement_waits(&self) -> Option<String> {
-        if self.balancer_state != State::Ready.name() {
-            Some(format!(
-                "the only balancer that answers is {}",
-                self.balancer_state
-            ))
-        } else if !self.lack_newest_secret.is_empty() {
-            Some(format!(
-                "the new one has not reached {}",
-                list(&self.lack_newest_secret)
-            ))
-        } else if !self.need_old_secret.is_empty() {
-            Some(format!(
-                "it is still in use on {}",
-                list(&self.need_old_secret)
-            ))
-        } else {
-            None
-        }
     }
 
     fn summary(&self) -> String {
@@ -203,7 +173,7 @@ impl KeyStatus {
                 .map(|epoch| format!("oldest in use  {epoch}")),
         );
         if !self.behind.is_empty() {
-            lines.push(format!("behind         {}", list(&self.behind)));
+            lines.push(format!("behind         {}", Addresses(&self.behind)));
         }
         lines.push(match &self.rotation_waits {
             Some(reason) => format!("next rotation  would wait: {reason}"),
@@ -213,27 +183,17 @@ impl KeyStatus {
             "secret         {}",
             self.secrets.join(", being replaced by ")
         ));
-        match (self.secrets.len(), self.retirement_waits()) {
+        match (self.secrets.len(), &self.retirement_waits) {
             (1, _) if self.lack_newest_secret.is_empty() => {}
-            (1, _) => lines.push(format!("not held by    {}", list(&self.lack_newest_secret))),
+            (1, _) => lines.push(format!(
+                "not held by    {}",
+                Addresses(&self.lack_newest_secret)
+            )),
             (_, Some(reason)) => lines.push(format!("old secret     must stay: {reason}")),
             (_, None) => {
                 lines.push("old secret     can go: run `homing keys retire-secret`".into())
             }
         }
         lines.join("\n")
-    }
-}
-
-fn list(nodes: &[SocketAddr]) -> String {
-    const SHOWN: usize = 5;
-    let shown: Vec<_> = nodes
-        .iter()
-        .take(SHOWN)
-        .map(SocketAddr::to_string)
-        .collect();
-    match nodes.len().saturating_sub(SHOWN) {
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
     }
 }

@@ -16,6 +16,7 @@ use super::guard::Guard;
 use super::held::{self, Held};
 use super::retired;
 use super::view::Reach;
+use crate::Fingerprint;
 use crate::keys::Keys;
 use crate::probe::{Hop, Probe};
 use crate::secret::Retired;
@@ -95,6 +96,8 @@ pub struct Sightings {
     /// The workers that have sent tunnel packets, and the latest epoch in any of those.
     pub(super) heard: FxHashSet<SocketAddr>,
     pub(super) heard_epoch: u32,
+    /// The secrets that their signs of life were sealed under.
+    pub(super) secrets: FxHashSet<Fingerprint>,
     /// Owners that were neither heard nor known dead, and the latest epoch of their IDs.
     pub(super) strangers: FxHashMap<Owner, u32>,
     /// Nodes that hold only a retired secret.
@@ -104,6 +107,16 @@ pub struct Sightings {
 }
 
 impl Sightings {
+    #[cold]
+    fn note_secret(&mut self, keys: &Keys, sign_of_life: &[u8]) {
+        let secret = if keys.is_under_newest(sign_of_life) {
+            keys.secrets.newest()
+        } else {
+            &keys.secrets.old
+        };
+        self.secrets.insert(secret.fingerprint);
+    }
+
     #[cold]
     fn note_stranger(&mut self, id: &Decoded, own_epoch: u32) {
         if self.strangers.len() < MAX_SIGHTINGS {
@@ -237,6 +250,7 @@ impl Forwarder {
                     self.sightings.heard.insert(from);
                 }
                 if len == 0 {
+                    self.sightings.note_secret(&self.view.keys, buffer);
                     return Action::Drop(Discard::SignOfLife);
                 }
                 match self.view.elsewhere.get(&header.public) {

@@ -63,6 +63,7 @@ impl Balancer {
         for address in sightings.heard {
             self.hear_tunnel(now, address, in_step);
         }
+        self.note_secrets(now, sightings.secrets);
         for public in sightings.publics {
             self.changed |= self.ways_out.gain(public);
         }
@@ -221,13 +222,14 @@ impl Balancer {
 
     /// What it says to workers and balancers alike.
     fn beat(&self, now: Time) -> Beat {
-        let mut beat = self.node.beat(now, self.report());
+        let mut beat = self.node.beat(now, self.own_report());
         let publics = self.config.publics.iter().take(MAX_PUBLICS);
         beat.extras.publics = Some(publics.copied().collect());
         beat.tail = Some(Tail {
             roll: self.roll(),
             out_of_touch: self.footing.fit_since.is_none(),
-            ..Tail::default()
+            awaits_a_peer: self.needs.awaits_a_peer,
+            ..beat.tail.unwrap_or_default()
         });
         beat
     }
@@ -303,7 +305,7 @@ impl Balancer {
             urgent,
             ..self.beat(now)
         };
-        self.node.send(now, address, echo, Body::Beat(beat));
+        self.node.send(now, address, echo, Body::Beat(beat.into()));
     }
 
     pub(super) fn beat_worker(
@@ -327,7 +329,7 @@ impl Balancer {
             now,
             self.config.range.expand(worker),
             echo,
-            Body::Beat(beat),
+            Body::Beat(beat.into()),
         );
     }
 

@@ -9,7 +9,7 @@ use homing_route::Owner;
 use crate::message::Message;
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, UNHEARD};
-use crate::{Note, Report, Role, SecretUse, Secrets, State};
+use crate::{Note, Report, Role, State};
 
 /// Workers that are known only from phones' IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
@@ -76,7 +76,6 @@ pub(super) struct Doubt {
 pub(super) struct Census {
     pub heard: u32,
     pub oldest_epoch: Option<u32>,
-    pub secret_missing: bool,
 }
 
 impl Member {
@@ -239,7 +238,7 @@ impl Members {
     }
 
     /// The oldest epoch is that of the workers heard `since` then.
-    pub fn census(&self, since: Time, secrets: &Secrets) -> Census {
+    pub fn census(&self, since: Time) -> Census {
         let mut census = Census::default();
         for member in self.by_address.values() {
             let oldest = member
@@ -247,19 +246,8 @@ impl Members {
                 .filter(|_| member.heard >= Some(since))
                 .and_then(|it| it.oldest_epoch);
             census.oldest_epoch = census.oldest_epoch.into_iter().chain(oldest).min();
-            if let Some(report) = member.report.filter(|_| member.is_heard()) {
-                census.heard += 1;
-                let mut needed = report.secrets.needed();
-                census.secret_missing |= needed.any(|secret| secrets.find(secret).is_none());
-            }
+            census.heard += u32::from(member.report.is_some() && member.is_heard());
         }
         census
-    }
-
-    /// What each worker holds, but for those that only another balancer hears.
-    pub fn secrets(&self) -> impl Iterator<Item = Option<SecretUse>> {
-        let members = self.by_address.values();
-        let own = members.filter(|it| it.doubt.as_ref().is_none_or(|it| it.relay.is_none()));
-        own.filter_map(|member| Some(Some(member.report?.secrets)))
     }
 }

@@ -16,6 +16,7 @@ mod peers;
 mod placement;
 mod retired;
 mod rotation;
+mod secrets;
 mod verdict;
 mod view;
 mod way_out;
@@ -101,6 +102,7 @@ pub struct Balancer {
     loads_changed: bool,
     /// From the members, as of the last tick.
     census: members::Census,
+    needs: secrets::Needs,
     directory: directory::Directory,
     shedding: Shed,
     rotation_overdue: bool,
@@ -151,6 +153,7 @@ impl Balancer {
             changed: false,
             loads_changed: false,
             census: members::Census::default(),
+            needs: secrets::Needs::default(),
             directory: directory::Directory::default(),
             shedding: Shed::Nothing,
             rotation_overdue: false,
@@ -172,13 +175,19 @@ impl Balancer {
         self.state() == State::Ready
     }
 
-    /// What this balancer's heartbeats say of it.
+    /// It needs every secret that it knows any node to need.
     pub fn report(&self) -> Report {
+        (self.own_report()).needing(self.needs.of_peers.iter().copied())
+    }
+
+    /// What this balancer's heartbeats say of it.
+    fn own_report(&self) -> Report {
         let workers = self.census.heard;
         Report {
             oldest_epoch: self.census.oldest_epoch,
             ..self.node.report(Role::Balancer { workers })
         }
+        .needing(self.needs.own.iter().copied())
     }
 
     /// A datagram to send from the balancer's address.
@@ -208,10 +217,11 @@ impl Balancer {
             self.watch_peers(now);
             self.find_ways_out(now);
             let since = before(now, self.config.phone_memory);
-            self.census = self.members.census(since, &self.node.keys.secrets);
+            self.census = self.members.census(since);
             self.ration_searches(now);
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.hold_keys_of_the_lost(now);
+            self.count_needs(now);
             self.signal_across_cut(now);
             self.update_state(now);
             if now >= self.next_beat {
@@ -224,8 +234,9 @@ impl Balancer {
     }
 
     /// Call with the secret file's contents whenever they may have changed.
-    pub fn set_secrets(&mut self, _now: Time, secrets: Secrets) {
+    pub fn set_secrets(&mut self, now: Time, secrets: Secrets) {
         self.node.set_secrets(secrets);
+        self.count_needs(now);
     }
 
     /// Says what the packet loop is turning away. Workers are told, and hold work back.
@@ -292,7 +303,7 @@ impl Balancer {
             State::Draining
         } else if self.state() == State::Starting && !self.has_caught_up(now) {
             State::Starting
-        } else if self.census.secret_missing || self.node.is_retired {
+        } else if self.needs.stands_aside || self.node.is_retired {
             State::LacksSecret
         } else if self.is_cut_off(now) || alone && self.peers.any_ever_heard(now) {
             // A fleet's only balancer stays in service, since no other could do better.
@@ -306,6 +317,7 @@ impl Balancer {
                 self.find_footing(now);
                 // Another may catch up from the heartbeat below, and must get the hold with it.
                 self.hold_unknown_keys();
+                self.count_needs(now);
             }
             self.publish(now);
             self.beat_peers(now);
@@ -334,7 +346,7 @@ impl Balancer {
                 BEAT
             };
         self.changed |= self.loads_changed;
-        self.node.choose_secret(self.members.secrets());
+        self.choose_secret();
         self.rotate_if_due(now);
         for address in self.peers.addresses() {
             self.beat_peer(now, address, self.state() == State::Starting);

@@ -9,7 +9,7 @@ use homing_quic::Time;
 use super::footing::Footing;
 use crate::node::Contact;
 use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT};
-use crate::{Event, Report, Role, State};
+use crate::{Event, Fingerprint, Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
 
@@ -108,6 +108,16 @@ impl Peers {
     /// Whether each is heard, or is known not to be running.
     pub fn are_all_accounted_for(&self, now: Time) -> bool {
         (self.peers.values()).all(|peer| peer.contact.is_heard(now) || peer.has_stopped(now))
+    }
+
+    /// Whether one that may be running is not known to hold `secret`. A silent one may be forwarding.
+    pub fn may_lack(&self, now: Time, secret: Fingerprint) -> bool {
+        let mut running =
+            (self.peers.values()).filter(|it| !it.has_stopped(now) && !it.has_drained(now));
+        running.any(|peer| match peer.report {
+            Some(report) => !report.secrets.holds(secret) && now - peer.last_heard() < MEMORY,
+            None => !peer.written_off,
+        })
     }
 
     /// Whether no other is part of the fleet. A seed that has never answered, and is not running

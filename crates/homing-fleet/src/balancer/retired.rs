@@ -1,4 +1,4 @@
-//! Telling a node that the only secret that it holds has been retired.
+//! Telling a node that the newest secret that it holds has been retired.
 //!
 //! Two such nodes would otherwise form a fleet of their own, and take traffic that they cannot route.
 
@@ -39,9 +39,10 @@ pub(super) fn recognise(secrets: &Secrets, datagram: &[u8]) -> Option<Retired> {
         else {
             return false;
         };
-        Message::parse(payload).is_some_and(
-            |message| matches!(message.body, Body::Beat(beat) if beat.report.secrets.new.is_none()),
-        )
+        Message::parse(payload).is_some_and(|message| match message.body {
+            Body::Beat(beat) => beat.report.secrets.newest() == retired.fingerprint,
+            _ => false,
+        })
     })
 }
 

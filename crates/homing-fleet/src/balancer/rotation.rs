@@ -11,7 +11,7 @@ use super::Balancer;
 use super::footing::PAUSE;
 use crate::epoch::{oldest_routable, whole_secs};
 use crate::timing::{MISSING, UNHEARD};
-use crate::{Event, Report, Role, Wait};
+use crate::{Event, Report, Role, State, Wait};
 
 impl Balancer {
     /// Raises the epoch by one, and gives the new epoch.
@@ -87,8 +87,8 @@ impl Balancer {
             .chain(peers.filter_map(|(address, it)| Some((address, it.report?, it.contact.heard?))))
     }
 
-    /// Has the whole fleet keep the oldest key that a lost process reported, for 200 s from when it
-    /// was last `heard`. Holds travel in heartbeats, so they outlast this balancer's memory of it.
+    /// Has the whole fleet keep the oldest key and the secrets that a lost process reported, for 200 s
+    /// from when it was last `heard`. Holds travel in heartbeats, so they outlast this balancer.
     pub(super) fn hold_key(&mut self, report: Report, heard: Time) {
         // A balancer's report matters only for workers that this one may not know.
         let adds_nothing = matches!(report.role, Role::Balancer { workers } if workers <= self.census.heard)
@@ -97,6 +97,11 @@ impl Balancer {
             self.node
                 .epoch
                 .hold(oldest, heard + self.config.phone_memory);
+        }
+        // A balancer's needs include holds, and a worker that has drained has made its own.
+        if matches!(report.role, Role::Worker { .. }) && report.state != State::Stopped {
+            let until = heard + self.config.phone_memory;
+            self.node.hold_secrets(report.secrets.needed(), until);
         }
     }
 
@@ -119,6 +124,8 @@ impl Balancer {
         if !self.config.new_fleet && self.peers.most_workers().unwrap_or(0) == 0 {
             let until = self.started + self.config.phone_memory;
             self.node.epoch.hold(0, until);
+            let old = self.node.keys.secrets.old.fingerprint;
+            self.node.hold_secrets([old], until);
         }
     }
 }

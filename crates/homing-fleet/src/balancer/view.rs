@@ -11,10 +11,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::members::{Member, Members};
 use super::placement::Placement;
-use crate::State;
 use crate::keys::Keys;
 use crate::node::Node;
 use crate::timing::UNHEARD;
+use crate::{SecretUse, State};
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
 /// ID to that ID's owner or nowhere.
@@ -72,6 +72,9 @@ impl View {
         // a session, which is better than silence. Hearing nobody says more about this balancer
         // than about the workers.
         let in_doubt = |it: &Member| it.doubt.is_some() && it.port_closed().is_none();
+        let shares_secrets = |worker: SecretUse| {
+            worker.holds(keys.in_use().fingerprint) && keys.secrets.find(worker.in_use()).is_some()
+        };
         let sorts = [
             (State::Ready, Member::is_heard as fn(&Member) -> bool),
             (State::Impaired, Member::is_heard),
@@ -82,7 +85,8 @@ impl View {
         let mut sorts = sorts.into_iter().map(|(state, fit)| -> Vec<_> {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
             fit.filter_map(|(worker, it)| {
-                Some((*worker, it.report.filter(|it| it.state == state)?))
+                let report = it.report.filter(|it| it.state == state)?;
+                shares_secrets(report.secrets).then_some((*worker, report))
             })
             .collect()
         });

@@ -11,6 +11,7 @@ use rand_chacha::rand_core::RngCore;
 use super::Worker;
 use super::impairment::Impairment;
 use super::presence::{Attendance, Presence};
+use super::secrets::Standing;
 use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook, Stamp};
 use crate::node::Contact;
@@ -40,6 +41,7 @@ pub(super) struct Control {
     outlook: Option<(Time, Outlook)>,
     attendance: Attendance,
     pub impairment: Impairment,
+    pub standing: Standing,
 }
 
 impl Control {
@@ -52,6 +54,7 @@ impl Control {
             outlook: None,
             attendance: Attendance::default(),
             impairment: Impairment::default(),
+            standing: Standing::default(),
         }
     }
 
@@ -123,12 +126,9 @@ impl Worker {
             .try_into()
             .unwrap_or(u32::MAX);
         report.busy = self.intake.is_busy();
-        for (epoch, secret) in issuer.keys_in_use(self.listener.oldest_generation()) {
-            report.oldest_epoch.get_or_insert(epoch);
-            report.secrets.needs_old |= secret == report.secrets.old;
-            report.secrets.needs_new |= Some(secret) == report.secrets.new;
-        }
-        report
+        let mut keys = issuer.keys_in_use(self.listener.oldest_generation());
+        report.oldest_epoch = keys.next().map(|(epoch, _)| epoch);
+        report.needing(self.secrets_of_ids())
     }
 
     /// Takes an authentic datagram that carries no phone's packet for this worker.
@@ -230,8 +230,8 @@ impl Worker {
         if condemned {
             self.beat_all(now);
         } else if self.state() == State::Starting && beat.report.state.has_caught_up() {
+            self.choose_secret(now);
             self.node.set_state(self.serving_state());
-            self.node.choose_secret(self.links.secrets(now));
             self.mint_under_keys(now);
             self.beat_all(now);
         } else if beat.urgent {
@@ -261,7 +261,7 @@ impl Worker {
     }
 
     fn serving_state(&self) -> State {
-        if self.node.is_retired {
+        if self.node.is_retired || self.control.standing.is_left_behind {
             State::LacksSecret
         } else if self.listener.stats().sessions >= self.server.max_sessions as u64 {
             State::Full
@@ -273,6 +273,8 @@ impl Worker {
     }
 
     pub(super) fn beat_all(&mut self, now: Time) {
+        self.choose_secret(now);
+        self.follow_keys(now);
         if self.state().is_serving() {
             self.node.set_state(self.serving_state());
         }
@@ -281,8 +283,6 @@ impl Worker {
         if self.listener.issuer().is_nearly_spent() {
             self.reincarnate(now);
         }
-        self.node.choose_secret(self.links.secrets(now));
-        self.follow_keys(now);
         for link in self.links.indexes() {
             self.beat_one(now, link);
         }
@@ -320,7 +320,7 @@ impl Worker {
         tail.formers = self.formers();
         let link = self.links.get_mut(link);
         let (address, echo) = (link.address, link.contact.stamp);
-        self.node.send(now, address, echo, Body::Beat(beat));
+        self.node.send(now, address, echo, Body::Beat(beat.into()));
     }
 
     pub(super) fn check_links(&mut self, now: Time) {

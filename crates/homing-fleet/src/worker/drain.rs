@@ -202,6 +202,10 @@ impl Worker {
     }
 
     fn close_drained(&mut self, now: Time, id: SessionId) {
+        // If its phone misses the close, only these secrets can reset it.
+        let secrets: Vec<_> = self.secrets_of_ids().collect();
+        let until = now + self.server.transport.idle_timeout;
+        self.node.hold_secrets(secrets, until);
         if let Some(session) = self.listener.session_mut(id) {
             session.close(now, DRAINED, "the backend is stopping");
         }

@@ -10,6 +10,7 @@ mod links;
 mod lives;
 mod presence;
 mod queues;
+mod secrets;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -1,35 +1,14 @@
-//! Rotating the key, and replacing the fleet secret.
+//! Rotating the key.
 
 use homing_fleet::admin::decode_id;
 use homing_fleet::balancer::Discard;
-use homing_fleet::{Action, Event, Secrets, State, Wait};
+use homing_fleet::{Action, Event, State, Wait};
 use homing_quic::CloseReason;
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
 
-fn routes(rig: &mut Rig, packet: &[u8]) -> bool {
+pub fn routes(rig: &mut Rig, packet: &[u8]) -> bool {
     rig.arrive(0, rig.phones[0].address(0), packet) != Action::Drop(Discard::InvalidId)
-}
-
-fn set_secrets_everywhere(rig: &mut Rig, secrets: &Secrets) {
-    rig.secrets = secrets.clone();
-    for index in 0..rig.balancers.len().max(rig.workers.len()) {
-        if let Some(node) = rig.workers.get_mut(index) {
-            node.core.set_secrets(rig.now, secrets.clone());
-        }
-        if let Some(node) = rig.balancers.get_mut(index) {
-            node.core.set_secrets(rig.now, secrets.clone());
-        }
-        rig.run(secs(1));
-    }
-}
-
-fn nodes_needing_old(rig: &Rig) -> usize {
-    let nodes = rig.balancers[0].core.nodes(rig.now);
-    nodes
-        .iter()
-        .filter(|node| node.report.secrets.needs_old)
-        .count()
 }
 
 #[test]
@@ -148,116 +127,6 @@ fn a_worker_with_an_old_disk_mints_nothing_until_it_has_caught_up() {
             .epoch,
         10
     );
-}
-
-#[test]
-fn replacing_the_secret_node_by_node_ends_no_session() {
-    let mut rig = Rig::busy(3, 3, 12);
-    let first = rig.phones[0].last_sent.clone();
-    let both = secrets().with_new([8; 32]).unwrap();
-    set_secrets_everywhere(&mut rig, &both);
-    rig.until(secs(5), "no node needs the old secret", |rig| {
-        nodes_needing_old(rig) == 0
-    });
-    // A node that restarts meanwhile does not go back to the old one.
-    rig.start_balancer(1, Disk::Kept);
-    rig.start_worker(3, Disk::Empty);
-    rig.run(secs(2));
-    assert_eq!(nodes_needing_old(&rig), 0);
-    set_secrets_everywhere(&mut rig, &both.without_old().unwrap());
-    rig.assert_flowing();
-    assert_eq!((rig.dropped, rig.deaths().len()), (0, 0));
-    assert!(!routes(&mut rig, &first));
-    assert_eq!(
-        rig.ask(
-            &secrets(),
-            balancer(0),
-            homing_fleet::admin::Request::Status
-        ),
-        None
-    );
-
-    rig.start_balancer(0, Disk::Kept);
-    rig.workers[0].life = Life::Killed;
-    rig.run(secs(3));
-    assert!(
-        !rig.events
-            .iter()
-            .any(|(_, event)| matches!(event, Event::DamagedState(_)))
-    );
-    for phone in rig.phones_of(0) {
-        assert_eq!(
-            rig.phones[phone].session.close_reason(),
-            Some(&CloseReason::Reset)
-        );
-    }
-}
-
-#[test]
-fn workers_keep_to_the_old_secret_while_a_balancer_that_they_hear_lacks_the_new() {
-    let mut rig = Rig::busy(2, 2, 8);
-    let both = secrets().with_new([8; 32]).unwrap();
-    rig.balancers[0].core.set_secrets(rig.now, both.clone());
-    rig.workers
-        .iter_mut()
-        .for_each(|node| node.core.set_secrets(rig.now, both.clone()));
-    rig.run(secs(10));
-    assert!(
-        rig.workers
-            .iter()
-            .all(|node| !node.core.report().secrets.uses_new)
-    );
-
-    // One that sleeps through the change takes no traffic until it is given the new secret.
-    rig.balancers[1].life = Life::Paused;
-    rig.run(secs(5));
-    assert!(
-        rig.workers
-            .iter()
-            .all(|node| node.core.report().secrets.uses_new)
-    );
-    rig.balancers[1].life = Life::Running;
-    rig.run(secs(5));
-    rig.assert_flowing();
-    assert!(rig.deaths().is_empty());
-}
-
-#[test]
-fn no_session_ends_when_workers_go_back_to_the_old_secret() {
-    let mut rig = Rig::busy(2, 2, 8);
-    let both = secrets().with_new([8; 32]).unwrap();
-    rig.phones[0].dark = true;
-    set_secrets_everywhere(&mut rig, &both);
-    for (held, uses_new) in [(&both, true), (&secrets(), false), (&both, true)] {
-        rig.balancers[1].core.set_secrets(rig.now, held.clone());
-        rig.until(secs(5), "the workers follow", |rig| {
-            let mut workers = rig.workers.iter();
-            workers.all(|node| node.core.report().secrets.uses_new == uses_new)
-        });
-    }
-    rig.phones[0].dark = false;
-    rig.run(secs(3));
-    rig.assert_flowing();
-}
-
-#[test]
-fn a_balancer_takes_no_traffic_while_a_session_holds_ids_from_a_secret_that_it_lacks() {
-    let mut rig = Rig::busy(2, 2, 8);
-    set_secrets_everywhere(&mut rig, &secrets().with_new([8; 32]).unwrap());
-    rig.run(secs(5));
-    rig.phones[0].dark = true;
-    rig.balancers[1].core.set_secrets(rig.now, secrets());
-    rig.run(secs(10));
-    assert!(
-        rig.workers
-            .iter()
-            .all(|node| !node.core.report().secrets.uses_new)
-    );
-    assert_eq!(rig.balancers[1].core.state(), State::LacksSecret);
-    rig.phones[0].dark = false;
-    rig.until(secs(10), "it serves again", |rig| {
-        rig.balancers[1].core.state() == State::Ready
-    });
 }
 
 #[test]
@@ -440,69 +309,6 @@ fn balancers_that_restart_after_every_backend_died_still_reset_its_phones() {
             reasons.all(|reason| reason == Some(&CloseReason::Reset))
         });
     }
-}
-
-/// A fleet that has replaced its secret, by way of the text of the files.
-fn with_retired_secret() -> Rig {
-    let mut rig = Rig::busy(2, 2, 8);
-    let both = secrets().with_new([8; 32]).unwrap();
-    set_secrets_everywhere(&mut rig, &both);
-    rig.run(secs(5));
-    let file = both.without_old().unwrap().to_file();
-    set_secrets_everywhere(&mut rig, &Secrets::parse(file.as_bytes()).unwrap());
-    rig
-}
-
-#[test]
-fn nodes_that_hold_a_retired_secret_form_no_second_fleet() {
-    let mut rig = with_retired_secret();
-    assert!(!rig.events.iter().any(|(_, event)| event.is_warning()));
-    let present = std::mem::replace(&mut rig.secrets, secrets());
-    rig.start_balancer(1, Disk::Empty);
-    rig.start_worker(2, Disk::Empty);
-    for _ in 0..500 {
-        rig.run(ms(10));
-        assert!(rig.balancers[0].core.is_ready() && !rig.balancers[1].core.is_ready());
-        assert_ne!(rig.workers[2].core.state(), State::Ready);
-    }
-    let old = secrets().fingerprints().next().unwrap();
-    for node in [balancer(1), worker(2)] {
-        assert!(rig.events.contains(&(node, Event::OwnSecretRetired(old))));
-    }
-    let seen = |(_, event): &&(_, Event)| matches!(event, Event::RetiredSecretSeen { .. });
-    assert_eq!(rig.events.iter().filter(seen).count(), 1);
-    rig.assert_flowing();
-
-    rig.balancers[1].core.set_secrets(rig.now, present.clone());
-    rig.workers[2].core.set_secrets(rig.now, present);
-    rig.until(secs(2), "they serve", |rig| {
-        rig.balancers[1].core.is_ready() && rig.workers[2].core.state() == State::Ready
-    });
-}
-
-#[test]
-fn word_of_a_retirement_stops_no_node_that_holds_the_new_secret() {
-    let mut rig = with_retired_secret();
-    let both = secrets().with_new([8; 32]).unwrap();
-    rig.balancers[1].core.set_secrets(rig.now, both.clone());
-    rig.workers[1].core.set_secrets(rig.now, both);
-    (rig.secrets, rig.tape) = (secrets(), Some(Vec::new()));
-    rig.start_worker(2, Disk::Empty);
-    rig.run(secs(1));
-    let mut tape = rig.tape.take().unwrap();
-    tape.retain(|sent| (sent.from, sent.to) == (balancer(0), worker(2)));
-    assert!(!tape.is_empty());
-    for to in [balancer(0), balancer(1), worker(0), worker(1)] {
-        tape.iter()
-            .for_each(|it| rig.send(balancer(0), to, it.bytes.clone()));
-    }
-    rig.run(secs(2));
-    assert!(rig.balancers.iter().all(|node| node.core.is_ready()));
-    assert!(
-        rig.workers[..2]
-            .iter()
-            .all(|it| it.core.state() == State::Ready)
-    );
 }
 
 #[test]

@@ -15,3 +15,4 @@ mod placement;
 mod relays;
 mod resets;
 mod rig;
+mod secrets;

@@ -45,8 +45,8 @@ pub(super) struct Fleet {
     pub traffic: Traffic,
     pub network: Network,
     pub depot: Depot,
-    installed: Installation,
-    random: SmallRng,
+    pub installed: Installation,
+    pub random: SmallRng,
     balancers: Vec<Machine>,
     backends: Vec<Machine>,
     in_service: Vec<u32>,
@@ -81,9 +81,10 @@ impl Fleet {
 
     /// Adds the next machine of its kind, and starts its process.
     pub fn add(&mut self, node: Node) {
+        let machine = Machine::new(node, self.installed.secrets.clone());
         match node {
-            Node::Balancer(_) => self.balancers.push(Machine::new(node)),
-            Node::Backend(_) => self.backends.push(Machine::new(node)),
+            Node::Balancer(_) => self.balancers.push(machine),
+            Node::Backend(_) => self.backends.push(machine),
         }
         self.start(node);
     }

@@ -31,6 +31,7 @@ const SEEDS: u32 = 3;
 /// What an operator installs on every machine.
 pub(super) struct Installation {
     pub fleet: scenario::Fleet,
+    /// The operator's own file, which a new machine gets.
     pub secrets: Secrets,
     pub server: ServerConfig,
 }
@@ -38,6 +39,7 @@ pub(super) struct Installation {
 pub(super) struct Machine {
     pub node: Node,
     pub process: Option<Process>,
+    pub secret_file: Secrets,
     pub disk: Option<Vec<u8>>,
     pub disk_at_time_zero: Option<Vec<u8>>,
     /// How many events hold it frozen.
@@ -60,10 +62,11 @@ pub(super) enum Arrival {
 }
 
 impl Machine {
-    pub fn new(node: Node) -> Self {
+    pub fn new(node: Node, secret_file: Secrets) -> Self {
         Self {
             node,
             process: None,
+            secret_file,
             disk: None,
             disk_at_time_zero: None,
             pauses: 0,
@@ -86,7 +89,7 @@ impl Machine {
             .collect();
         let (address, secrets, disk) = (
             address(self.node),
-            installed.secrets.clone(),
+            self.secret_file.clone(),
             self.disk.as_deref(),
         );
         self.process = Some(match self.node {

@@ -7,6 +7,7 @@ mod network;
 mod operator;
 mod process;
 mod random;
+mod replacement;
 mod seeds;
 mod simulation;
 mod thread;

@@ -1,4 +1,4 @@
-//! Plays a scenario's fleet events: faults, new machines and key rotations.
+//! Plays a scenario's fleet events: faults, new machines, key rotations and new secrets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,13 +7,14 @@ use homing_fleet::State;
 
 use super::fleet::Fleet;
 use super::process::Process;
+use super::replacement::Runbook;
 use crate::check::{Fault, Judge, Node};
 use crate::real::schedule::{self, Hit};
 use crate::report::Rotation;
-use crate::scenario::{Disk, EventKind, FaultKind, Scenario};
+use crate::scenario::{Disk, EventKind, FaultKind, Scenario, SecretChange};
 
 /// A refused rotation is asked for again this often.
-const ASK_AGAIN: Duration = Duration::from_secs(1);
+pub(super) const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// How often the operator looks whether a rotation has reached every node.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -26,6 +27,8 @@ pub(super) struct Operator {
     /// Nodes that have started again, and are not yet ready.
     starting: Vec<Node>,
     pub rotations: Vec<Rotation>,
+    /// The replacement of the secret that is under way.
+    runbook: Option<Runbook>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +45,8 @@ pub(super) enum Task {
         request: usize,
         epoch: u32,
     },
+    ReplaceSecret(SecretChange),
+    FollowRunbook,
 }
 
 impl Operator {
@@ -52,6 +57,7 @@ impl Operator {
             stopping: Vec::new(),
             starting: Vec::new(),
             rotations: Vec::new(),
+            runbook: None,
         };
         for (at, node) in schedule::additions(scenario) {
             operator.plan(at, Task::Add(node));
@@ -69,6 +75,11 @@ impl Operator {
                 took_effect: None,
             });
             operator.plan(event.at, Task::Rotate { request });
+        }
+        for event in &scenario.events {
+            if let EventKind::ReplaceSecret(change) = event.kind {
+                operator.plan(event.at, Task::ReplaceSecret(change));
+            }
         }
         operator
     }
@@ -100,6 +111,15 @@ impl Operator {
                 self.rotations[request].took_effect = Some(now)
             }
             Task::AwaitEpoch { .. } => self.plan(now + LOOK_AGAIN, task),
+            Task::ReplaceSecret(_) if self.runbook.is_some() => self.plan(now + ASK_AGAIN, task),
+            Task::ReplaceSecret(change) => {
+                self.runbook = Some(Runbook::begin(change, fleet));
+                self.plan(now, Task::FollowRunbook);
+            }
+            Task::FollowRunbook => match self.runbook.as_mut().and_then(|it| it.step(fleet)) {
+                Some(wait) => self.plan(now + wait, task),
+                None => self.runbook = None,
+            },
         }
         Some(task)
     }
@@ -198,7 +218,7 @@ fn state(fleet: &mut Fleet, node: Node) -> Option<State> {
 }
 
 /// The balancers that an operator can talk to.
-fn reachable(
+pub(super) fn reachable(
     fleet: &mut Fleet,
 ) -> impl Iterator<Item = (Node, homing_quic::Time, &mut homing_fleet::Balancer)> {
     let clock = fleet.clock;

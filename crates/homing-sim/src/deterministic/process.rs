@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use homing_courier::protocol::{BackendSession, Config, Fault};
-use homing_fleet::{Action, Balancer, Event, Forwarder, MAX_DATAGRAM, State, Worker};
+use homing_fleet::{Action, Balancer, Event, Forwarder, MAX_DATAGRAM, Secrets, State, Worker};
 use homing_quic::{Connection, SessionId, Time};
 use homing_route::tunnel::HEADER_LEN;
 use rustc_hash::FxHashMap;
@@ -81,6 +81,22 @@ impl Process {
             Self::Balancer(balancer) => balancer.control.drain(now, grace),
             Self::Backend(backend) => backend.worker.drain(now, grace),
         }
+    }
+
+    /// As on SIGHUP. False if it refuses the file.
+    pub fn reload(&mut self, now: Time, secrets: Secrets) -> bool {
+        let report = match self {
+            Self::Balancer(balancer) => balancer.control.report(),
+            Self::Backend(backend) => backend.worker.report(),
+        };
+        if secrets.can_replace(report.secrets).is_err() {
+            return false;
+        }
+        match self {
+            Self::Balancer(balancer) => balancer.control.set_secrets(now, secrets),
+            Self::Backend(backend) => backend.worker.set_secrets(now, secrets),
+        }
+        true
     }
 
     pub fn state(&self) -> State {

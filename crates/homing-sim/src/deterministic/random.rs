@@ -39,14 +39,19 @@ pub fn scenario_text(seed: u64, dense: bool) -> String {
         draw.text += APART;
         draw.apart();
     }
+    if draw.duration_ms >= 15_000 && draw.chance(0.3) {
+        draw.text += NEW_SECRET;
+        draw.new_secret();
+    }
     draw.text
 }
 
 const DEGRADED: &str = "\n# A node is up and unwell.";
 const APART: &str = "\n# Some nodes are apart from the rest.";
+const NEW_SECRET: &str = "\n# The fleet secret is replaced.";
 
 /// What comes before each of the last kinds of event in a scenario that has them.
-pub const LAST_PARTS: [&str; 2] = [DEGRADED, APART];
+pub const LAST_PARTS: [&str; 3] = [DEGRADED, APART, NEW_SECRET];
 
 struct Draw {
     random: SmallRng,
@@ -332,6 +337,34 @@ impl Draw {
                     self.one_of("for", &["50ms", "500ms"]);
                     self.one_of("disk", &["kept", "empty", "old"]);
                 }
+            }
+        }
+    }
+
+    /// Nodes restart inside a change of secret, and may come back without the new file.
+    fn new_secret(&mut self) {
+        let (start, restarts) = (self.below(3_000), self.below(4));
+        // A balancer that has missed the file cannot route every ID, so another must be left to tell it.
+        let faults = ["kill", "stop", "pause", "cut", "degrade"].map(|it| format!("do = {it:?}"));
+        let skips = restarts <= 2 && !faults.iter().any(|it| self.text.contains(it));
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            self.header("[[events]]");
+            self.millis("at", start);
+            self.word("do", "replace_secret");
+            self.one_of("stagger", &["0s", "100ms", "500ms"]);
+            self.one_of("wait", &["0s", "2s", "5s"]);
+            self.word("down", if skips { "skipped" } else { "installed" });
+        }
+        for _ in 0..restarts {
+            let (target, nodes) =
+                self.pick(&[("balancer", self.balancers), ("backend", self.backends)]);
+            let (verb, number) = (self.pick(&["kill", "stop"]), self.below(nodes));
+            let at = (start + self.below(9_000)).saturating_sub(2_000);
+            self.hit(verb, target, number, at);
+            self.one_of("for", &["50ms", "500ms", "2s", "5s"]);
+            self.one_of("disk", &["kept", "empty"]);
+            if verb == "stop" {
+                self.word("grace", "1s");
             }
         }
     }

@@ -83,6 +83,9 @@ impl Layout {
                     role: Role::Backend,
                     count,
                 } => backends += count,
+                EventKind::ReplaceSecret(_) => {
+                    anyhow::bail!("only `homing sim seeds` plays a `replace_secret` event")
+                }
                 _ => {}
             }
         }

@@ -83,7 +83,7 @@ pub fn show_events(scenario: &Scenario, span: Range<Duration>) {
                 format!("the fleet grows: {count} × {role:?}").to_lowercase()
             }
             EventKind::RotateKey => "an operator asks for a new key".into(),
-            EventKind::Fault(_) => continue,
+            EventKind::Fault(_) | EventKind::ReplaceSecret(_) => continue,
         };
         say(event.at, &text);
     }

@@ -215,5 +215,6 @@ fn describe(scenario: &Scenario, event: &EventKind) -> String {
         }
         EventKind::Add { role, count } => format!("{}s grow by {count}", word(role)),
         EventKind::RotateKey => "rotate the ID key".to_owned(),
+        EventKind::ReplaceSecret(_) => "replace the fleet secret".to_owned(),
     }
 }

@@ -22,6 +22,18 @@ pub enum EventKind {
     Fault(Fault),
     Add { role: Role, count: u32 },
     RotateKey,
+    ReplaceSecret(SecretChange),
+}
+
+/// An operator replaces the fleet secret by the runbook.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SecretChange {
+    /// Between installing a file on one machine and on the next.
+    pub stagger: Duration,
+    /// Between retiring the old secret and installing that file.
+    pub wait: Duration,
+    /// A machine that is down misses its file, and comes back with the one that it had.
+    pub skips_the_down: bool,
 }
 
 /// Many phones move once.

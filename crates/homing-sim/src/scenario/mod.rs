@@ -10,7 +10,7 @@ use std::time::Duration;
 
 pub use event::{
     Attack, AttackKind, Burst, BurstKind, CutFrom, Degradation, Disk, Event, EventKind, Fault,
-    FaultKind, NetworkChange, Role, Storm, Target,
+    FaultKind, NetworkChange, Role, SecretChange, Storm, Target,
 };
 pub use parse::ScenarioError;
 

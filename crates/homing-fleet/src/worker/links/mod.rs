@@ -12,7 +12,7 @@ use self::publics::{PublicSet, Publics};
 use crate::message::Beat;
 use crate::node::Contact;
 use crate::timing::{MEMORY, UNANSWERED, UNHEARD};
-use crate::{Report, SecretUse, State};
+use crate::{Report, State};
 
 const MAX_LINKS: usize = 1024;
 /// Anyone inside the network can replay a tunnel packet from another address.
@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub address: SocketAddr,
     pub contact: Contact,
     pub report: Option<Report>,
+    /// It knows of another balancer that may lack the new secret.
+    pub awaits_a_peer: bool,
     /// When the first heartbeat that is still unanswered was sent.
     pub asked: Option<Time>,
     /// The public addresses that it calls its own. One that names none is taken to have all.
@@ -69,6 +71,7 @@ impl Links {
             address,
             contact: Contact::default(),
             report: None,
+            awaits_a_peer: false,
             asked: None,
             declared: None,
             publics: PublicSet::EMPTY,
@@ -212,6 +215,7 @@ impl Links {
             .flatten()
             .for_each(|it| link.publics.insert(*it));
         (link.report, link.asked, link.declared) = (Some(report), None, declared);
+        link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
         let usable = !matches!(
             report.state,
             State::Draining | State::Stopped | State::LacksSecret
@@ -267,12 +271,12 @@ impl Links {
         to_ask
     }
 
-    /// What each balancer that is heard, or is yet to answer, holds.
-    pub fn secrets(&self, now: Time) -> impl Iterator<Item = Option<SecretUse>> {
+    /// The balancers that are heard, or are yet to answer.
+    pub fn current(&self, now: Time) -> impl Iterator<Item = &Link> {
         self.known()
             .filter(|(_, link)| !link.hearsay)
             .filter(move |(_, link)| link.asked.is_none_or(|asked| now - asked < UNHEARD))
-            .map(|(_, link)| link.report.map(|report| report.secrets))
+            .map(|(_, link)| link)
     }
 
     /// Those that have ever answered.

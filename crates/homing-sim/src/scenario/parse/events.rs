@@ -8,7 +8,7 @@ use super::value::{
 use super::{CONDITION_KEYS, MOST_ADDRESSES, MOST_NODES, conditions, group_named, network_named};
 use crate::scenario::{
     Attack, AttackKind, Burst, BurstKind, CutFrom, Degradation, Disk, Event, EventKind, Fault,
-    FaultKind, MoveKind, NetworkChange, Role, Scenario, Storm, Target,
+    FaultKind, MoveKind, NetworkChange, Role, Scenario, SecretChange, Storm, Target,
 };
 
 const COMMON_KEYS: &[&str] = &["at", "do"];
@@ -29,6 +29,7 @@ const READERS: &[(&str, Reader)] = &[
     ("degrade", degrade),
     ("add", add),
     ("rotate_key", rotate_key),
+    ("replace_secret", replace_secret),
 ];
 
 pub(super) fn events<'a>(values: &'a [Value<'a>], scenario: &Scenario) -> Parsed<Vec<Event>> {
@@ -306,4 +307,15 @@ fn add(table: &Table, _: &Scenario) -> Parsed<EventKind> {
 fn rotate_key(table: &Table, _: &Scenario) -> Parsed<EventKind> {
     table.allow(&[COMMON_KEYS])?;
     Ok(EventKind::RotateKey)
+}
+
+fn replace_secret(table: &Table, _: &Scenario) -> Parsed<EventKind> {
+    table.allow(&[COMMON_KEYS, &["stagger", "wait", "down"]])?;
+    Ok(EventKind::ReplaceSecret(SecretChange {
+        stagger: table.or("stagger", Duration::ZERO, duration)?,
+        wait: table.or("wait", Duration::ZERO, duration)?,
+        skips_the_down: table.or("down", false, |name| {
+            choice(name, &[("installed", false), ("skipped", true)])
+        })?,
+    }))
 }

@@ -1,0 +1,55 @@
+//! Which fleet secret a worker mints under, and which it needs.
+
+use homing_quic::Time;
+
+use super::Worker;
+use crate::timing::SILENT_VERDICT;
+use crate::{Fingerprint, State};
+
+/// What a worker has concluded from the secrets of the balancers that it hears.
+#[derive(Default)]
+pub(super) struct Standing {
+    /// Since when it has heard only balancers that lack the new secret.
+    unheld_since: Option<Time>,
+    /// It has no session, and every ready balancer seals under a secret that it lacks.
+    pub is_left_behind: bool,
+}
+
+impl Worker {
+    /// It moves to the new secret once every balancer holds it, or another worker has moved. An
+    /// operator may retire the old one at any time after that, so it goes back only if no balancer
+    /// has held the new one for as long as it takes to be sure of a death.
+    pub(super) fn choose_secret(&mut self, now: Time) {
+        let (keys, standing) = (&self.node.keys, &mut self.control.standing);
+        let known: Vec<_> = self.links.current(now).collect();
+        let heard = || known.iter().filter_map(|link| link.report);
+        let mut ready = heard().filter(|it| it.state == State::Ready).peekable();
+        standing.is_left_behind = ready.peek().is_some()
+            && ready.all(|it| keys.secrets.find(it.secrets.in_use()).is_none())
+            && self.listener.stats().sessions == 0;
+
+        let (old, new) = (
+            keys.secrets.old.fingerprint,
+            keys.secrets.newest().fingerprint,
+        );
+        let holders = heard().filter(|it| it.secrets.holds(new)).count();
+        let is_unheld = holders == 0 && heard().next().is_some();
+        standing.unheld_since = is_unheld.then(|| standing.unheld_since.unwrap_or(now));
+        let uses_new = if keys.uses_new {
+            (standing.unheld_since).is_none_or(|since| now - since < SILENT_VERDICT)
+        } else {
+            let has_moved = heard().map(|it| it.secrets).any(|it| {
+                it.needed().any(|secret| secret == new) || it.holds(new) && !it.holds(old)
+            });
+            let is_awaited = known.iter().any(|link| link.awaits_a_peer);
+            has_moved || holders > 0 && holders == known.len() && !is_awaited
+        };
+        self.node.use_new_secret(uses_new);
+    }
+
+    /// The secrets of the IDs that its sessions hold, and of those that it would mint.
+    pub(super) fn secrets_of_ids(&self) -> impl Iterator<Item = Fingerprint> {
+        let keys = (self.listener.issuer()).keys_in_use(self.listener.oldest_generation());
+        keys.map(|(_, secret)| secret)
+    }
+}
