@@ -31,3 +31,31 @@ Earlier runs of that story had passed, since the two must look a few hundred mil
 
 A witness's file is now made, then the identity is checked, and then the file is renamed into place. A folder that is mounted after the check lacks that file, so the rename fails.
 Putting the inode in the witness's name would have been simpler, but would shut out file systems whose inode numbers differ between machines.
+
+## Evidence in place of a vote
+
+The design above let sampled opinions outweigh evidence. A witness overrode a missing step, a majority of four notes overrode a proven backend,
+and doubt latched. Each gave false receipts or none for good (see the bugs that link here). The vote and the latch are gone, and one rule is left:
+**a backend answers only from a store that holds every step that it knows of, and only an operator excuses a missing one.**
+
+| Choice | Why | What was set aside |
+|---|---|---|
+| A step between every write and its answer, shared by the writes that end together | No state of the store has the step without the photo | Checking a step from the last minute leaves that minute open. Using the last photo as a step stops the fleet when someone deletes that photo. |
+| A step is a rename or a copy of the one before | One request both tests the store and moves on, so a step cannot be planted in a wrong store | A read and then a write can reach two stores |
+| Two groups that have used different stores both stop | Either may have given receipts that the other lacks | The larger group, or the older, can be the wrong one |
+| Balancers hand out the greatest note of each standing, and set silent backends apart | No sample shows that nobody is proven | Collecting every note takes ten minutes with 400 backends |
+| The step is the start of the mark's name | Release 0.2 reads the note, witnesses it and finds its mark, so a fleet upgrades node by node | A new form of note would let two old backends found a store beside new ones |
+| An acceptance is dated by the store's clock, and later steps are numbered above it. One that appears while a backend waits needs no clock. | Operators' clocks were an hour out | Taking any acceptance that is new to a backend would take every store that was ever created |
+| Each proof begins a new trail | Two backends may start from one image of a disk | |
+
+Only the latest step needs to travel, so in a busy fleet one backend, drawn by lot, posts a step in its note every 2 s or so. An idle one posts each minute.
+
+**The model.** `proof/tests.rs` runs fleets of 1 to 12 backends through wrong, old and empty stores, lost and old state, restarts, partitions and wrong clocks.
+It found two faults in the first draft, both of one note hiding another. Doubted backends announced their own steps, and the greatest hid the one step that the
+store lacked. And the greatest silent note was chosen by standing, which hid a founder's later step.
+
+**What no design can see.** A lone backend with no memory, on a copy, receives exactly what it would receive on the store, so it must either take both or refuse both.
+Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only by a heartbeat,
+unless every receipt asks every backend. And a photo and its step are two requests, since S3 has none that writes one key on the condition of another.
+
+COSTS

@@ -8,6 +8,7 @@
 //!
 //! A refusal is judged afresh at each look, so it ends when its cause does.
 
+mod doubt;
 mod note;
 
 use std::collections::{HashSet, VecDeque};
@@ -23,8 +24,9 @@ use crate::threads::blocking;
 use crate::trail::Trail;
 use crate::trail::memory::{HEARD_FILE, Memory, NOTE_FILE};
 use crate::trail::step::{Acceptance, Step};
+pub(crate) use doubt::Doubt;
 pub use note::Peers;
-use note::{Note, Standing};
+use note::{Note, Others, Standing};
 
 /// A founder waits for longer than a heartbeat, since the balancer may have just started too.
 const FOUNDING: Duration = Duration::from_millis(1200);
@@ -43,35 +45,6 @@ pub(crate) struct Site<'a> {
     pub identity: Identity,
     /// It is not the folder that was created, or else its inodes differ between machines.
     pub is_copy: bool,
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Doubt {
-    #[error(
-        "the store is an older state of the fleet's, or another: it lacks photos that were confirmed up to {}. \
-         Give this backend the right store, or accept this one with `homing photos create`",
-        humantime::format_rfc3339_seconds(.0.time())
-    )]
-    Lacks(Step),
-    #[error(
-        "the folder is a copy. Use the right one, or accept this one with `homing photos create`"
-    )]
-    Copy,
-    #[error("no balancer has said which backends there are")]
-    NoFleet,
-    #[error("no other backend has yet seen this one's mark in its own store")]
-    Unwitnessed,
-    #[error("no backend has been proven yet")]
-    Founding,
-    #[error(
-        "other backends are silent or cannot reach their store, so nothing shows that this is it. \
-         Wait for them, or accept this store with `homing photos create`"
-    )]
-    NoWitness,
-    #[error(
-        "the backends have different stores. Give them all one, or accept this one with `homing photos create`"
-    )]
-    Split,
 }
 
 #[derive(Debug)]
@@ -97,30 +70,6 @@ pub(crate) struct Proof {
     posted: Option<Instant>,
     /// When this backend last posted a step, or heard of a later one.
     news: Option<Instant>,
-}
-
-/// The notes of [`Peers`].
-#[derive(Default)]
-struct Others {
-    heard: Vec<Note>,
-    silent: Option<Note>,
-}
-
-impl Others {
-    fn of(peers: Option<&Peers>) -> Self {
-        peers.map_or_else(Self::default, |peers| Self {
-            heard: (peers.notes.iter().filter_map(|it| Note::parse(it))).collect(),
-            silent: peers.silent.as_deref().and_then(Note::parse),
-        })
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Note> {
-        self.heard.iter().chain(&self.silent)
-    }
-
-    fn with(&self, standing: Standing) -> impl Iterator<Item = &Note> {
-        self.heard.iter().filter(move |it| it.standing == standing)
-    }
 }
 
 impl Proof {
@@ -221,12 +170,12 @@ impl Proof {
                 }
                 return Ok(Ok(()));
             }
-            trail.close();
             self.found.clear();
             self.is_accepted = false;
             self.announce(Note::new(Standing::Founder, trail.last().as_ref()), now);
         }
 
+        trail.close();
         if let (Some(step), Standing::Doubted, false) = (&self.lacking, self.note.standing, look) {
             return Ok(Err(Doubt::Lacks(step.clone())));
         }
@@ -423,10 +372,12 @@ impl Proof {
             return Ok(false);
         }
         shelf.confirm(site.identity).await?;
-        trail.open(shelf, first).await;
+        if !shelf.objects.exists(&first.key()).await? {
+            return Ok(false);
+        }
+        trail.open(shelf, site.identity, first).await;
         self.is_at_home = true;
-        self.post(site, now).await.inspect_err(|_| trail.close())?;
-        Ok(true)
+        self.post(site, now).await.map(|()| true)
     }
 
     /// Says whether a founder has some other store, of which a new step would tell it.

@@ -6,29 +6,27 @@
 pub(crate) mod memory;
 pub(crate) mod step;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::StoreError;
 use crate::claims::Storage;
-use crate::health::{Cause, Trouble};
+use crate::health::Trouble;
 use crate::layout;
-use crate::shelf::Shelf;
+use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use memory::Memory;
 use step::Step;
 
-/// Every answer waits for a step, so a request that may have been lost is made again after these times.
-const TRIES: [Duration; 3] = [
-    Duration::from_secs(3),
-    Duration::from_secs(8),
-    Duration::from_secs(20),
-];
+/// Every answer waits for a step, so its request is made again this often, in case it was lost.
+/// The earlier ones go on, since the store may only be slow.
+const TRY_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Trail {
@@ -44,6 +42,8 @@ struct State {
     last: Option<Step>,
     /// Only while this is so are steps taken.
     is_open: bool,
+    /// The store that the trail was begun in.
+    identity: Option<Identity>,
     /// How many trails have been begun. A tool's handle has none, and its answers need no step.
     begun: u64,
     /// How many writes have asked for a step.
@@ -119,10 +119,11 @@ impl Trail {
         Ok(first)
     }
 
-    pub async fn open(&self, shelf: &Shelf, first: Step) {
+    pub async fn open(&self, shelf: &Shelf, identity: Identity, first: Step) {
         let mut turn = self.turn.lock().await;
         (turn.memory.keep(&first, &shelf.location.to_string(), true)).await;
         let mut state = self.state.lock();
+        state.identity = Some(identity);
         (state.last, state.is_open, state.begun) = (Some(first), true, state.begun + 1);
     }
 
@@ -230,28 +231,36 @@ impl Trail {
 
     /// Fails with `NotFound` if the store lacks `last`.
     async fn move_on(&self, shelf: &Shelf, last: &Step) -> io::Result<Step> {
-        if let Some(folder) = &shelf.folder {
-            let next = last.numbered(self.next_number());
-            let (from, to) = (folder.root.join(last.key()), folder.root.join(next.key()));
+        if let Some(folder) = shelf.folder.clone() {
+            let (last, next) = (last.clone(), last.numbered(self.next_number()));
+            let identity = self.state.lock().identity.ok_or_else(broken)?;
             return blocking(move || {
-                let trail = File::open(from.parent().unwrap_or(&from))?;
-                fs::rename(from, to)?;
+                // The step is taken through this handle, so not in a copy that is mounted after the check.
+                let trail = File::open(folder.root.join(layout::CHECKS).join(&last.trail))?;
+                if folder.identity()? != identity {
+                    return Err(ErrorKind::NotFound.into());
+                }
+                let (from, to) = (last.number.to_string(), next.number.to_string());
+                rustix::fs::renameat(&trail, from, &trail, to)?;
                 trail.sync_all().map(|()| next)
             })
             .await;
         }
-        for patience in TRIES {
-            let next = last.numbered(self.next_number());
-            let (from, to) = (last.key(), next.key());
-            if let Ok(copied) = timeout(patience, shelf.objects.copy(&from, &to)).await {
-                copied?;
-                // What is left goes when later steps are posted.
-                let objects = shelf.objects.clone();
-                tokio::spawn(async move { objects.delete(&from).await });
-                return Ok(next);
+        let copy = async |next: Step| {
+            let copied = shelf.objects.copy(&last.key(), &next.key()).await;
+            copied.map(|()| next)
+        };
+        let mut tries = FuturesUnordered::new();
+        let next = loop {
+            tries.push(copy(last.numbered(self.next_number())));
+            if let Ok(Some(outcome)) = timeout(TRY_EVERY, tries.next()).await {
+                break outcome?;
             }
-        }
-        Err(Cause::Stalled.because("the store does not answer").into())
+        };
+        // What is left goes when later steps are posted.
+        let (objects, last) = (shelf.objects.clone(), last.key());
+        tokio::spawn(async move { objects.delete(&last).await });
+        Ok(next)
     }
 }
 

@@ -102,3 +102,27 @@ impl Note {
         self.directory() + "/witness"
     }
 }
+
+/// The notes of [`Peers`].
+#[derive(Default)]
+pub(super) struct Others {
+    pub heard: Vec<Note>,
+    pub silent: Option<Note>,
+}
+
+impl Others {
+    pub fn of(peers: Option<&Peers>) -> Self {
+        peers.map_or_else(Self::default, |peers| Self {
+            heard: (peers.notes.iter().filter_map(|it| Note::parse(it))).collect(),
+            silent: peers.silent.as_deref().and_then(Note::parse),
+        })
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Note> {
+        self.heard.iter().chain(&self.silent)
+    }
+
+    pub fn with(&self, standing: Standing) -> impl Iterator<Item = &Note> {
+        self.heard.iter().filter(move |it| it.standing == standing)
+    }
+}

@@ -324,6 +324,21 @@ async fn an_acceptance_is_dated_by_the_store_if_the_operators_clock_is_wrong() {
     }
 }
 
+#[tokio::test]
+async fn a_restored_store_keeps_the_steps_that_date_it() {
+    use crate::trail::step::latest;
+    let Story {
+        mut world, store, ..
+    } = Story::new(1, 1).await;
+    let copy = store.copy();
+    let objects = copy.shelf().objects;
+    let date = latest(&objects).await.unwrap();
+    world.run(8 * SECOND).await;
+    world.machines[0].bucket = Some(copy);
+    world.run(30 * SECOND).await;
+    assert!(date.is_some() && latest(&objects).await.unwrap() == date);
+}
+
 /// Release 0.2 names a mark at random, and looks for it under the whole of a note's name.
 #[tokio::test]
 async fn a_backend_of_the_last_release_is_witnessed_and_finds_the_marks_that_it_looks_for() {

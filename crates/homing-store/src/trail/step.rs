@@ -55,9 +55,11 @@ impl Step {
         Ok(names.iter().filter_map(|it| it.parse().ok()).collect())
     }
 
+    /// A store that lacks this step keeps its earlier ones, which date it.
     pub async fn remove_earlier(&self, objects: &Objects) -> io::Result<()> {
-        for number in self.fellows(objects).await? {
-            if number < self.number {
+        let fellows = self.fellows(objects).await?;
+        for &number in &fellows {
+            if number < self.number && fellows.contains(&self.number) {
                 objects.delete(&self.numbered(number).key()).await?;
             }
         }

@@ -121,7 +121,7 @@ async fn a_copy_that_takes_the_place_of_a_running_backends_store_gives_no_receip
     let backend = Backend::start(root.path());
     backend.becomes(None).await;
     let [live, copy, old] = ["v1", "copy", "old"].map(|name| root.path().join(name));
-    run("cp", &["-a".as_ref(), &live, &copy]);
+    copy_in_use(&live, &copy);
     fs::rename(&live, old).unwrap();
     fs::rename(copy, live).unwrap();
     send(&backend.store, "ann", "1", b"parcel")
@@ -138,7 +138,7 @@ async fn a_lone_backend_gives_no_receipt_from_a_snapshot_or_a_new_store_until_an
         let start = || Backend::start_with(root.path(), Some(state.path()));
         let [checks, snapshot] = ["v1/checks", "snapshot"].map(|it| root.path().join(it));
         start().becomes(None).await;
-        run("cp", &["-a".as_ref(), &checks, &snapshot]);
+        copy_in_use(&checks, &snapshot);
         start().becomes(None).await;
         // The folder keeps its inode, as it does in a snapshot of its whole disk.
         fs::remove_dir_all(&checks).unwrap();
@@ -199,14 +199,7 @@ async fn a_store_that_goes_back_by_one_photo_gives_no_answer_until_an_operator_a
         let [checks, snapshot] = ["v1/checks", "snapshot"].map(|it| root.path().join(it));
         let mut backend = start();
         backend.becomes(None).await;
-        // A trial may end while it is copied.
-        while !Command::new("cp")
-            .arg("-aT")
-            .args([&checks, &snapshot])
-            .status()
-            .unwrap()
-            .success()
-        {}
+        copy_in_use(&checks, &snapshot);
         send(&backend.store, "ann", "1", b"parcel").await.unwrap();
         // The folder keeps its inode, as it does when a whole disk is rolled back.
         fs::rename(&checks, root.path().join("later")).unwrap();
@@ -309,4 +302,26 @@ async fn revocations_are_read_from_a_store_that_takes_no_write_unless_it_is_an_o
     assert_eq!(backend.store.marks("revoked").await.unwrap(), ["ann"]);
     fs::rename(root.path().join("v1/checks"), root.path().join("later")).unwrap();
     backend.store.marks("revoked").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn no_step_is_taken_in_a_copy_that_stands_in_for_a_moment_so_the_store_is_taken_again() {
+    let (root, _) = new_store();
+    let backend = Backend::start(root.path());
+    backend.becomes(None).await;
+    let [live, copy, real] = ["v1", "copy", "real"].map(|name| root.path().join(name));
+    copy_in_use(&live, &copy);
+    fs::rename(&live, &real).unwrap();
+    fs::rename(&copy, &live).unwrap();
+    backend.store.mark("revoked", "ann").await.unwrap_err();
+    backend.becomes(Some(Cause::Unproven)).await;
+    fs::rename(&live, &copy).unwrap();
+    fs::rename(&real, &live).unwrap();
+    backend.becomes(None).await;
+}
+
+/// A trial may end, or a step move on, while it is copied.
+fn copy_in_use(from: &Path, to: &Path) {
+    let copy = || Command::new("cp").arg("-aT").args([from, to]).status();
+    assert!((0..100).any(|_| copy().unwrap().success()));
 }

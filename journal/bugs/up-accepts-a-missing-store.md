@@ -1,0 +1,11 @@
+# `homing up` accepted a missing store that `homing check` refused
+
+Status: fixed
+
+The independent test of the operator's tools found it. A delivery got a second receipt.
+
+**Cause.** It is the same fault as [the unmounted store](up-creates-an-unmounted-store.md).
+
+**Fix.** The same.
+
+**Tests.** See `up_makes_no_new_store_where_its_backends_have_used_one`.
