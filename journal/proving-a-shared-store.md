@@ -58,4 +58,19 @@ store lacked. And the greatest silent note was chosen by standing, which hid a f
 Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only by a heartbeat,
 unless every receipt asks every backend. And a photo and its step are two requests, since S3 has none that writes one key on the condition of another.
 
-COSTS
+**Two more wrong guesses.** A step's request was first given up after 3 s and made again, in case it was lost. On a throttled bucket every try then timed out, and
+`slow.py` stored 2 photos where release 0.2 stored 62. Earlier tries go on beside later ones, and two runs stored 76 and 99. And the audit mounted a clone between a photo's
+check and its step, so the real store lacked that step and the fleet stopped. A folder's step is taken through a handle that is opened before the folder is checked.
+
+**Cost.** A receipt waits for one more durable write: a rename and a sync in a folder, or a copy and then a deletion in a bucket. Writes that end together share it.
+A look reads a bucket's label and the latest steps, which is about three requests every 2 s in place of one. A fleet that starts from nothing is ready about 2 s later.
+These are photos a second from two backends, in two runs of 4 s on a busy machine, so they give only the size of the cost.
+
+| Store | One phone, release 0.2 | One phone | 32 phones, release 0.2 | 32 phones |
+|---|---|---|---|---|
+| Folder | 207, 155 | 137, 163 | 1,760, 1,085 | 698, 2,112 |
+| MinIO | 61, 26 | 29, 21 | 323, 304 | 255, 265 |
+| Garage | 10, 11 | 7, 9 | 41, 15 | 16, 16 |
+
+**Upgrade.** Six backends went from release 0.2 to this one and two went back, one at a time under raced uploads, on a folder with the balancers first and on MinIO with
+the balancers last. Each of 7,410 deliveries had one receipt and a photo. Driven by the same model, the old proof gave a false receipt in 35 of 36 stories, and this one in none of 6,000.

@@ -1,0 +1,12 @@
+# With a full store, backends that restarted together refused every session
+
+Status: partly fixed
+
+The independent test of the core found it. Pings and route updates stopped too, though the store could be read.
+
+**Cause.** Revocations were read only from a proven store, and the proof needs writes.
+
+**Fix.** A backend also reads them from a store that takes no write, if it last used that location and the store has every step that it knows of.
+A fleet that has lost every state directory, or whose store cannot be read at all, still waits, because it cannot know who is revoked.
+
+**Tests.** See `revocations_are_read_from_a_store_that_takes_no_write_unless_it_is_an_older_one`.
