@@ -88,6 +88,8 @@ pub struct Replacement {
     pub need_old: Vec<SocketAddr>,
     /// No worker is among `need_old`.
     only_balancers_need_old: bool,
+    /// Some worker holds the new secret, and mints under the old.
+    a_worker_waits: bool,
     witness: Status,
 }
 
@@ -105,6 +107,7 @@ impl Replacement {
         let (workers, balancers): (Vec<&NodeStatus>, _) =
             needing.partition(|it| matches!(it.report.role, Role::Worker { .. }));
         let only_balancers_need_old = workers.is_empty();
+        let a_worker_waits = workers.iter().any(|it| !it.report.secrets.uses_new);
         let needing = if workers.is_empty() {
             balancers
         } else {
@@ -114,6 +117,7 @@ impl Replacement {
             lack_newest: lacking.map(|it| it.address).collect(),
             need_old: needing.iter().map(|it| it.address).collect(),
             only_balancers_need_old,
+            a_worker_waits,
             witness,
         }
     }
@@ -126,6 +130,11 @@ impl Replacement {
             format!("the only balancer that answers is {state}")
         } else if !self.lack_newest.is_empty() {
             format!("the new one has not reached {lacking}")
+        } else if self.a_worker_waits {
+            format!(
+                "it is still in use on {needing}: backends wait up to 10 minutes for a silent balancer, \
+                 so if this lasts, see which one `homing status` calls missing"
+            )
         } else if !self.only_balancers_need_old {
             format!("it is still in use on {needing}")
         } else if !self.need_old.is_empty() {

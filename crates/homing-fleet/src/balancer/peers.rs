@@ -114,9 +114,9 @@ impl Peers {
     pub fn may_lack(&self, now: Time, secret: Fingerprint) -> bool {
         let mut running =
             (self.peers.values()).filter(|it| !it.has_stopped(now) && !it.has_drained(now));
-        running.any(|peer| match peer.report {
-            Some(report) => !report.secrets.holds(secret) && now - peer.last_heard() < MEMORY,
-            None => !peer.written_off,
+        running.any(|peer| {
+            now - peer.last_heard() < MEMORY
+                && peer.report.is_none_or(|it| !it.secrets.holds(secret))
         })
     }
 

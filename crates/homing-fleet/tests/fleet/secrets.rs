@@ -176,6 +176,11 @@ fn workers_keep_to_the_old_secret_while_a_balancer_that_may_be_running_lacks_the
         rig.run(secs(20));
         assert_eq!(workers_use_new(&rig), [false; 2], "{life:?}");
     }
+    // Nor does it matter that the other balancer has never heard it.
+    (rig.balancers[1].life, rig.secrets) = (Life::Paused, both());
+    rig.start_balancer(0, Disk::Kept);
+    rig.run(secs(20));
+    assert_eq!(workers_use_new(&rig), [false; 2]);
     rig.balancers[1].life = Life::Killed;
     rig.run(secs(5));
     assert_eq!(workers_use_new(&rig), [true; 2]);
