@@ -63,7 +63,7 @@ unless every receipt asks every backend. And a photo and its step are two reques
 check and its step, so the real store lacked that step and the fleet stopped. A folder's step is taken through a handle that is opened before the folder is checked.
 
 **Cost.** A receipt waits for one more durable write: a rename and a sync in a folder, or a copy and then a deletion in a bucket. Writes that end together share it.
-A look reads a bucket's label and the latest steps, which is about three requests every 2 s in place of one. A fleet that starts from nothing is ready about 2 s later.
+A look reads a bucket's label and the latest steps, which is about three requests every 2 s in place of one. A fleet that starts from nothing gives its first receipt about 2 s later.
 These are photos a second from two backends, in two runs of 4 s on a busy machine, so they give only the size of the cost.
 
 | Store | One phone, release 0.2 | One phone | 32 phones, release 0.2 | 32 phones |

@@ -6,6 +6,7 @@ The independent test of the operator's tools found it. Each backend's `/ready` g
 
 **Cause.** A backend counted as sound until its store had failed for 3 s.
 
-**Fix.** `/ready` waits until the store has been proven once. A fleet that starts from nothing is ready about 2 s later.
+**Fix.** While another backend gives receipts, a starting one's `/ready` waits until its store is proven. Waiting at every start was tried first, and a fleet
+that started from nothing then took 4 to 8 s to be ready on a busy machine.
 
-**Tests.** See `a_fleet_that_starts_afresh_on_another_store_waits_until_that_is_accepted`.
+**Tests.** See `a_backend_that_joins_with_another_store_is_never_ready`.

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result};
 use homing::Server;
 use homing_courier::{PhotoStore, Standing};
+use homing_store::Fleet;
 
 use super::settings;
 use crate::config::Config;
@@ -14,6 +15,8 @@ use crate::node::{Metrics, Role};
 pub struct Keeper {
     store: OnceLock<PhotoStore>,
     watched: OnceLock<()>,
+    standing: OnceLock<Standing>,
+    has_joined: OnceLock<()>,
 }
 
 impl Keeper {
@@ -42,13 +45,20 @@ impl Keeper {
         let store = self.store.get().filter(is_needed)?;
         self.watched.set(()).ok()?;
         // The backend has made this directory already.
-        Some(store.watch(server, config.state_dir(Role::Backend).ok()))
+        let standing = store.watch(server, config.state_dir(Role::Backend).ok());
+        Some(self.standing.get_or_init(|| standing).clone())
     }
 
-    /// Whether a store that is watched can give receipts. A rolling restart must not go on before that.
+    /// A rolling restart must not go on before this backend can give receipts as the others do.
+    /// Where none does, waiting would protect nothing. Later trouble impairs the backend.
     pub fn is_ready(&self) -> bool {
-        let store = self.watched.get().and(self.store.get());
-        store.is_none_or(|store| store.trouble().is_none())
+        let (Some(store), Some(standing)) = (self.store.get(), self.standing.get()) else {
+            return true;
+        };
+        if store.trouble().is_none() || standing.peers().is_some_and(|it| !it.has_proven()) {
+            self.has_joined.get_or_init(|| ());
+        }
+        self.has_joined.get().is_some()
     }
 
     pub fn metrics(&self, metrics: &mut Metrics) {

@@ -21,6 +21,13 @@ pub struct Peers {
     pub silent: Option<Vec<u8>>,
 }
 
+impl Peers {
+    /// Whether another backend gives receipts.
+    pub fn has_proven(&self) -> bool {
+        Others::of(Some(self)).with(Standing::Proven).count() > 0
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     /// Nothing speaks against its store, and nothing for it yet.

@@ -71,14 +71,6 @@ async fn a_fleet_that_starts_afresh_on_another_store_waits_until_that_is_accepte
         backend.argv.push(set.into());
         fleet.spawn(backend);
     }
-    // A rolling restart would go on at the first 200.
-    for backend in &moved {
-        until("the log to say why", async || {
-            assert!(!backend.is_ready().await);
-            fleet.log().contains("it lacks photos")
-        })
-        .await;
-    }
     all_become(&moved, false).await;
 
     output(fleet.dir(), &["photos", set, "import", "photos"], 0).await;
@@ -106,4 +98,21 @@ async fn up_makes_no_new_store_where_its_backends_have_used_one() {
     let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
     assert!(error.contains("there is no store here"), "{error}");
     assert!(!store.exists());
+}
+
+#[tokio::test]
+async fn a_backend_that_joins_with_another_store_is_never_ready() {
+    let mut fleet = Fleet::up(&[]).await;
+    let backends = fleet.nodes(Role::Backend);
+    all_become(&backends, true).await;
+    PhotoStore::open(&fleet.dir().join("other")).unwrap();
+    let mut astray = backends[0].clone();
+    astray.argv.push("--set=courier.photos=other".into());
+    fleet.kill(&backends[0]).await;
+    fleet.spawn(&astray);
+    until("the log to say why", async || {
+        assert!(!astray.is_ready().await);
+        fleet.log().contains("it lacks photos")
+    })
+    .await;
 }
