@@ -26,6 +26,11 @@ impl RangeSet {
         }
     }
 
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        crate::heap::spilled(&self.0)
+    }
+
     pub fn contains(&self, value: u64) -> bool {
         self.0
             .iter()
@@ -84,6 +89,12 @@ impl RareRanges {
 
     pub fn extend_run(&mut self, end: u64) -> u64 {
         self.shrink(|set| set.extend_run(end)).unwrap_or(end)
+    }
+
+    #[cfg(feature = "server")]
+    #[inline]
+    pub fn allocated(&self) -> usize {
+        (self.0.as_ref()).map_or(0, |set| size_of::<RangeSet>() + set.allocated())
     }
 
     #[inline]

@@ -170,14 +170,14 @@ impl Connection {
         let Some(handshake) = &mut self.handshake else {
             return Ok(());
         };
-        let was_handshaking = handshake.tls().is_handshaking();
+        let was_handshaking = handshake.is_handshaking();
         let had_parameters = handshake.peer.is_some();
         handshake.on_crypto(space, (offset, data), &mut self.keys)?;
         let is_urgent = handshake.peer.as_ref().is_some_and(|peer| peer.urgent);
         if is_urgent && !had_parameters && self.config.extensions {
             self.gate.begin_urgent_start();
         }
-        if was_handshaking && !handshake.tls().is_handshaking() {
+        if was_handshaking && !handshake.is_handshaking() {
             self.on_tls_complete(now);
         }
         Ok(())
@@ -189,7 +189,7 @@ impl Connection {
             || self
                 .handshake
                 .as_ref()
-                .is_some_and(|handshake| !handshake.tls().is_handshaking())
+                .is_some_and(|handshake| !handshake.is_handshaking())
     }
 
     pub(super) fn confirm(&mut self, now: Time) {
@@ -197,6 +197,9 @@ impl Connection {
             return;
         };
         handshake.spaces = [None, None];
+        if self.paths.is_server() {
+            handshake.drop_tls();
+        }
         let may_move = handshake
             .peer
             .as_ref()
@@ -220,7 +223,7 @@ impl Connection {
         let Some(handshake) = &self.handshake else {
             return;
         };
-        let (tls, Some(peer)) = (handshake.tls(), &handshake.peer) else {
+        let (Some(tls), Some(peer)) = (handshake.tls(), &handshake.peer) else {
             return;
         };
         self.homing = peer.homing && self.config.extensions;

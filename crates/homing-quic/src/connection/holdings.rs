@@ -3,11 +3,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Connection;
-use crate::streams::Reading;
+use crate::paths::Paths;
+use crate::streams::{Footprint, Reading};
 use crate::{ErrorCode, Time};
-
-/// A handshake's buffers count only past this, which no ordinary one reaches.
-const ORDINARY_HANDSHAKE: usize = 24 << 10;
 
 /// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,13 +53,32 @@ impl Connection {
         }
     }
 
-    /// The bytes in every buffer that the peer can make grow.
-    pub(crate) fn buffered_bytes(&self) -> usize {
-        let crypto = self.handshake.iter().flat_map(|it| &it.crypto);
-        let crypto: usize = crypto.map(|stream| stream.received_bytes()).sum();
-        self.streams.buffered_bytes()
-            + crypto.saturating_sub(ORDINARY_HANDSHAKE)
-            + self.holdings.application_bytes as usize
+    /// Everything that the peer can make grow.
+    #[inline]
+    pub(crate) fn footprint(&self) -> Footprint {
+        let mut sum = self.streams.footprint();
+        sum.in_transit += self.data.allocated() + self.holdings.application_bytes as usize;
+        sum.standing += self.handshake.as_ref().map_or(0, |it| it.allocated())
+            + self.client_certificate().map_or(0, |it| it.len())
+            + self.peer_ids.allocated()
+            + self.gate.allocated();
+        if let Paths::Server(paths) = &self.paths {
+            sum.standing += paths.allocated();
+        }
+        sum
+    }
+
+    /// Whether no packet has come since before `time`.
+    pub(crate) fn is_unheard_since(&self, time: Time) -> bool {
+        self.data.received.silence(time) > 0
+    }
+
+    /// For a session that no application holds. Once closed, it lingers only to repeat its close.
+    pub(crate) fn discard_if_closed(&mut self) {
+        if self.closing.is_some() {
+            self.streams.discard_all();
+            self.identity.client_certificate = None;
+        }
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
@@ -91,8 +108,9 @@ impl Connection {
         self.handshake = None;
         self.holdings.application_bytes = 0;
         self.holdings.is_evicted = true;
-        if self.streams.reading == Reading::Never {
-            self.discard_unread();
+        match self.streams.reading {
+            Reading::Never => self.discard_unread(),
+            _ => self.streams.discard_unordered(),
         }
     }
 }

@@ -248,6 +248,9 @@ impl Connection {
         let is_bare = self.paths.is_server() && self.recovery.is_backing_off();
         self.recovery.on_probe_timeout();
         if space == Space::Data {
+            if is_bare {
+                self.recovery.forget_old_probes(now, &mut self.data.sent);
+            }
             self.with_client_paths(now, ClientPaths::on_probe_timeout);
             let count = if self.is_crowded(now) || self.is_silent() {
                 1

@@ -24,10 +24,9 @@ impl CryptoStream {
         self.incoming.insert(offset, data)
     }
 
-    /// What the peer's bytes take, here and in TLS.
     #[cfg(feature = "server")]
-    pub fn received_bytes(&self) -> usize {
-        self.incoming.allocated() + self.incoming.read_offset() as usize
+    pub(super) fn allocated(&self) -> usize {
+        self.incoming.allocated() + self.outgoing.allocated()
     }
 
     pub fn has_unsent(&self) -> bool {

@@ -17,6 +17,13 @@ use crate::{ConnectionId, ErrorCode, Space, Time, TransportConfig, TransportErro
 /// The IDs of a stock client that a server holds: the three that it may use, and a spare.
 const SERVER_ID_LIMIT: u32 = 4;
 
+/// What a server's TLS holds for any handshake: its state, its keys and their ciphers' contexts.
+#[cfg(feature = "server")]
+const TLS_BYTES: usize = 10 << 10;
+/// TLS keeps the peer's bytes in its buffer, and may keep a parsed copy.
+#[cfg(feature = "server")]
+const TLS_COPIES: usize = 2;
+
 /// The Initial or the Handshake space, while it has keys.
 pub(crate) struct LongSpace {
     pub keys: Keys,
@@ -24,7 +31,8 @@ pub(crate) struct LongSpace {
 }
 
 pub(crate) struct Handshake {
-    tls: quic::Connection,
+    /// A server drops it on completion, when only the ticket is left to deliver.
+    tls: Option<Box<quic::Connection>>,
     /// Indexed by `Space`.
     pub spaces: [Option<LongSpace>; 2],
     pub crypto: [CryptoStream; 3],
@@ -97,7 +105,7 @@ impl Handshake {
         deadline: Time,
     ) -> Self {
         let mut handshake = Self {
-            tls,
+            tls: Some(Box::new(tls)),
             spaces: [
                 Some(LongSpace {
                     keys,
@@ -121,8 +129,29 @@ impl Handshake {
         self.spaces.get_mut(space as usize)?.as_mut()
     }
 
-    pub fn tls(&self) -> &quic::Connection {
-        &self.tls
+    pub fn tls(&self) -> Option<&quic::Connection> {
+        self.tls.as_deref()
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.tls().is_some_and(|tls| tls.is_handshaking())
+    }
+
+    pub fn drop_tls(&mut self) {
+        self.tls = None;
+    }
+
+    /// The memory that it takes, with an estimate of what TLS does.
+    #[cfg(feature = "server")]
+    #[cold]
+    pub fn allocated(&self) -> usize {
+        let streams = self.crypto.iter();
+        let fed: u64 = streams.clone().map(|it| it.incoming.read_offset()).sum();
+        let spaces = self.spaces.iter().flatten();
+        size_of::<Self>()
+            + streams.map(CryptoStream::allocated).sum::<usize>()
+            + spaces.map(|it| it.packets.allocated()).sum::<usize>()
+            + usize::from(self.tls.is_some()) * (TLS_BYTES + TLS_COPIES * fed as usize)
     }
 
     pub fn on_retry(&mut self, source: ConnectionId, token: &[u8]) {
@@ -146,24 +175,20 @@ impl Handshake {
             return Ok(());
         }
         // RFC 9001 §4.1.3: messages belong to the space whose keys are the newest for reading.
-        let reading = if self.tls.is_handshaking() {
-            self.writing.min(Space::Handshake)
-        } else {
-            Space::Data
+        let reading = |tls: &quic::Connection| match tls.is_handshaking() {
+            true => self.writing.min(Space::Handshake),
+            false => Space::Data,
         };
-        if space != reading {
+        let Some(tls) = self.tls.as_mut().filter(|tls| reading(tls) == space) else {
             return Err(ErrorCode::PROTOCOL_VIOLATION.because("TLS data in the wrong space"));
-        }
+        };
         let tls_space = match space {
             Space::Initial => quic::Space::Initial,
             Space::Handshake => quic::Space::Handshake,
             Space::Data => quic::Space::ApplicationData,
         };
-        if let Err(error) = self.tls.read_hs_in_space(ready, tls_space) {
-            let alert = self
-                .tls
-                .alert()
-                .map(|alert| ErrorCode::tls_alert(alert.into()));
+        if let Err(error) = tls.read_hs_in_space(ready, tls_space) {
+            let alert = tls.alert().map(|alert| ErrorCode::tls_alert(alert.into()));
             return Err(alert
                 .unwrap_or(ErrorCode::PROTOCOL_VIOLATION)
                 .because(error.to_string()));
@@ -175,16 +200,16 @@ impl Handshake {
 
     /// Whether a confirmed handshake has nothing left to do: the ticket has been delivered.
     pub fn is_spent(&self) -> bool {
-        match &self.tls {
-            quic::Connection::Client(client) => client.tls13_tickets_received() > 0,
-            quic::Connection::Server(_) => self.crypto[Space::Data as usize].outgoing.len() == 0,
+        match self.tls() {
+            Some(quic::Connection::Client(client)) => client.tls13_tickets_received() > 0,
+            _ => self.crypto[Space::Data as usize].outgoing.len() == 0,
         }
     }
 
     fn write_tls(&mut self, data_keys: &mut Option<DataKeys>) {
-        loop {
+        while let Some(tls) = &mut self.tls {
             let mut bytes = Vec::new();
-            let change = self.tls.write_hs(&mut bytes);
+            let change = tls.write_hs(&mut bytes);
             self.crypto[self.writing as usize].outgoing.push(&bytes);
             match change {
                 Some(KeyChange::Handshake { keys }) => {
@@ -206,15 +231,16 @@ impl Handshake {
 
     fn read_peer_parameters(&mut self) -> Result<(), TransportError> {
         const MISSING_EXTENSION: u8 = 109;
-        let from_server = matches!(self.tls, quic::Connection::Client(_));
+        let Some(tls) = self.tls() else { return Ok(()) };
+        let from_server = matches!(tls, quic::Connection::Client(_));
         // Until a resumed handshake is over, rustls gives a client those of the earlier session.
-        if self.peer.is_some() || (from_server && self.tls.is_handshaking()) {
+        if self.peer.is_some() || (from_server && tls.is_handshaking()) {
             return Ok(());
         }
-        let Some(bytes) = self.tls.quic_transport_parameters() else {
+        let Some(bytes) = tls.quic_transport_parameters() else {
             let missing =
                 ErrorCode::tls_alert(MISSING_EXTENSION).because("no transport parameters");
-            return if self.tls.is_handshaking() {
+            return if tls.is_handshaking() {
                 Ok(())
             } else {
                 Err(missing)

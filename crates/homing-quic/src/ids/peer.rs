@@ -40,6 +40,13 @@ pub(crate) struct PeerIds {
     limit: u32,
 }
 
+#[cfg(feature = "server")]
+impl PeerIds {
+    pub fn allocated(&self) -> usize {
+        crate::heap::spilled(&self.held) + self.retired.allocated() + self.to_retire.allocated()
+    }
+}
+
 impl PeerIds {
     pub fn new(first: ConnectionId, limit: u32) -> Self {
         Self {

@@ -1,10 +1,12 @@
 //! First packets: which become handshakes, and which get a Retry or a refusal.
 
+use std::time::Duration;
+
 use rand_chacha::rand_core::RngCore;
 use rustls::Side;
 
 use super::lobby::Lobby;
-use super::shares::is_spent;
+use super::shares::{Origin, is_spent};
 use super::stateless::{Token, refusal};
 use super::{Listener, Slot};
 use crate::handshake::HandshakeIds;
@@ -22,6 +24,10 @@ const MAX_REPLIES: usize = 1024;
 const HANDSHAKE_PACKETS: u32 = 14;
 /// This many handshakes from unproven addresses at once are taken for a flood.
 const FLOOD: usize = 128;
+/// A handshake that has lasted this long gives its place to a proven client that finds none.
+const STALE: Duration = Duration::from_secs(2);
+/// How often such handshakes are looked for, at most.
+const STALE_SEARCH: Duration = Duration::from_millis(100);
 /// RFC 9000 §7.2.
 const MIN_FIRST_ID: usize = 8;
 
@@ -62,8 +68,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             &datagram[header.token.clone()],
         );
         let origin = route.remote.into();
-        let handshakes = self.proven_handshakes.held(origin);
-        let sessions = self.sessions.held(origin) + handshakes;
+        if matches!(token, Token::Valid(_)) && !self.has_place_for(origin) {
+            self.drop_stale_handshakes(now, origin);
+        }
+        let sessions = self.sessions.held(origin) + self.proven_handshakes.held(origin);
+        // Addresses that may be forged get half of the handshakes that the memory budget affords.
+        let most_unproven = self
+            .config
+            .max_handshakes
+            .min(self.affordable_handshakes() / 2);
         // What waits counts too, or forged packets would fill the lobby ahead of proven ones.
         let unproven = self.unproven + self.lobby.as_ref().map_or(0, Lobby::len);
         let refused = match token {
@@ -76,23 +89,17 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             // Before any cryptography, so that a flood stays cheap.
             Token::Absent
                 if wants_retry
-                    || unproven >= self.config.retry_above.min(self.config.max_handshakes)
+                    || unproven >= self.config.retry_above.min(most_unproven)
                     || self.lobby.as_ref().is_some_and(|it| it.is_in_famine(now)) =>
             {
-                let is_flooded = self.unproven >= FLOOD;
+                let is_flooded =
+                    self.unproven >= FLOOD.min(self.affordable_handshakes().div_ceil(4));
                 if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
                     return Err(DropReason::Overloaded);
                 }
                 return self.send_retry(now, route, header).map(|()| None);
             }
-            _ if is_spent(
-                handshakes,
-                self.handshakes.len(),
-                self.config.max_handshakes,
-            ) =>
-            {
-                return Err(DropReason::Overloaded);
-            }
+            _ if !self.has_place_for(origin) => return Err(DropReason::Overloaded),
             _ => None,
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
@@ -164,6 +171,37 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.slots
             .insert(Slot::new(now, session, serial, name, retry.is_some()));
         Ok(Some(key))
+    }
+
+    /// A rush is turned away here, or its handshakes would evict each other before any had finished.
+    fn most_handshakes(&self) -> usize {
+        self.config.max_handshakes.min(self.affordable_handshakes())
+    }
+
+    fn has_place_for(&self, origin: Origin) -> bool {
+        let held = self.proven_handshakes.held(origin);
+        !is_spent(held, self.handshakes.len(), self.most_handshakes())
+    }
+
+    /// An address that has only spent its own share displaces only its own.
+    #[cold]
+    fn drop_stale_handshakes(&mut self, now: Time, origin: Origin) {
+        if now < self.ledger.handshakes_searched + STALE_SEARCH {
+            return;
+        }
+        self.ledger.handshakes_searched = now;
+        let is_full = self.handshakes.len() >= self.most_handshakes();
+        let mut stale: Vec<u32> = self.handshakes.values().copied().collect();
+        stale.retain(|&key| {
+            let slot = &self.slots[key as usize];
+            slot.started + STALE < now && (is_full || slot.origin == origin)
+        });
+        // The map's order is random, and a simulation must repeat.
+        stale.sort_unstable();
+        for key in stale {
+            self.evict(now, key);
+            self.review(key);
+        }
     }
 
     /// Lets a test play a server that breaks the rules.

@@ -4,11 +4,15 @@
 //! sessions each hold some. So the listener counts what sessions really hold. Past half of the
 //! budget it grants no more credit than they have, and past a limit it closes the worst of them.
 //!
+//! Holding credit back helps only against memory that is on its way to being freed. What silent peers
+//! hold is stuck, as are the tables of streams that wait for credit. So the half is half of the rest.
+//!
 //! A session that is closed for memory keeps the acknowledged bytes that its application is reading.
 //! These remains can only shrink, so they close no other session, and have some room of their own.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use super::Listener;
 use crate::{Account, IdIssuer, Time};
@@ -26,12 +30,24 @@ const SHORT_ACCOUNT_PART: usize = 32;
 /// The remains of evicted sessions may take the worker past its budget by this part of it.
 const REMAINS_PART: usize = 2;
 
+/// However much is stuck, memory is not short until the rest takes this part of the budget.
+const WORKING_PART: usize = 8;
+/// A peer that is unheard for this long is silent.
+const SILENCE: Duration = Duration::from_secs(2);
+/// How often the sessions are searched for silent ones, while memory is short or over a limit.
+const ROLL_CALL: Duration = Duration::from_secs(1);
+
+/// What an ordinary handshake counts for.
+const HANDSHAKE_BYTES: usize = 20 << 10;
+
 /// What one session counts for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Charge {
     account: Account,
     /// In whole units of `SESSION_BYTES`, so that a passing message changes nothing.
     buffers: u32,
+    /// The part of `buffers` that waiting does not free.
+    stuck: u32,
     is_established: bool,
     is_evicted: bool,
 }
@@ -52,15 +68,23 @@ pub(super) struct Ledger {
     pub buffers: usize,
     /// The part of `buffers` that evicted sessions hold.
     remains: usize,
+    stuck: usize,
+    /// When the sessions were last searched for silent ones.
+    roll_called: Time,
+    /// Those that have not been heard since are silent.
+    silent_before: Time,
     accounts: HashMap<Account, usize>,
     pub evictions: u64,
+    /// When stale handshakes were last looked for.
+    pub handshakes_searched: Time,
     /// A session has grown past a limit since `keep_budget` last ran.
     is_overdrawn: bool,
 }
 
 impl Ledger {
     fn is_short(&self, budget: usize) -> bool {
-        self.buffers > budget / 2
+        let room = budget.saturating_sub(self.stuck) / 2;
+        self.buffers - self.stuck > room.max(budget / WORKING_PART)
     }
 
     /// What closing sessions could free or stop from growing.
@@ -84,6 +108,7 @@ impl Ledger {
     fn replace(&mut self, old: Charge, new: Charge, budget: usize) {
         let was_short = self.is_short(budget);
         self.buffers = self.buffers - old.buffers as usize + new.buffers as usize;
+        self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
         self.remains = self.remains - old.remains() + new.remains();
         self.adjust(old.account, |held| held - old.bytes());
         self.adjust(new.account, |held| held + new.bytes());
@@ -108,11 +133,37 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.ledger.is_short(self.config.memory)
     }
 
+    /// The handshakes that fit in the strangers' part, beside those that are about to say who they are.
+    pub(super) fn affordable_handshakes(&self) -> usize {
+        (self.config.memory / STRANGERS_PART / 4 * 3 / HANDSHAKE_BYTES).max(1)
+    }
+
+    /// Finds the sessions that have fallen silent, unless it has done so lately.
+    pub(super) fn call_roll(&mut self, now: Time) {
+        if now < self.ledger.roll_called + ROLL_CALL {
+            return;
+        }
+        self.ledger.roll_called = now;
+        self.ledger.silent_before = Time::ZERO + (now - Time::ZERO).saturating_sub(SILENCE);
+        let holders = (self.slots.iter()).filter(|(_, it)| it.charge.buffers > it.charge.stuck);
+        for key in holders.map(|(key, _)| key as u32).collect::<Vec<_>>() {
+            self.charge(key);
+        }
+    }
+
     /// Brings the ledger up to date with what a session holds now.
     #[inline]
     pub(super) fn charge(&mut self, key: u32) {
         let slot = &mut self.slots[key as usize];
-        let buffers = slot.session.buffered_bytes() / SESSION_BYTES * SESSION_BYTES;
+        if !slot.held {
+            slot.session.discard_if_closed();
+        }
+        let held = slot.session.footprint();
+        let is_silent = slot.session.is_unheard_since(self.ledger.silent_before);
+        let units =
+            |bytes| u32::try_from(bytes / SESSION_BYTES * SESSION_BYTES).unwrap_or(u32::MAX);
+        let buffers = units(held.unread + held.in_transit + held.standing);
+        let draining = units(held.unread + usize::from(!is_silent) * held.in_transit);
         let is_evicted = slot.session.is_evicted();
         let charge = Charge {
             account: if is_evicted {
@@ -121,7 +172,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 slot.session.account()
             },
             is_evicted,
-            buffers: buffers.try_into().unwrap_or(u32::MAX),
+            buffers,
+            stuck: buffers - draining,
             is_established: slot.session.is_established(),
         };
         if charge != slot.charge {
@@ -139,6 +191,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     #[inline]
     pub(super) fn keep_budget(&mut self, now: Time) {
         if self.ledger.is_overdrawn {
+            self.call_roll(now);
             self.evict_worst(now);
             self.discard_remains();
             self.ledger.is_overdrawn = false;
@@ -150,6 +203,23 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     fn evict_worst(&mut self, now: Time) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
         let is_worker_over = ledger.evictable() > budget;
+        let is_clogged = is_worker_over && ledger.stuck > budget / 2;
+        // While most of the budget is stuck, those that are making progress are not the cause.
+        let weight = |charge: Charge| match is_clogged {
+            true => charge.stuck as usize,
+            false => charge.bytes(),
+        };
+        let mut weights = HashMap::<Account, usize>::new();
+        for (_, slot) in self.slots.iter().filter(|_| is_clogged) {
+            if slot.charge.account != Account::Own {
+                *weights.entry(slot.charge.account).or_default() += weight(slot.charge);
+            }
+        }
+        let weights = if is_clogged {
+            &weights
+        } else {
+            &ledger.accounts
+        };
         let mut suspects = Vec::new();
         for (key, slot) in self
             .slots
@@ -160,6 +230,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             let (bytes, limit) = (slot.charge.bytes(), ledger.limit(account, budget));
             let held = ledger.held(account).max(bytes);
             if (held > limit && bytes > 0) || (is_worker_over && slot.charge.buffers > 0) {
+                let bytes = weight(slot.charge);
+                let held = weights.get(&account).copied().unwrap_or(bytes);
                 // A newcomer that is about to say who it is has held little, and only briefly.
                 let burden = bytes as u128 * u128::from(now.micros_since(slot.started) + 1000);
                 suspects.push((Reverse((held, burden)), key as u32, account, limit));
@@ -170,12 +242,17 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             if self.ledger.held(account) > limit / 8 * 7
                 || (is_worker_over && self.ledger.evictable() > budget / 8 * 7)
             {
-                self.slots[key as usize].session.evict(now);
-                self.ledger.evictions += 1;
-                self.charge(key);
-                self.touch(key);
+                self.evict(now, key);
             }
         }
+    }
+
+    pub(super) fn evict(&mut self, now: Time, key: u32) {
+        let session = &mut self.slots[key as usize].session;
+        self.ledger.evictions += u64::from(session.close_reason().is_none());
+        session.evict(now);
+        self.charge(key);
+        self.touch(key);
     }
 
     /// The last resort against running out of memory. Those that are not being read go first.
@@ -185,14 +262,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if self.ledger.buffers <= most {
             return;
         }
-        let holders = self.slots.iter().filter(|(_, it)| it.charge.remains() > 0);
+        // Open sessions are asked too, so that a read long before an eviction does not pass for a late one.
+        let holders = self.slots.iter().filter(|(_, it)| it.charge.buffers > 0);
         let mut holders: Vec<_> = holders.map(|(key, _)| key).collect();
         holders.sort_by_cached_key(|&key| {
             let slot = &mut self.slots[key];
             (slot.session.was_read(), Reverse(slot.charge.buffers))
         });
         for key in holders {
-            if self.ledger.buffers > most / 8 * 7 {
+            if self.slots[key].charge.is_evicted && self.ledger.buffers > most / 8 * 7 {
                 self.slots[key].session.discard_unread();
                 self.charge(key as u32);
             }

@@ -156,6 +156,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             return;
         }
         self.turns.next_step = now + STEP;
+        if self.is_short_of_memory() {
+            self.call_roll(now);
+        }
         let is_bulk_waiting = !self.turns.downloads.is_empty()
             || self.deferred.has_returns()
             || !(self.turns.uploads.is_empty() || self.is_short_of_memory());

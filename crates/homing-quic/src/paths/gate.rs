@@ -128,6 +128,12 @@ impl Gate {
         }
     }
 
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        let copies: usize = self.waiting.iter().map(|copy| copy.bytes.len()).sum();
+        copies + self.waiting.capacity() * size_of::<WaitingCopy>()
+    }
+
     pub fn deadline(&self) -> Time {
         self.waiting
             .iter()

@@ -70,6 +70,10 @@ impl ServerPaths {
         }
     }
 
+    pub fn allocated(&self) -> usize {
+        self.candidates.capacity() * size_of::<Candidate>()
+    }
+
     /// A fresh packet of the handshake has come by `route`, which becomes the way back.
     pub fn on_long_packet(&mut self, route: Route) {
         if route.remote == self.route.remote {

@@ -1,28 +1,34 @@
 //! A queue of sent packets. A lone one lies in the session, and is loaded with it.
 
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, Range};
 
 use smallvec::SmallVec;
 
-use super::SentPacket;
+use super::{SentFrames, SentPacket};
+use crate::heap::spilled;
 
 #[derive(Debug, Default)]
 pub(crate) struct Flight {
     packets: SmallVec<[SentPacket; 1]>,
     /// The packets before this have been taken.
-    head: usize,
+    head: u32,
+    /// What the packets' lists of frames have allocated.
+    frame_bytes: u32,
 }
 
 impl Flight {
     pub fn push_back(&mut self, packet: SentPacket) {
-        if self.packets.len() == self.packets.capacity() && self.head >= self.len() {
-            self.packets.drain(..std::mem::take(&mut self.head));
+        if self.packets.len() == self.packets.capacity() && self.head as usize >= self.len() {
+            self.packets
+                .drain(..std::mem::take(&mut self.head) as usize);
         }
+        self.frame_bytes += spilled(&packet.frames) as u32;
         self.packets.push(packet);
     }
 
     pub fn pop_front(&mut self) -> Option<SentPacket> {
-        let packet = std::mem::take(self.first_mut()?);
+        let packet = std::mem::take(self.packets.get_mut(self.head as usize)?);
+        self.frame_bytes -= spilled(&packet.frames) as u32;
         self.head += 1;
         if self.is_empty() {
             *self = Self::default();
@@ -37,9 +43,21 @@ impl Flight {
     /// Passes the packets at `places` to `take`, in order.
     pub fn remove(&mut self, places: Range<usize>, mut take: impl FnMut(SentPacket)) {
         if places.start > 0 {
-            self[..places.end].rotate_right(places.len());
+            self.packets[self.head as usize..][..places.end].rotate_right(places.len());
         }
         places.filter_map(|_| self.pop_front()).for_each(&mut take);
+    }
+
+    /// The packet stays in flight, with nothing to send again.
+    pub fn take_frames(&mut self, place: usize) -> SentFrames {
+        let frames = std::mem::take(&mut self.packets[self.head as usize + place].frames);
+        self.frame_bytes -= spilled(&frames) as u32;
+        frames
+    }
+
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        spilled(&self.packets) + self.frame_bytes as usize
     }
 }
 
@@ -48,7 +66,7 @@ impl IntoIterator for Flight {
     type IntoIter = std::iter::Skip<smallvec::IntoIter<[SentPacket; 1]>>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.packets.into_iter().skip(self.head)
+        self.packets.into_iter().skip(self.head as usize)
     }
 }
 
@@ -56,13 +74,7 @@ impl Deref for Flight {
     type Target = [SentPacket];
 
     fn deref(&self) -> &Self::Target {
-        &self.packets[self.head..]
-    }
-}
-
-impl DerefMut for Flight {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.packets[self.head..]
+        &self.packets[self.head as usize..]
     }
 }
 

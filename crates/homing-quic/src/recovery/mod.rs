@@ -39,6 +39,8 @@ const PERSISTENT_TIMEOUTS: u8 = 3;
 const TIMER_SLACK: u64 = 2_000;
 /// With this many packets in flight, one that the window does not bound replaces the oldest.
 const FULL_LOG: usize = 1024;
+/// No acknowledgement takes this long, so an older packet with nothing to send again is forgotten.
+const PROBE_LIFETIME: Duration = Duration::from_secs(20);
 
 pub(crate) type Settled = SmallVec<[(SentFrame, Fate); 16]>;
 
@@ -47,6 +49,13 @@ pub(crate) type Settled = SmallVec<[(SentFrame, Fate); 16]>;
 pub(crate) struct PacketSpace {
     pub sent: SentLog,
     pub received: ReceivedLog,
+}
+
+#[cfg(feature = "server")]
+impl PacketSpace {
+    pub fn allocated(&self) -> usize {
+        self.sent.packets.allocated() + self.received.allocated()
+    }
 }
 
 /// What a session needs only once it has sent bulk data, or lost some of the peer's.
@@ -257,10 +266,25 @@ impl Recovery {
             return None;
         }
         let oldest = log.packets.pop_front()?;
-        self.in_flight -= u64::from(oldest.size);
-        self.packets_lost += 1;
-        self.mtu.on_lost(oldest.size);
+        self.give_up(&oldest);
         Some(oldest.frames)
+    }
+
+    /// Keeps the 1-RTT log of a session whose peer is out of reach from growing with each probe.
+    pub fn forget_old_probes(&mut self, now: Time, log: &mut SentLog) {
+        let old = (log.packets).partition_point(|it| it.time + PROBE_LIFETIME < now);
+        // The newest packet stays, because an empty log would stop the probes.
+        for place in (0..old.min(log.packets.len().saturating_sub(1))).rev() {
+            if log.packets[place].frames.is_empty() {
+                (log.packets).remove(place..place + 1, |probe| self.give_up(&probe));
+            }
+        }
+    }
+
+    fn give_up(&mut self, packet: &SentPacket) {
+        self.in_flight -= u64::from(packet.size);
+        self.packets_lost += 1;
+        self.mtu.on_lost(packet.size);
     }
 
     pub fn on_sent(&mut self, space: Space, log: &mut SentLog, packet: SentPacket) {

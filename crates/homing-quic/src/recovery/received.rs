@@ -65,6 +65,11 @@ impl ReceivedLog {
         self.ranges.last().map_or(0, |range| range.end)
     }
 
+    #[cfg(feature = "server")]
+    pub fn allocated(&self) -> usize {
+        self.ranges.allocated()
+    }
+
     /// Since the newest packet came.
     pub fn silence(&self, now: Time) -> u64 {
         now.micros_since(self.largest_time)

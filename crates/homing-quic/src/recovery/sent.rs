@@ -173,13 +173,10 @@ impl SentLog {
 
     /// Takes the frames of the oldest `count` packets that still have some, to send them again.
     pub fn take_oldest_frames(&mut self, count: usize) -> impl Iterator<Item = SentFrame> {
-        let laden = self
-            .packets
-            .iter_mut()
-            .filter(|packet| !packet.frames.is_empty());
-        laden
+        let each = (0..self.packets.len()).map(|place| self.packets.take_frames(place));
+        each.filter(|frames| !frames.is_empty())
             .take(count)
-            .flat_map(|packet| std::mem::take(&mut packet.frames))
+            .flatten()
     }
 
     /// Forgets everything in flight, and gives its frames.

@@ -58,7 +58,7 @@ impl Spares {
             if let Ok(index) = log.packets.binary_search_by_key(&number, |it| it.number) {
                 self.earned -= PACKETS_FOR_A_COPY;
                 self.copying = true;
-                return Some(std::mem::take(&mut log.packets[index].frames));
+                return Some(log.packets.take_frames(index));
             }
         }
         self.due = Vec::new();

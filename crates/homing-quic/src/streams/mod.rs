@@ -4,6 +4,8 @@
 mod application;
 mod credit;
 mod ends;
+#[cfg(feature = "server")]
+mod footprint;
 mod id;
 mod incoming;
 mod outgoing;
@@ -18,6 +20,8 @@ use smallvec::SmallVec;
 
 use self::credit::Credit;
 pub use self::ends::{Inflow, Owed};
+#[cfg(feature = "server")]
+pub(crate) use self::footprint::Footprint;
 pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
@@ -138,27 +142,11 @@ impl Streams {
         self.head_start = bytes;
     }
 
-    /// The memory that its buffers and its table take.
-    #[cfg(feature = "server")]
-    #[inline]
-    pub fn buffered_bytes(&self) -> usize {
-        let each = |it: &Stream| it.receive.buffer.allocated() + it.send.buffer.allocated();
-        self.table.iter().map(each).sum::<usize>() + self.table.capacity() * size_of::<Stream>()
-    }
-
     /// Starts loading the table, if it has outgrown the session.
     #[cfg(feature = "server")]
     pub fn prefetch(&self) {
         if self.table.spilled() {
             crate::prefetch::prefetch(&*self.table);
-        }
-    }
-
-    /// Drops what was received and not read. Call it only on a closed session.
-    #[cfg(feature = "server")]
-    pub fn discard_received(&mut self) {
-        for stream in &mut self.table {
-            stream.receive.discard();
         }
     }
 

@@ -122,7 +122,7 @@ impl ReceiveBuffer {
     #[cfg(feature = "server")]
     pub fn allocated(&self) -> usize {
         let aside = self.aside.as_ref().map_or(0, |aside| aside.allocated);
-        self.bytes.capacity() + size_of_val(&*self.later) + aside
+        self.bytes.capacity() + self.later.allocated() + aside
     }
 
     pub fn read_offset(&self) -> u64 {
@@ -164,10 +164,12 @@ impl ReceiveBuffer {
         is_worth_it
     }
 
-    /// Keeps only what arrived in order.
+    /// Keeps only what can be read.
     pub fn drop_unordered(&mut self) {
         (self.later, self.aside) = (RareRanges::default(), None);
         self.bytes.truncate((self.ordered - self.base) as usize);
+        self.bytes.drain(..(self.read - self.base) as usize);
+        self.base = self.read;
         self.bytes.shrink_to_fit();
     }
 }

@@ -39,7 +39,7 @@ impl SendBuffer {
 
     #[cfg(feature = "server")]
     pub fn allocated(&self) -> usize {
-        self.bytes.capacity() + size_of_val(&*self.acked) + size_of_val(&*self.lost)
+        self.bytes.capacity() + self.acked.allocated() + self.lost.allocated()
     }
 
     pub fn end(&self) -> u64 {

@@ -6,6 +6,8 @@ use crate::*;
 fn rushed_by(phones: u16) -> World {
     let mut setup = Setup::new(20);
     setup.server.retry_above = usize::MAX;
+    // So that the lobby is the only limit.
+    setup.server.memory = usize::MAX / 2;
     let mut world = setup.connect();
     rush(&mut world, phones);
     world

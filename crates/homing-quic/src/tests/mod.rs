@@ -3,6 +3,7 @@
 mod admission;
 mod attacks;
 mod congestion;
+mod crowd;
 mod endurance;
 mod full_worker;
 mod handshake;
@@ -10,6 +11,7 @@ mod hostile_handshake;
 mod hostile_ids;
 mod hostile_peer;
 mod id_pools;
+mod ledger;
 mod lobby;
 mod moves;
 mod overload;

@@ -1,150 +1,11 @@
 //! A worker's memory budget, and the turns that uploads take.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
+use super::crowd::*;
 use super::world::*;
 use crate::*;
-
-const MEMORY: usize = 16 << 20;
-
-/// Many phones and one listener, with no delay or loss between them.
-struct Crowd {
-    now: Time,
-    listener: Listener<LocalIssuer>,
-    phones: Vec<(Connection, Option<SessionId>)>,
-    most_buffered: u64,
-}
-
-impl Crowd {
-    fn new() -> Self {
-        let config = ServerConfig {
-            memory: MEMORY,
-            ..ServerConfig::new(tls::server(1))
-        };
-        let now = Time::from_micros(1_000_000);
-        Self {
-            now,
-            listener: Listener::new(now, config, LocalIssuer::new([1; 32]), [2; 32]),
-            phones: Vec::new(),
-            most_buffered: 0,
-        }
-    }
-
-    fn join(&mut self, account: Account) -> usize {
-        self.join_with(account, TransportConfig::default())
-    }
-
-    fn join_with(&mut self, account: Account, transport: TransportConfig) -> usize {
-        let config = ClientConfig {
-            transport: Arc::new(transport),
-            ..Setup::new(0).client_config()
-        };
-        let phone = self.phones.len();
-        let seed = std::array::from_fn(|at| phone.to_le_bytes()[at % 8]);
-        let session = Connection::connect(self.now, &config, 0, seed).unwrap();
-        self.phones.push((session, None));
-        self.run(3);
-        self.served(phone).set_account(account);
-        phone
-    }
-
-    fn served(&mut self, phone: usize) -> &mut Connection {
-        let id = self.phones[phone].1.unwrap();
-        self.listener.session_mut(id).unwrap()
-    }
-
-    fn run(&mut self, ms: u64) {
-        let mut buffer = [0; MAX_DATAGRAM];
-        for _ in 0..ms {
-            self.now += Duration::from_millis(1);
-            let now = self.now;
-            self.listener.handle_timeout(now);
-            for (port, (phone, _)) in (0..).zip(&mut self.phones) {
-                phone.handle_timeout(now);
-                while let Some(Transmit { len, .. }) = phone.poll_transmit(now, &mut buffer) {
-                    let remote = SocketAddr::from(([10, 0, 0, 1], port));
-                    let route = Route { remote, local: 0 };
-                    (self.listener).receive(now, route, Ecn::NotEct, &mut buffer[..len]);
-                }
-            }
-            while let Some((id, _)) = self.listener.poll_event() {
-                let port = self.listener.session(id).unwrap().route().remote.port();
-                self.phones[usize::from(port)].1 = Some(id);
-            }
-            while let Some(Transmit { route, len }) = self.listener.poll_transmit(now, &mut buffer)
-            {
-                let phone = &mut self.phones[usize::from(route.remote.port())].0;
-                let remote = PUBLIC;
-                let route = Route { remote, local: 0 };
-                _ = phone.receive(now, route, Ecn::NotEct, &mut buffer[..len]);
-            }
-            self.most_buffered = self.most_buffered.max(self.stats().buffered_bytes);
-        }
-    }
-
-    fn stats(&self) -> OverloadStats {
-        self.listener.stats().overload
-    }
-
-    /// Writes 60 kB on each of `streams` new streams, which nobody reads.
-    fn stuff(&mut self, phone: usize, streams: usize) {
-        for _ in 0..streams {
-            let session = &mut self.phones[phone].0;
-            if let Some(id) = session.open(Dir::Bidi) {
-                session.write(id, &[7; 60_000]).unwrap();
-            }
-        }
-        self.run(100);
-    }
-
-    fn is_open(&self, phone: usize) -> bool {
-        self.phones[phone].0.is_established()
-    }
-
-    /// Opens an upload, which the server marks when it hears of it.
-    fn begin_upload(&mut self, phone: usize) -> StreamId {
-        let session = &mut self.phones[phone].0;
-        let id = session.open(Dir::Bidi).unwrap();
-        session.mark_upload(id);
-        session.write(id, &[7; 100]).unwrap();
-        self.run(1);
-        self.served(phone).mark_upload(id);
-        self.run(1);
-        id
-    }
-
-    /// Writes as fast as the stream takes it, and returns how much the server could read.
-    fn pour(&mut self, phone: usize, id: StreamId, ms: u64) -> usize {
-        let mut read = 0;
-        for _ in 0..ms {
-            _ = self.phones[phone].0.write(id, &[7; 8000]);
-            self.run(1);
-            let session = self.served(phone);
-            let len = session.peek(id).map_or(0, <[u8]>::len);
-            session.consume(id, len);
-            read += len;
-        }
-        read
-    }
-
-    /// Has the application hold this much on a session of its own, and returns that phone.
-    fn hoard(&mut self, bytes: usize) -> usize {
-        let phone = self.join(Account::Own);
-        self.served(phone).set_application_bytes(bytes);
-        self.run(1);
-        phone
-    }
-
-    /// A message up and its acknowledgement down, which brings the server's load.
-    fn ping(&mut self, phone: usize) {
-        let session = &mut self.phones[phone].0;
-        let id = session.open(Dir::Uni).unwrap();
-        session.write(id, b"ping").unwrap();
-        self.run(30);
-    }
-}
 
 #[test]
 fn strangers_share_an_eighth_of_the_budget_and_a_newcomer_is_not_the_one_to_go() {
@@ -178,7 +39,8 @@ fn idle_strangers_cannot_fill_the_table_and_the_oldest_go_first() {
     }
     crowd.run(2);
     let open: Vec<_> = (0..60).filter(|&phone| crowd.is_open(phone)).collect();
-    assert!((28..=32).contains(&open.len()), "{open:?}");
+    // The part has 32 places, and the latest handshake needed five of them.
+    assert!((23..=27).contains(&open.len()), "{open:?}");
     assert_eq!(open[0], 60 - open.len());
 }
 
@@ -504,7 +366,7 @@ fn phones_that_return_together_are_answered_at_once_unless_there_is_a_queue() {
 
 #[test]
 fn a_busy_worker_under_a_flood_answers_only_a_repeated_first_packet() {
-    let mut crowd = Crowd::new();
+    let mut crowd = Crowd::with_memory(256 << 20);
     let config = Setup::new(0).client_config();
     let mut forger = Connection::connect(crowd.now, &config, 0, [9; 32]).unwrap();
     let mut first = [0; MAX_DATAGRAM];
