@@ -25,6 +25,8 @@ use crate::{Name, TokenError, TokenKey, token};
 const HELLO_TIMEOUT_US: u64 = 150_000_000;
 /// The most that is buffered for a stranger. Only a load test's plan makes a hello longer.
 const MAX_HELLO_BYTES: usize = 512;
+/// A report takes twenty times what an empty ping does, so reading pauses at this many.
+const REPORTS_AT_ONCE: usize = 256;
 
 /// What all the sessions of a backend share.
 #[derive(Clone, Debug)]
@@ -211,6 +213,37 @@ impl BackendSession {
         event: Event,
         now_us: u64,
     ) -> Result<(), Fault> {
+        self.react(session, desk, config, event, now_us, usize::MAX)
+    }
+
+    /// Like [`Self::handle_event`], but a backlog of messages does not become reports all at once.
+    /// Take the reports, and then pass the event that it returns, until it returns none.
+    pub fn handle_part(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        config: &Config,
+        event: Event,
+        now_us: u64,
+    ) -> Result<Option<Event>, Fault> {
+        self.react(session, desk, config, event, now_us, REPORTS_AT_ONCE)?;
+        Ok(
+            (self.reports.len() >= REPORTS_AT_ONCE).then_some(match event {
+                Event::Closed => event,
+                _ => Event::Readable(CONTROL_STREAM),
+            }),
+        )
+    }
+
+    fn react(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        config: &Config,
+        event: Event,
+        now_us: u64,
+        most_reports: usize,
+    ) -> Result<(), Fault> {
         if event != Event::Closed && self.has_lost_its_key(config) {
             return Err(Fault::InvalidToken);
         }
@@ -219,13 +252,13 @@ impl BackendSession {
             Event::Connected if self.driver.is_none() => session.set_account(Account::Stranger),
             // What the transport has acknowledged is read even after a close.
             Event::Readable(CONTROL_STREAM) | Event::Closed => {
-                self.read_control(session, desk, config, now_us)?
+                self.read_control(session, desk, config, now_us, most_reports)?
             }
             Event::Acceptable(Dir::Uni) | Event::Stopped(CONTROL_STREAM | PROBE_STREAM, _) => {
                 return Err(Fault::Malformed);
             }
             Event::Acceptable(Dir::Bidi) if self.driver.is_none() => {
-                self.read_control(session, desk, config, now_us)?
+                self.read_control(session, desk, config, now_us, most_reports)?
             }
             _ if self.driver.is_none() => {}
             _ if self.lease.has_expired(now_us) => return Err(Fault::ExpiredToken),
@@ -346,11 +379,14 @@ impl BackendSession {
         desk: &mut impl Desk,
         config: &Config,
         now_us: u64,
+        most_reports: usize,
     ) -> Result<(), Fault> {
         let was_greeted = self.driver.is_some();
 
         let mut deframer = std::mem::take(&mut self.deframer);
-        deframer.read(session, |piece| self.take(piece, config, now_us))?;
+        while self.reports.len() < most_reports
+            && deframer.read_slice(session, |piece| self.take(piece, config, now_us))?
+        {}
         self.deframer = deframer;
         match (was_greeted, &self.driver) {
             (false, Some(_driver)) => {

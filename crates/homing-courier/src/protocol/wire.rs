@@ -223,12 +223,24 @@ impl Deframer {
         session: &mut Connection,
         mut handle: impl FnMut(Piece<'_>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        while let Ok(bytes @ [_, ..]) = session.peek(CONTROL_STREAM) {
-            let length = bytes.len();
-            self.feed(bytes, &mut handle)?;
-            session.consume(CONTROL_STREAM, length);
-        }
+        while self.read_slice(session, &mut handle)? {}
         Ok(())
+    }
+
+    /// Reads a few kilobytes at most, and says whether there were any.
+    pub fn read_slice(
+        &mut self,
+        session: &mut Connection,
+        handle: impl FnMut(Piece<'_>) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
+        const SLICE_BYTES: usize = 4096;
+        let Ok(bytes @ [_, ..]) = session.peek(CONTROL_STREAM) else {
+            return Ok(false);
+        };
+        let length = bytes.len().min(SLICE_BYTES);
+        self.feed(&bytes[..length], handle)?;
+        session.consume(CONTROL_STREAM, length);
+        Ok(true)
     }
 
     /// The length that the message now being read has announced.

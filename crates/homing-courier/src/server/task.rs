@@ -84,10 +84,17 @@ impl SessionTask {
         }
     }
 
-    fn handle(&mut self, event: Event) -> Result<(), Fault> {
+    fn handle(&mut self, mut event: Event) -> Result<(), Fault> {
+        while let Some(next) = self.handle_part(event)? {
+            event = next;
+        }
+        Ok(())
+    }
+
+    fn handle_part(&mut self, event: Event) -> Result<Option<Event>, Fault> {
         let config = self.shared.config.load();
         let (outcome, reports) = self.line.act(|protocol, session, now_us| {
-            let outcome = protocol.handle_event(session, &mut self.clerk, &config, event, now_us);
+            let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
             (outcome, protocol.take_reports())
         });
         if self.listed.is_none() {

@@ -340,3 +340,23 @@ fn pings_without_coverage_are_bounded_and_the_gap_shows_in_their_marks() {
     let is_drop = |it: &PhoneEvent| matches!(it, PhoneEvent::PingDropped(_));
     assert_eq!(world.count(is_drop), 476);
 }
+
+#[test]
+fn a_backlog_of_pings_is_reported_a_few_at_a_time() {
+    let mut world = connected(0);
+    let owner = world.owner().unwrap();
+    world.backends[owner].paused_until = world.now + Duration::from_millis(300);
+    let session = world.dialer.session_mut(world.dialer.current().unwrap());
+    let empty_pings = [3, 0, 0, 0, 0].repeat(10_000);
+    assert_eq!(
+        session.unwrap().write(homing::StreamId(0), &empty_pings),
+        Ok(50_000)
+    );
+    world.run(2000);
+    assert_eq!(world.seen.pings.len(), 10_000);
+    assert!(
+        world.seen.most_reports < 1100,
+        "{}",
+        world.seen.most_reports
+    );
+}

@@ -54,6 +54,8 @@ pub struct Seen {
     pub pings: Vec<(Mark, Arc<[u8]>)>,
     pub stored: BTreeMap<Name, Vec<u8>>,
     pub faults: Vec<Fault>,
+    /// The most that a session has made at once.
+    pub most_reports: usize,
 }
 
 pub struct Backend {
@@ -331,9 +333,13 @@ impl Backend {
                 photos: Photos::default(),
                 unanswered: VecDeque::new(),
             });
-            self.act(id.0, now, seen, |protocol, connection, photos| {
-                protocol.handle_event(connection, photos, &config(), event, now_us)
-            });
+            let mut next = Some(event);
+            while let Some(event) = next.take() {
+                self.act(id.0, now, seen, |protocol, connection, photos| {
+                    next = protocol.handle_part(connection, photos, &config(), event, now_us)?;
+                    Ok(())
+                });
+            }
             if event == Transport::Closed {
                 self.sessions.remove(&id.0);
                 self.listener.release(now, id);
@@ -369,7 +375,8 @@ impl Backend {
             let outcome = (!fails).then(|| _ = seen.stored.insert(delivery, photo));
             (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
         }
-        for report in served.protocol.take_reports() {
+        for (count, report) in (1..).zip(served.protocol.take_reports()) {
+            seen.most_reports = seen.most_reports.max(count);
             match report {
                 Report::Ping(ping, mark) => seen.pings.push((mark.unwrap(), ping)),
                 Report::Answer(outcome) => {

@@ -160,3 +160,19 @@ async fn only_a_phone_that_gives_its_origin_marks_pings_and_answers_updates() {
     up.write_all(ANSWER_READ).await.unwrap();
     assert_eq!(soon(pending).await, UpdateOutcome::Read);
 }
+
+#[tokio::test]
+async fn every_ping_of_a_long_burst_is_passed_on() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let (_session, (mut up, _down), _probes) = open(&depot).await;
+    let burst = [hello(1), [3, 0, 0, 0, 0].repeat(20_000)].concat();
+    soon(up.write_all(&burst)).await.unwrap();
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    for _ in 0..20_000 {
+        assert!(matches!(
+            next(&mut activities).await,
+            ActivityKind::Ping { .. }
+        ));
+    }
+}
