@@ -26,8 +26,10 @@ const HANDSHAKE_PACKETS: u32 = 14;
 const FLOOD: usize = 128;
 /// A handshake that has lasted this long gives its place to a proven client that finds none.
 const STALE: Duration = Duration::from_secs(2);
-/// How often such handshakes are looked for, at most.
-const STALE_SEARCH: Duration = Duration::from_millis(100);
+/// How often handshakes are displaced, at most.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The address that holds most then loses this part of what it has over the newcomer's.
+const DISPLACED_PART: usize = 4;
 /// RFC 9000 §7.2.
 const MIN_FIRST_ID: usize = 8;
 
@@ -69,7 +71,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         );
         let origin = route.remote.into();
         if matches!(token, Token::Valid(_)) && !self.has_place_for(origin) {
-            self.drop_stale_handshakes(now, origin);
+            self.make_place_for(now, origin);
         }
         let sessions = self.sessions.held(origin) + self.proven_handshakes.held(origin);
         // Addresses that may be forged get half of the handshakes that the memory budget affords.
@@ -183,22 +185,34 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         !is_spent(held, self.handshakes.len(), self.most_handshakes())
     }
 
-    /// An address that has only spent its own share displaces only its own.
+    /// An address that has spent only its share displaces its own stale handshakes. In a full table
+    /// it displaces any, or failing those a few of the address that holds most.
     #[cold]
-    fn drop_stale_handshakes(&mut self, now: Time, origin: Origin) {
-        if now < self.ledger.handshakes_searched + STALE_SEARCH {
+    fn make_place_for(&mut self, now: Time, origin: Origin) {
+        if now < self.ledger.handshakes_searched + SEARCH_INTERVAL {
             return;
         }
         self.ledger.handshakes_searched = now;
         let is_full = self.handshakes.len() >= self.most_handshakes();
-        let mut stale: Vec<u32> = self.handshakes.values().copied().collect();
-        stale.retain(|&key| {
-            let slot = &self.slots[key as usize];
-            slot.started + STALE < now && (is_full || slot.origin == origin)
-        });
-        // The map's order is random, and a simulation must repeat.
-        stale.sort_unstable();
-        for key in stale {
+        let mut keys: Vec<u32> = self.handshakes.values().copied().collect();
+        let slot = |key: &u32| &self.slots[*key as usize];
+        keys.sort_unstable_by_key(|key| (slot(key).started, *key));
+        let stale = keys
+            .iter()
+            .take_while(|key| slot(key).started + STALE < now);
+        let stale = stale.filter(|key| is_full || slot(key).origin == origin);
+        let mut losers: Vec<u32> = stale.copied().collect();
+        if is_full && losers.is_empty() {
+            let held = |origin| self.proven_handshakes.held(origin);
+            let largest = keys
+                .iter()
+                .map(|key| slot(key).origin)
+                .max_by_key(|&it| held(it));
+            let excess = largest.map_or(0, held).saturating_sub(held(origin));
+            let its_own = keys.iter().filter(|key| Some(slot(key).origin) == largest);
+            losers.extend(its_own.take(excess / DISPLACED_PART));
+        }
+        for key in losers {
             self.evict(now, key);
             self.review(key);
         }

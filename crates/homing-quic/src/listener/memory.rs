@@ -75,7 +75,7 @@ pub(super) struct Ledger {
     silent_before: Time,
     accounts: HashMap<Account, usize>,
     pub evictions: u64,
-    /// When stale handshakes were last looked for.
+    /// When handshakes were last searched for some to displace.
     pub handshakes_searched: Time,
     /// A session has grown past a limit since `keep_budget` last ran.
     is_overdrawn: bool,

@@ -276,6 +276,16 @@ fn handshakes_whose_clients_are_silent_give_way() {
     }
 }
 
+#[test]
+fn a_few_addresses_that_take_every_handshake_keep_no_other_out() {
+    let mut crowd = Crowd::new();
+    (0..200).for_each(|count| half_open(&mut crowd, [10, 0, 1, count / 50], 0, 100));
+    wait(&mut crowd, 100);
+    let phone = crowd.dial(&wordy_client(0));
+    crowd.run(10);
+    assert!(crowd.is_open(phone) && crowd.stats().evictions > 0);
+}
+
 /// A phone that fell silent with a gap in an upload.
 fn vanish_in_upload(crowd: &mut Crowd) -> usize {
     let name = crowd.phones.len().to_le_bytes();
