@@ -1,0 +1,15 @@
+# Half-open handshakes held 250 MiB on a worker that allows them 4
+
+Status: fixed
+
+The independent test of overload found it. The ledger forgave each handshake its first 24 KiB, and counted neither TLS's state nor the server's flight.
+
+A handshake is charged for its buffers and logs, with 10 KiB and twice the peer's bytes for TLS. A server drops TLS's state on completion. The same flood grows the process by 11 MiB.
+
+Charging alone would let the handshakes of a rush evict each other before any had finished. So a worker admits only as many as fit in three quarters of the strangers' part, and asks
+for a Retry from half of that. So few places would be cheap to hold, so a proven client that finds none displaces handshakes that are 2 s old, or some of the address that holds most.
+
+`handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/ledger.rs` show it.
+
+The cost is that a worker runs 153 handshakes at once for each 32 MiB, where it ran 4,096 with any budget. By arithmetic that is 500 a second over a round trip of 300 ms.
+It also takes about 50 addresses for each 32 MiB to hold them all, where the threat model said 1,000. Neither figure was measured.
