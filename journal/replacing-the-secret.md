@@ -24,6 +24,7 @@ heartbeats goes by the secret of the workers' signs of life.
 
 A balancer's heartbeat carries its own use, its workers' needs, and the holds for lost workers. Its reload also respects the needs of ready peers.
 It never repeats those, since two balancers would then keep a need alive for ever. Holds can travel because they count down.
+A balancer tells its peers at once when a need ends. Waiting for the next heartbeat made a peer refuse the last file just after `retire-secret` had succeeded.
 A balancer that starts with no running one to learn from holds the old secret for 200 s, as it does the epochs.
 
 A node that takes no traffic needs nothing. So it holds nobody up, and can be given a file that retires its secret.

@@ -177,7 +177,8 @@ impl Balancer {
 
     /// It needs every secret that it knows any node to need.
     pub fn report(&self) -> Report {
-        (self.own_report()).needing(self.needs.of_peers.iter().copied())
+        let peers = self.ready_peers(self.last_tick);
+        self.own_report().needing(peers.flat_map(|it| it.needed()))
     }
 
     /// What this balancer's heartbeats say of it.

@@ -7,7 +7,7 @@ use homing_quic::Time;
 use super::Balancer;
 use super::members::Member;
 use crate::timing::UNHEARD;
-use crate::{Fingerprint, Report, State};
+use crate::{Fingerprint, Report, SecretUse, State};
 
 /// As of the last tick.
 #[derive(Default)]
@@ -15,8 +15,6 @@ pub(super) struct Needs {
     /// What its workers need, and the phones of lost ones. Only this goes into heartbeats, since a
     /// need that balancers echoed to each other would never end.
     pub own: BTreeSet<Fingerprint>,
-    /// What the ready balancers that it hears need, which covers the workers that it does not hear.
-    pub of_peers: BTreeSet<Fingerprint>,
     /// It lacks a secret, and phones are no worse off without it.
     pub stands_aside: bool,
     /// A newer secret than its own, which a ready balancer has needed. Losing touch with that one
@@ -34,10 +32,7 @@ impl Balancer {
             |it: &Member| (it.heard).is_some_and(|heard| now - heard < self.config.phone_memory);
         let held = self.node.secret_holds.news(now).into_iter().map(|it| it.0);
         let own = self.reports(is_recent).flat_map(|it| it.secrets.needed());
-        let peers = self.peers.iter().filter(|(_, peer)| peer.is_heard(now));
-        let peers: Vec<_> = (peers.filter_map(|(_, peer)| peer.report))
-            .filter_map(|it| (it.state == State::Ready).then_some(it.secrets))
-            .collect();
+        let peers: Vec<_> = self.ready_peers(now).collect();
 
         let secrets = &self.node.keys.secrets;
         let (holds, newest) = (
@@ -56,12 +51,23 @@ impl Balancer {
         let own = own.chain(held).collect();
 
         let needs = &mut self.needs;
-        (needs.own, needs.of_peers) = (own, peers.iter().flat_map(|it| it.needed()).collect());
+        if !needs.own.is_subset(&own) {
+            // An operator may retire that secret at once, and no balancer must then refuse the file.
+            self.next_beat = now;
+        }
+        needs.own = own;
         needs.stands_aside =
             missed.is_some() || lacks_one && (a_peer_does_better || !serves_a_worker);
         needs.missed = missed;
         needs.awaits_a_peer = secrets.new.is_some() && self.peers.may_lack(now, newest);
         needs.seen.retain(|_, at| now - *at < UNHEARD);
+    }
+
+    /// The secrets of the ready balancers that it hears, whose needs cover workers that it does not.
+    pub(super) fn ready_peers(&self, now: Time) -> impl Iterator<Item = SecretUse> {
+        let peers = self.peers.iter().filter(move |(_, it)| it.is_heard(now));
+        (peers.filter_map(|(_, peer)| peer.report))
+            .filter_map(|it| (it.state == State::Ready).then_some(it.secrets))
     }
 
     pub(super) fn note_secrets(&mut self, now: Time, seen: impl IntoIterator<Item = Fingerprint>) {

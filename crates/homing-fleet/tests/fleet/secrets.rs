@@ -189,6 +189,24 @@ fn workers_keep_to_the_old_secret_while_a_balancer_that_may_be_running_lacks_the
 }
 
 #[test]
+fn every_node_takes_the_last_file_as_soon_as_the_old_secret_can_be_retired() {
+    for phase in 0..10 {
+        let mut rig = Rig::busy(2, 2, 8);
+        rig.run(ms(50 * phase));
+        rig.start_balancer(1, Disk::Kept);
+        rig.phones[0].dark = true;
+        set_secrets_everywhere(&mut rig, &both());
+        rig.run(secs(2));
+        rig.phones[0].dark = false;
+        rig.until(secs(10), "it can be retired", |rig| {
+            can_retire(rig, 0) || can_retire(rig, 1)
+        });
+        assert!((rig.balancers.iter()).all(|it| takes(it.core.report(), &only_new())));
+        assert!((rig.workers.iter()).all(|it| takes(it.core.report(), &only_new())));
+    }
+}
+
+#[test]
 fn a_worker_that_restarts_mints_nothing_under_the_old_secret() {
     let mut rig = moved(3, 2);
     rig.balancers[1].life = Life::Paused;
