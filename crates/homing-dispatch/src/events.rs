@@ -1,26 +1,116 @@
-//! The streams that a dispatcher can follow: pings, arrivals, departures and photos.
+//! The streams that a dispatcher can follow, and the events that are kept until NATS has them.
 
 use std::time::UNIX_EPOCH;
 
+use async_nats::header::NATS_MESSAGE_ID;
 use async_nats::{HeaderMap, HeaderName};
 use bytes::Bytes;
-use homing_courier::{Activity, ActivityKind, Mark, Name, Visit};
+use homing_courier::{Activity, ActivityKind, Visit};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
-use crate::agent::PAGE;
 use crate::message::BackendId;
-use crate::outbox::{Lane, Letter, Outbox};
+use crate::outbox::{Lane, Weigh};
 use crate::subject::{Prefix, escape};
 
 const TIME: HeaderName = HeaderName::from_static("Homing-Time-Ms");
+/// The most that is on its way to NATS at once.
+const BATCH_BYTES: usize = 512 << 10;
 
 pub struct Events {
     pub backend: BackendId,
     pub prefix: Prefix,
-    pub outbox: Outbox,
-    /// The last number given in each stream. It is held until the event is queued, to keep the order.
-    numbers: Mutex<[u64; 3]>,
+    pub kept: Mutex<Kept>,
+    pub filled: Notify,
+}
+
+/// Each lane fills by itself, so pings never push a photo out.
+#[derive(Default)]
+pub struct Kept {
+    pub events: Lane<Record>,
+    pub pings: Lane<Record>,
+    /// How many are on their way to NATS.
+    pub lent: usize,
+    /// The last number given to an arrival, a departure and a photo.
+    numbers: [u64; 3],
+}
+
+/// An [`Event`] in postcard's encoding, which takes little more room than its body.
+pub struct Record(Box<[u8]>);
+
+#[derive(Serialize, Deserialize)]
+struct Event<'a> {
+    driver: &'a str,
+    kind: Kind,
+    body: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Kind {
+    Ping {
+        time_ms: u64,
+        mark: Option<(u64, u64)>,
+    },
+    Arrived,
+    Departed,
+    Photo {
+        number: u64,
+    },
+}
+
+impl Record {
+    fn new(activity: &Activity, kind: Kind, body: &[u8]) -> Self {
+        let driver = activity.driver.as_str();
+        let record = postcard::to_allocvec(&Event { driver, kind, body });
+        Self(record.expect("a Vec takes any write").as_slice().into())
+    }
+
+    fn event(&self) -> Event<'_> {
+        postcard::from_bytes(&self.0).expect("it was encoded here")
+    }
+}
+
+impl Weigh for Record {
+    fn weight(&self) -> usize {
+        self.0.len() + 32
+    }
+}
+
+impl Kept {
+    pub fn len(&self) -> usize {
+        self.events.len() + self.pings.len() + self.lent
+    }
+
+    /// Takes out the oldest. Call [`Self::settle`] before the next.
+    pub fn lend(&mut self, with_events: bool) -> Vec<Record> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let events = with_events.then_some(&mut self.events);
+        for lane in events.into_iter().chain([&mut self.pings]) {
+            while bytes < BATCH_BYTES
+                && let Some(record) = lane.pop()
+            {
+                bytes += record.weight();
+                batch.push(record);
+            }
+        }
+        self.lent = batch.len();
+        batch
+    }
+
+    /// Ends a loan, of which NATS may or may not have the `doubtful`. Pings and photos go again,
+    /// since they may repeat. An arrival or a departure may not, so it counts as dropped.
+    pub fn settle(&mut self, doubtful: Vec<Record>) {
+        self.lent = 0;
+        for record in doubtful.into_iter().rev() {
+            match record.event().kind {
+                Kind::Ping { .. } => self.pings.put_back(record),
+                Kind::Photo { .. } => self.events.put_back(record),
+                Kind::Arrived | Kind::Departed => self.events.dropped += 1,
+            }
+        }
+    }
 }
 
 impl Events {
@@ -28,73 +118,128 @@ impl Events {
         Self {
             backend,
             prefix,
-            outbox: Outbox::default(),
-            numbers: Mutex::default(),
+            kept: Mutex::default(),
+            filled: Notify::new(),
         }
     }
 
     /// Runs on a session's own thread, and never waits for NATS.
-    pub fn publish(&self, activity: &Activity) {
-        let driver = activity.driver.as_str();
-        let subject = |kind| self.prefix.join(format_args!("{kind}.{}", escape(driver)));
-        let (stream, kind, mut event) = match &activity.kind {
+    pub fn keep(&self, activity: &Activity) {
+        let time_ms = unix_micros() / 1000;
+        let (stream, mut event) = match &activity.kind {
             ActivityKind::Ping { ping, mark } => {
-                let mut letter = Letter::new(subject("ping"), Bytes::from_owner(ping.clone()));
-                let headers = letter.headers.insert(HeaderMap::new());
-                headers.insert(TIME, (unix_micros() / 1000).to_string());
-                if let Some(Mark { instance, sequence }) = mark {
-                    // JetStream drops repeats by this header, so one driver's must not match another's.
-                    let id = format!("{}.{instance:x}.{sequence}", escape(driver));
-                    headers.insert(async_nats::header::NATS_MESSAGE_ID, id);
-                }
-                return self.outbox.put(Lane::Pings, letter);
+                let mark = mark.map(|mark| (mark.instance, mark.sequence));
+                let record = Record::new(activity, Kind::Ping { time_ms, mark }, ping);
+                self.kept.lock().pings.put(record);
+                return self.filled.notify_one();
             }
-            ActivityKind::Arrived => (0, "arrived", json!({})),
-            ActivityKind::Departed { cause, .. } => {
-                (1, "departed", json!({"cause": cause.to_string()}))
+            ActivityKind::Arrived => (0, json!({})),
+            ActivityKind::Departed { cause, .. } => (1, json!({"cause": cause.to_string()})),
+            ActivityKind::Photo { delivery, bytes } => {
+                (2, json!({"delivery": delivery.as_str(), "bytes": bytes}))
             }
-            ActivityKind::Photo { delivery, bytes } => (
-                2,
-                "photo",
-                json!({"delivery": delivery.as_str(), "bytes": bytes}),
-            ),
         };
-        event["driver"] = driver.into();
+        event["driver"] = activity.driver.as_str().into();
         event["session"] = session(&activity.visit);
         event["backend"] = self.backend.to_string().into();
-        event["time_ms"] = (unix_micros() / 1000).into();
-        let mut numbers = self.numbers.lock();
-        numbers[stream] += 1;
-        event["number"] = numbers[stream].into();
-        let letter = Letter::new(subject(kind), event.to_string());
-        self.outbox.put(Lane::Events, letter);
+        event["time_ms"] = time_ms.into();
+        // The lock is held until the event is queued, to keep the numbers in order.
+        let mut kept = self.kept.lock();
+        kept.numbers[stream] += 1;
+        let number = kept.numbers[stream];
+        event["number"] = number.into();
+        let kind = match stream {
+            0 => Kind::Arrived,
+            1 => Kind::Departed,
+            _ => Kind::Photo { number },
+        };
+        let record = Record::new(activity, kind, event.to_string().as_bytes());
+        kept.events.put(record);
+        self.filled.notify_one();
     }
 
-    /// Answers a request for who is online, in pages. `backends` is how many should answer.
-    pub fn list(&self, reply: &str, sessions: &[(Name, Visit)], backends: Option<u32>) {
-        let pages = sessions.len().div_ceil(PAGE).max(1);
-        for page in 0..pages {
-            let sessions = sessions.iter().skip(page * PAGE).take(PAGE);
-            let sessions = sessions.map(
-                |(driver, visit)| json!({"driver": driver.as_str(), "session": session(visit)}),
-            );
-            let answer = json!({
-                "backend": self.backend.to_string(),
-                "backends": backends,
-                "page": page + 1,
-                "pages": pages,
-                "sessions": Vec::from_iter(sessions),
-            });
-            let letter = Letter::new(reply.to_owned(), answer.to_string());
-            self.outbox.put(Lane::Events, letter);
-        }
+    /// The subject, headers and body. JetStream drops repeats by `Nats-Msg-Id`, so one driver's
+    /// must not match another's.
+    pub fn message(&self, record: &Record) -> (String, HeaderMap, Bytes) {
+        let (event, mut headers) = (record.event(), HeaderMap::new());
+        let driver = escape(event.driver);
+        let stream = match event.kind {
+            Kind::Ping { time_ms, mark } => {
+                headers.insert(TIME, time_ms.to_string());
+                if let Some((instance, sequence)) = mark {
+                    headers.insert(NATS_MESSAGE_ID, format!("{driver}.{instance:x}.{sequence}"));
+                }
+                "ping"
+            }
+            Kind::Arrived => "arrived",
+            Kind::Departed => "departed",
+            Kind::Photo { number } => {
+                headers.insert(NATS_MESSAGE_ID, format!("{}.{number}", self.backend));
+                "photo"
+            }
+        };
+        let subject = self.prefix.join(format_args!("{stream}.{driver}"));
+        (subject, headers, Bytes::copy_from_slice(event.body))
     }
 }
 
-fn session(visit: &Visit) -> Value {
+pub fn session(visit: &Visit) -> Value {
     format!("{:?}", visit.session).into()
 }
 
 pub fn unix_micros() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(kind: Kind, body: &[u8]) -> Record {
+        let driver = "ann";
+        let record = postcard::to_allocvec(&Event { driver, kind, body });
+        Record(record.unwrap().into())
+    }
+
+    fn ping(body: &[u8]) -> Record {
+        let (time_ms, mark) = (unix_micros() / 1000, Some((u64::MAX, 100_000)));
+        record(Kind::Ping { time_ms, mark }, body)
+    }
+
+    #[test]
+    fn a_flood_of_pings_is_bounded_and_leaves_a_photo_first() {
+        let mut kept = Kept::default();
+        kept.events.put(record(Kind::Photo { number: 1 }, b"photo"));
+        (0..=255).for_each(|_| kept.pings.put(ping(&[0; 65_536])));
+        (0..=255).for_each(|number| kept.pings.put(ping(&[number; 65_536])));
+        assert!(kept.pings.bytes <= 16 << 20);
+        assert_eq!((kept.events.dropped, kept.pings.dropped), (0, 257));
+        let batch = kept.lend(true);
+        assert_eq!(batch[0].event().body, b"photo");
+        assert_eq!(batch[1].event().body[0], 1);
+    }
+
+    #[test]
+    fn small_pings_take_little_more_room_than_their_bytes() {
+        let mut kept = Kept::default();
+        (0..200_000).for_each(|_| kept.pings.put(ping(&[0; 16])));
+        assert_eq!(kept.pings.dropped, 0);
+    }
+
+    #[test]
+    fn what_is_in_doubt_goes_again_in_order_or_is_counted() {
+        let mut kept = Kept::default();
+        kept.events.put(record(Kind::Arrived, b"arrived"));
+        kept.events.put(record(Kind::Photo { number: 1 }, b"photo"));
+        kept.pings.put(ping(b"1"));
+        kept.pings.put(ping(b"2"));
+        let batch = kept.lend(true);
+        kept.pings.put(ping(b"3"));
+        assert_eq!(kept.len(), 5);
+        kept.settle(batch);
+        let again = kept.lend(true);
+        let bodies = Vec::from_iter(again.iter().map(|it| it.event().body));
+        assert_eq!(bodies, [&b"photo"[..], b"1", b"2", b"3"]);
+        assert_eq!(kept.events.dropped, 1);
+    }
 }

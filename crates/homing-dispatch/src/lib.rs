@@ -2,7 +2,7 @@
 //!
 //! `docs/dispatch.md` gives the subjects and what each promises. Every backend runs one
 //! [`Dispatch`], a shell around an agent that does no I/O. The agents find drivers for each other,
-//! so NATS holds six subscriptions for each backend and none for a driver.
+//! so NATS holds seven subscriptions for each backend and none for a driver.
 
 mod agent;
 mod backlog;
@@ -11,6 +11,7 @@ mod ledger;
 mod link;
 mod message;
 mod outbox;
+mod publisher;
 mod request;
 mod service;
 mod subject;

@@ -14,7 +14,7 @@ use homing_courier::{
 
 use crate::agent::Host;
 use crate::message::{BackendId, Message, Push, Revocation, Since, Verdict};
-use crate::outbox::{Lane, Letter};
+use crate::outbox::Letter;
 use crate::service::Shared;
 
 /// How long a phone gets to read an update before the dispatcher is told `unknown`.
@@ -99,7 +99,7 @@ impl Link {
     /// Nothing is kept through an outage, since whoever awaited it will have given up.
     fn post(&self, letter: Letter) {
         if self.shared.is_connected() {
-            self.shared.events.outbox.put(Lane::Requests, letter);
+            self.shared.outbox.put(letter);
         }
     }
 

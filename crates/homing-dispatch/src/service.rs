@@ -1,11 +1,12 @@
 //! The thread that runs a backend's agent, so that nothing else in the backend waits for NATS.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_nats::connection::State;
 use async_nats::{Client, ConnectOptions, Event, ServerAddr};
 use homing_courier::{ActivityKind, Courier, Presence};
 use parking_lot::Mutex;
@@ -17,12 +18,15 @@ use crate::agent::{Agent, Figures};
 use crate::events::Events;
 use crate::link::Link;
 use crate::message::{BackendId, Verdict};
-use crate::outbox::LANE_NAMES;
+use crate::outbox::Outbox;
+use crate::publisher::{self, Census};
 use crate::switchboard::Switchboard;
 use crate::{Ledger, Prefix};
 
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
+/// Requests for who is online that wait for their turn.
+const MAX_CENSUSES: usize = 4096;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Settings {
@@ -38,13 +42,16 @@ pub struct Dispatch(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub events: Events,
+    pub outbox: Outbox,
+    pub censuses: mpsc::Sender<Census>,
     pub answers: [AtomicU64; Verdict::ALL.len()],
     pub figures: Mutex<Figures>,
     pub caught_up_until: watch::Sender<Option<Instant>>,
     pub reconnected: Notify,
     pub stop: Notify,
     stopped: watch::Sender<bool>,
-    connected: AtomicBool,
+    /// It is asked for its state, since it drops the events that it has no room for.
+    client: OnceLock<Client>,
     pub overruns: AtomicU64,
 }
 
@@ -60,7 +67,7 @@ pub struct Stats {
     pub queued_bytes: usize,
     /// Answers given, by their result.
     pub answers: Vec<(&'static str, u64)>,
-    /// Messages dropped for lack of room, by kind.
+    /// Messages dropped for lack of room, or that a broken connection may have lost, by kind.
     pub dropped: Vec<(&'static str, u64)>,
 }
 
@@ -77,7 +84,10 @@ impl Dispatch {
         let mut id = [0; 8];
         aws_lc_rs::rand::fill(&mut id).map_err(io::Error::other)?;
         let backend = BackendId(u64::from_le_bytes(id));
+        let (censuses, asked) = mpsc::channel(MAX_CENSUSES);
         let shared = Arc::new(Shared {
+            outbox: Outbox::default(),
+            censuses,
             events: Events::new(backend, settings.prefix),
             answers: Default::default(),
             figures: Mutex::default(),
@@ -85,7 +95,7 @@ impl Dispatch {
             reconnected: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
-            connected: false.into(),
+            client: OnceLock::new(),
             overruns: 0.into(),
         });
 
@@ -95,24 +105,28 @@ impl Dispatch {
             if let ActivityKind::Arrived | ActivityKind::Departed { .. } = activity.kind {
                 let _ = moved.try_send(activity.driver.as_str().to_owned());
             }
-            observed.events.publish(activity);
+            observed.events.keep(activity);
         });
 
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let link = Link::new(courier, Arc::clone(&shared), Box::new(fleet));
+        let link = Link::new(courier.clone(), Arc::clone(&shared), Box::new(fleet));
         let dispatch = Self(Arc::clone(&shared));
         let run = async move {
+            let has_spare = settings.servers.len() > 1;
             let client = connect(settings.options, settings.servers, &shared).await;
+            shared.client.get_or_init(|| client.clone());
             let agent = Agent::new(backend, link);
             let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
             // What is ready to go must never wait behind what is coming in.
-            tokio::spawn(unconstrained(publish(client.clone(), Arc::clone(&shared))));
+            let letters = publisher::letters(client.clone(), Arc::clone(&shared));
+            tokio::spawn(unconstrained(letters));
+            let events = publisher::events(client.clone(), Arc::clone(&shared), has_spare);
+            tokio::spawn(unconstrained(events));
+            tokio::spawn(publisher::online(client.clone(), Arc::clone(&shared), courier, asked));
             switchboard.run(&client, moves).await;
-            while shared.events.outbox.bytes() > 0 {
-                tokio::task::yield_now().await;
-            }
+            shared.published().await;
             let _ = client.flush().await;
             shared.stopped.send_replace(true);
         };
@@ -138,50 +152,75 @@ impl Dispatch {
         let _ = until.wait_for(|&it| it > Some(Instant::now())).await;
     }
 
+    /// Waits until NATS has every event so far, however long it is away. Give this the rest of a
+    /// drain's grace.
+    pub async fn published(&self) {
+        if !self.0.is_connected() && self.0.events.kept.lock().len() > 0 {
+            tracing::warn!("waiting for NATS, to publish the events that are kept");
+        }
+        self.0.published().await;
+    }
+
     /// Hands this backend's shards to the others and publishes what is queued, within a second.
+    /// It logs how much is left.
     pub async fn stop(&self) {
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
         if self.0.is_connected() {
             let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
         }
+        let kept = self.0.events.kept.lock();
+        if kept.len() > 0 {
+            tracing::error!(
+                events = kept.events.len(),
+                pings = kept.pings.len(),
+                in_doubt = kept.lent,
+                "stopping with events that NATS has not taken; `homing photos list --since` shows the photos"
+            );
+        }
     }
 
     pub fn stats(&self) -> Stats {
         let (shared, figures) = (&self.0, *self.0.figures.lock());
-        let outbox = &shared.events.outbox;
+        let connected = self.is_connected();
+        let (letters, kept) = (shared.outbox.letters.lock(), shared.events.kept.lock());
         let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
-        let dropped = LANE_NAMES.into_iter().zip(outbox.dropped());
-        let overruns = ("incoming", shared.overruns.load(Relaxed));
         Stats {
-            connected: self.is_connected(),
+            connected,
             backends: figures.backends,
             kept_drivers: figures.hints,
             revocations: figures.revocations,
             roll_calls: figures.roll_calls,
-            queued_bytes: outbox.bytes(),
+            queued_bytes: letters.bytes + kept.events.bytes + kept.pings.bytes,
             answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
-            dropped: dropped.chain([overruns]).collect(),
+            dropped: vec![("request", letters.dropped), ("event", kept.events.dropped), ("ping", kept.pings.dropped), ("incoming", shared.overruns.load(Relaxed))],
         }
     }
 }
 
 impl Shared {
     pub fn is_connected(&self) -> bool {
-        self.connected.load(Relaxed)
+        (self.client.get()).is_some_and(|client| client.connection_state() == State::Connected)
+    }
+
+    /// How many connections there have been, which names the latest.
+    pub fn connections(&self) -> u64 {
+        (self.client.get()).map_or(0, |client| client.statistics().connects.load(Relaxed))
+    }
+
+    async fn published(&self) {
+        while self.events.kept.lock().len() + self.outbox.bytes() > 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 
     fn hear(&self, event: Event) {
         match event {
             Event::Connected => {
-                self.connected.store(true, Relaxed);
                 self.reconnected.notify_one();
                 tracing::info!(backend = %self.events.backend, "connected to NATS");
             }
-            Event::Disconnected => {
-                self.connected.store(false, Relaxed);
-                tracing::warn!("lost NATS; dialling again");
-            }
+            Event::Disconnected => tracing::warn!("lost NATS; dialling again"),
             Event::SlowConsumer(_) => _ = self.overruns.fetch_add(1, Relaxed),
             Event::Closed | Event::Draining => {}
             other => tracing::warn!(cause = other.to_string(), "trouble with NATS"),
@@ -211,19 +250,4 @@ async fn connect(
         .connect(servers)
         .await
         .expect("the addresses are parsed, and the dialling is in the background")
-}
-
-async fn publish(client: Client, shared: Arc<Shared>) {
-    loop {
-        let letter = shared.events.outbox.take().await;
-        let (subject, payload) = (letter.subject, letter.payload);
-        let outcome = match (letter.reply, letter.headers) {
-            (Some(reply), _) => client.publish_with_reply(subject, reply, payload).await,
-            (_, Some(headers)) => client.publish_with_headers(subject, headers, payload).await,
-            (None, None) => client.publish(subject, payload).await,
-        };
-        if let Err(error) = outcome {
-            tracing::warn!(%error, "cannot publish to NATS");
-        }
-    }
 }

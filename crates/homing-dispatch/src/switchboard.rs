@@ -60,8 +60,12 @@ impl<L: Ledger> Switchboard<L> {
         let (mut revocations, mut requests, mut mail) = subscribed.expect("the subjects are valid");
         let shared = Arc::clone(&self.shared);
         let mut timer = pin!(sleep_until(self.started));
-        let mut leaves_at = None;
+        let (mut leaves_at, mut connection) = (None, 0);
         loop {
+            if shared.is_connected() && connection != shared.connections() {
+                connection = shared.connections();
+                self.agent.reconnected();
+            }
             let now = self.started.elapsed();
             let due = self.started + self.agent.poll(now);
             if self.agent.begin_reading(now) {
@@ -89,7 +93,7 @@ impl<L: Ledger> Switchboard<L> {
                     (revocation, Some(reply), true) => self.agent.confirm(revocation, reply),
                     (_, reply, _) => self.agent.host.answer(reply.as_deref(), Verdict::Unknown, None),
                 },
-                () = shared.reconnected.notified() => self.agent.reconnected(),
+                () = shared.reconnected.notified() => {}
                 () = shared.stop.notified() => {
                     self.agent.leave();
                     leaves_at = Some(Instant::now() + LINGER);
@@ -103,7 +107,7 @@ impl<L: Ledger> Switchboard<L> {
                     }
                 }
                 Some(message) = requests.next() => self.request(&message),
-                () = cooperative(shared.events.outbox.room()), if !self.backlog.is_empty() => self.serve(),
+                () = cooperative(shared.outbox.room()), if !self.backlog.is_empty() => self.serve(),
             }
         }
     }
@@ -141,10 +145,9 @@ impl<L: Ledger> Switchboard<L> {
                 .map(|request| self.revoke(request, reply)),
             _ => {
                 if let Some(reply) = reply {
-                    let link = &self.agent.host;
-                    let events = &self.shared.events;
-                    let backends = link.presence().and_then(|it| it.backends);
-                    events.list(reply, &link.courier.present(), backends);
+                    let backends = self.agent.host.presence().and_then(|it| it.backends);
+                    let asked = self.shared.censuses.try_send((reply.to_owned(), backends));
+                    (self.shared.overruns).fetch_add(asked.is_err().into(), Relaxed);
                 }
                 Ok(())
             }

@@ -202,8 +202,15 @@ impl Service for Backend {
     }
 
     async fn drain(&self, config: &Config) {
+        let grace = tokio::time::sleep(config.backend.drain);
         self.server.drain(config.backend.drain);
         let _ = self.server.stopped().await;
+        if let Some(dispatch) = self.courier.dispatch() {
+            tokio::select! {
+                () = dispatch.published() => {}
+                () = grace => {}
+            }
+        }
     }
 
     async fn stop(&self) -> Result<()> {

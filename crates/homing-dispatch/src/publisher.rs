@@ -1,0 +1,154 @@
+//! Writes to NATS: letters at once, events in batches that it sees arrive, and who is online.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_nats::{Client, PublishError, Subscriber};
+use futures_util::StreamExt;
+use homing_courier::Courier;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::agent::PAGE;
+use crate::events::session;
+use crate::service::Shared;
+
+/// Batches begin at least this far apart, which bounds what their echoes cost NATS.
+const PACE: Duration = Duration::from_millis(10);
+/// How often a wait looks at the connection.
+const LOOK: Duration = Duration::from_millis(50);
+
+pub async fn letters(client: Client, shared: Arc<Shared>) {
+    loop {
+        let letter = shared.outbox.take().await;
+        let (subject, payload) = (letter.subject, letter.payload);
+        report(match letter.reply {
+            Some(reply) => client.publish_with_reply(subject, reply, payload).await,
+            None => client.publish(subject, payload).await,
+        });
+    }
+}
+
+/// An event is kept until a message that followed it on the same connection has come back.
+///
+/// `has_spare` says that the settings name more than one server.
+pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
+    let events = &shared.events;
+    let mut echo = Echo::new(client.clone(), Arc::clone(&shared)).await;
+    loop {
+        while events.kept.lock().len() == 0 {
+            events.filled.notified().await;
+        }
+        while !shared.is_connected() {
+            sleep(LOOK).await;
+        }
+        let (began, connection) = (Instant::now(), shared.connections());
+        let server = client.server_info();
+        if server.lame_duck_mode && (has_spare || !server.connect_urls.is_empty()) {
+            // The server is about to hang up, and nothing is on its way at present.
+            let _ = client.force_reconnect().await;
+            while shared.connections() == connection {
+                sleep(LOOK).await;
+            }
+            continue;
+        }
+        // What must not be sent twice is written only to a connection that has just proved to work.
+        let has_events = events.kept.lock().events.len() > 0;
+        if has_events && !echo.returns_on(connection).await {
+            continue;
+        }
+        let mut batch = events.kept.lock().lend(has_events);
+        for record in &batch {
+            let (subject, headers, body) = events.message(record);
+            report(client.publish_with_headers(subject, headers, body).await);
+        }
+        if echo.returns_on(connection).await {
+            batch.clear();
+        }
+        events.kept.lock().settle(batch);
+        sleep_until(began + PACE).await;
+    }
+}
+
+/// A round trip to the server. The client's `flush` only empties its own buffer.
+struct Echo {
+    client: Client,
+    shared: Arc<Shared>,
+    subject: String,
+    returns: Subscriber,
+    sent: u64,
+}
+
+impl Echo {
+    async fn new(client: Client, shared: Arc<Shared>) -> Self {
+        let own = shared.events.backend;
+        let subject = shared.events.prefix.join(format_args!("fleet.echo.{own}"));
+        let returns = client.subscribe(subject.clone()).await;
+        Self {
+            returns: returns.expect("the subject is valid"),
+            client,
+            shared,
+            subject,
+            sent: 0,
+        }
+    }
+
+    /// Whether the server has all that was written to this connection. It is false only once
+    /// another connection has taken its place.
+    async fn returns_on(&mut self, connection: u64) -> bool {
+        self.sent += 1;
+        let number = self.sent.to_string();
+        let sent = (self.client).publish(self.subject.clone(), number.clone().into());
+        report(sent.await);
+        loop {
+            let heard = timeout(LOOK, self.returns.next()).await;
+            if self.shared.connections() != connection {
+                return false;
+            }
+            if let Ok(message) = heard
+                && message.expect("the client is held").payload == number
+            {
+                return true;
+            }
+        }
+    }
+}
+
+/// A request for who is online: its reply subject, and how many backends should answer.
+pub type Census = (String, Option<u32>);
+
+/// Makes each page only when the socket has taken the last, so that none has to be dropped.
+pub async fn online(
+    client: Client,
+    shared: Arc<Shared>,
+    courier: Courier,
+    mut requests: mpsc::Receiver<Census>,
+) {
+    while let Some((reply, backends)) = requests.recv().await {
+        let sessions = courier.present();
+        let pages = sessions.len().div_ceil(PAGE).max(1);
+        for page in 0..pages {
+            let sessions = sessions.iter().skip(page * PAGE).take(PAGE);
+            let sessions = sessions.map(
+                |(driver, visit)| json!({"driver": driver.as_str(), "session": session(visit)}),
+            );
+            let answer = json!({
+                "backend": shared.events.backend.to_string(),
+                "backends": backends,
+                "page": page + 1,
+                "pages": pages,
+                "sessions": Vec::from_iter(sessions),
+            });
+            let answer = answer.to_string().into();
+            report(client.publish(reply.clone(), answer).await);
+            let _ = client.flush().await;
+        }
+    }
+}
+
+fn report(outcome: Result<(), PublishError>) {
+    if let Err(error) = outcome {
+        tracing::warn!(%error, "cannot publish to NATS");
+    }
+}
