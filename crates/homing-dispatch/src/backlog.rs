@@ -82,14 +82,9 @@ mod tests {
 
     fn push(sequence: u64, bytes: usize) -> Push {
         Push {
-            driver: String::new(),
-            sender: 0,
             sequence,
             body: vec![0; bytes].into(),
-            reply: None,
-            others: Vec::new(),
-            misses: 0,
-            sent: false,
+            ..Push::default()
         }
     }
 

@@ -2,11 +2,12 @@
 //!
 //! `docs/dispatch.md` gives the subjects and what each promises. Every backend runs one
 //! [`Dispatch`], a shell around an agent that does no I/O. The agents find drivers for each other,
-//! so NATS holds seven subscriptions for each backend and none for a driver.
+//! so NATS holds a few subscriptions for each backend and none for a driver.
 
 mod agent;
 mod backlog;
 mod events;
+mod heirs;
 mod ledger;
 mod link;
 mod message;

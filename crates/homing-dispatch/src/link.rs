@@ -9,18 +9,17 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use homing_courier::{
-    Courier, PendingUpdate, Presence, UpdateError, UpdateId, UpdateOutcome, Visit,
+    Courier, Name, PendingUpdate, Presence, UpdateError, UpdateId, UpdateOutcome, Visit,
 };
+use tokio::time::timeout;
 
-use crate::agent::Host;
+use crate::agent::{Host, MAX_MISSES};
 use crate::message::{BackendId, Message, Push, Revocation, Since, Verdict};
 use crate::outbox::Letter;
 use crate::service::Shared;
 
 /// How long a phone gets to read an update before the dispatcher is told `unknown`.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
-/// How long it gets where another backend has a session of the same driver.
-const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 const MAX_AWAITED_BYTES: usize = 64 << 20;
 
 pub type Fleet = Box<dyn Fn() -> Option<Presence> + Send>;
@@ -29,7 +28,7 @@ pub struct Link {
     pub courier: Courier,
     shared: Arc<Shared>,
     fleet: Fleet,
-    awaited: FuturesUnordered<BoxFuture<'static, (Push, Verdict)>>,
+    awaited: FuturesUnordered<BoxFuture<'static, Try>>,
     awaited_bytes: usize,
     /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
     /// for the same answer, so that an impatient dispatcher adds nothing to a slow phone's queue.
@@ -37,6 +36,9 @@ pub struct Link {
 }
 
 type Outcome = futures_util::future::Shared<PendingUpdate>;
+
+/// An update, the session that it went on, and what came of it.
+type Try = (Push, Option<Visit>, Verdict);
 
 fn key(push: &Push) -> (String, u64, u64) {
     (push.driver.clone(), push.sender, push.sequence)
@@ -56,10 +58,28 @@ impl Link {
 
     /// What became of the next update to be settled, or `None` if none is awaited.
     pub async fn settled(&mut self) -> Option<(Push, Verdict)> {
-        let (push, verdict) = self.awaited.next().await?;
-        self.awaited_bytes -= push.weight();
-        self.unanswered.remove(&key(&push));
-        Some((push, verdict))
+        loop {
+            let (mut push, tried, verdict) = self.awaited.next().await?;
+            self.awaited_bytes -= push.weight();
+            self.unanswered.remove(&key(&push));
+            if let (Verdict::Unknown | Verdict::BackedUp, Ok(driver)) =
+                (verdict, push.driver.parse())
+            {
+                let visit = self.courier.visit(&driver);
+                if visit.is_some() && visit != tried && push.misses < MAX_MISSES {
+                    push.misses += 1;
+                    push.sent |= verdict == Verdict::Unknown;
+                    self.deliver(push);
+                    continue;
+                }
+                // A phone that is heard keeps its updates, however slowly it reads them.
+                if visit.is_some() && !self.courier.is_silent(&driver) {
+                    push.others.clear();
+                    push.direct &= verdict == Verdict::BackedUp;
+                }
+            }
+            return Some((push, verdict));
+        }
     }
 
     pub fn refuse(&self, reply: Option<&str>, error: &str) {
@@ -103,9 +123,8 @@ impl Link {
         }
     }
 
-    fn send_to_phone(&mut self, push: &Push) -> Result<Outcome, Verdict> {
-        let driver = push.driver.parse().map_err(|_| Verdict::Invalid)?;
-        if self.awaited_bytes > MAX_AWAITED_BYTES {
+    fn send_to_phone(&mut self, driver: &Name, push: &Push) -> Result<Outcome, Verdict> {
+        if self.awaited_bytes > MAX_AWAITED_BYTES || goes_elsewhere(&self.courier, driver, push) {
             return Err(Verdict::BackedUp);
         }
         let session = self.session(&push.driver).ok_or(Verdict::Offline)?;
@@ -117,7 +136,7 @@ impl Link {
             sender: push.sender,
             sequence: push.sequence,
         };
-        let sent = self.courier.send_numbered_update(&driver, id, &push.body);
+        let sent = self.courier.send_numbered_update(driver, id, &push.body);
         let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,
@@ -150,7 +169,7 @@ impl Host for Link {
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {
         let (own, prefix) = (self.shared.events.backend, &self.shared.events.prefix);
-        let payload = postcard::to_allocvec(&(own, message)).expect("a Vec takes any write");
+        let payload = message.encode(own);
         let Some(to) = to else {
             return self.post(Letter::new(prefix.join("fleet.all"), payload));
         };
@@ -159,7 +178,8 @@ impl Host for Link {
         if let Message::Route(push) | Message::Deliver(push) = message
             && let Some(reply) = &push.reply
         {
-            lost += &format!(".{}.{reply}", push.sequence);
+            let sequence = push.number().map_or("-".into(), |it| it.to_string());
+            lost += &format!(".{sequence}.{reply}");
         }
         self.post(Letter {
             reply: Some(lost),
@@ -172,22 +192,34 @@ impl Host for Link {
     }
 
     fn deliver(&mut self, push: Push) {
-        let sent = self.send_to_phone(&push);
-        let patience = match push.others[..] {
-            [] => READ_PATIENCE,
-            _ => SHORT_PATIENCE,
+        let Ok(driver) = push.driver.parse() else {
+            return self.answer(push.reply.as_deref(), Verdict::Invalid, push.number());
+        };
+        let (courier, visit) = (self.courier.clone(), self.courier.visit(&driver));
+        // An update that is yet to be numbered found no session a moment ago.
+        let sent = match push.unnumbered {
+            true => Err(Verdict::Offline),
+            false => self.send_to_phone(&driver, &push),
         };
         self.awaited_bytes += push.weight();
         let outcome = async move {
-            let verdict = match sent {
-                Ok(pending) => match tokio::time::timeout(patience, pending).await {
-                    Ok(UpdateOutcome::Read) => Verdict::Read,
-                    Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
-                    Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
-                },
-                Err(verdict) => verdict,
+            let mut pending = match sent {
+                Ok(pending) => pending,
+                Err(verdict) => return (push, visit, verdict),
             };
-            (push, verdict)
+            let mut outcome = timeout(Courier::SILENCE, &mut pending).await;
+            if outcome.is_err()
+                && courier.visit(&driver) == visit
+                && !goes_elsewhere(&courier, &driver, &push)
+            {
+                outcome = timeout(READ_PATIENCE - Courier::SILENCE, pending).await;
+            }
+            let verdict = match outcome {
+                Ok(UpdateOutcome::Read) => Verdict::Read,
+                Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
+                Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
+            };
+            (push, visit, verdict)
         };
         self.awaited.push(outcome.boxed());
     }
@@ -197,6 +229,11 @@ impl Host for Link {
             self.courier.revoke(&driver, revocation.until_s);
         }
     }
+}
+
+/// Whether the driver is silent here, and another backend may have a session that is not.
+fn goes_elsewhere(courier: &Courier, driver: &Name, push: &Push) -> bool {
+    (push.direct || !push.others.is_empty()) && courier.is_silent(driver)
 }
 
 fn since(visit: Visit) -> Since {

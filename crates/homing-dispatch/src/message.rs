@@ -26,7 +26,7 @@ pub enum Message {
     Deliver(Push),
     /// To a keeper: the sender has these drivers.
     Here(Vec<(String, Since)>),
-    /// To a keeper: the sender does not have this driver, or the phone does not answer there.
+    /// To a keeper: the sender does not have this driver.
     Gone(String),
     /// To everyone: apply these revocations, and say which of these drivers you have.
     Call {
@@ -57,6 +57,28 @@ pub enum Message {
         fleet: Option<u32>,
         contrary: Vec<Revocation>,
     },
+    /// To a keeper: this driver's phone does not answer here, and may have another session.
+    Unanswered(String),
+}
+
+impl Message {
+    /// A last byte says whether an update is `unnumbered`. Release 0.2 neither writes nor reads it,
+    /// and takes the time at which such an update came for its sequence.
+    pub fn encode(&self, from: BackendId) -> Vec<u8> {
+        let mut bytes = postcard::to_allocvec(&(from, self)).expect("a Vec takes any write");
+        if let Self::Route(push) | Self::Deliver(push) = self {
+            bytes.push(push.unnumbered.into());
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<(BackendId, Self)> {
+        let ((from, mut message), rest) = postcard::take_from_bytes(bytes).ok()?;
+        if let Self::Route(push) | Self::Deliver(push) = &mut message {
+            push.unnumbered = rest.first() == Some(&1);
+        }
+        Some((from, message))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +103,7 @@ pub struct Heartbeat {
 }
 
 /// An update on its way to a phone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Push {
     pub driver: String,
     pub sender: u64,
@@ -95,9 +117,23 @@ pub struct Push {
     pub misses: u8,
     /// It was sent on some session, so the phone may have it.
     pub sent: bool,
+    /// It has no sequence yet. That field holds the time at which it came, by the fleet's clock.
+    #[serde(skip)]
+    pub unnumbered: bool,
+    /// It came straight to this backend, so the keeper may know of other sessions.
+    #[serde(skip)]
+    pub direct: bool,
+    /// In one roll call of this keeper's, every backend has denied having the driver.
+    #[serde(skip)]
+    pub denied: bool,
 }
 
 impl Push {
+    /// The sequence under which it may be tried again, once it has one.
+    pub fn number(&self) -> Option<u64> {
+        (!self.unnumbered).then_some(self.sequence)
+    }
+
     /// About how much memory it holds.
     pub fn weight(&self) -> usize {
         self.body.len() + 512

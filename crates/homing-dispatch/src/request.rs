@@ -9,9 +9,9 @@ const MAX_UPDATE_BYTES: usize = 65_536;
 /// A reply subject is repeated inside a longer one, and NATS closes a connection whose line is too long.
 const MAX_REPLY_BYTES: usize = 512;
 
-/// `name` is the subject's last part. An update with no sequence takes `now_us`.
-pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String> {
-    let sequence = sequence(message)?.unwrap_or(now_us);
+/// `name` is the subject's last part.
+pub fn update(name: &str, message: &Message) -> Result<Push, String> {
+    let sequence = sequence(message)?;
     if message.payload.len() > MAX_UPDATE_BYTES {
         return Err(format!("an update holds at most {MAX_UPDATE_BYTES} bytes"));
     }
@@ -22,12 +22,11 @@ pub fn update(name: &str, message: &Message, now_us: u64) -> Result<Push, String
     Ok(Push {
         driver: unescape(name)?.as_str().to_owned(),
         sender: header(message, "Homing-Sender").map_or(0, |sender| hash(sender.as_bytes())),
-        sequence,
+        sequence: sequence.unwrap_or(0),
+        unnumbered: sequence.is_none(),
         body: message.payload.clone(),
         reply: reply.map(str::to_owned),
-        others: Vec::new(),
-        misses: 0,
-        sent: false,
+        ..Push::default()
     })
 }
 

@@ -1,8 +1,8 @@
 //! The thread that runs a backend's agent, so that nothing else in the backend waits for NATS.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -124,7 +124,12 @@ impl Dispatch {
             tokio::spawn(unconstrained(letters));
             let events = publisher::events(client.clone(), Arc::clone(&shared), has_spare);
             tokio::spawn(unconstrained(events));
-            tokio::spawn(publisher::online(client.clone(), Arc::clone(&shared), courier, asked));
+            tokio::spawn(publisher::online(
+                client.clone(),
+                Arc::clone(&shared),
+                courier,
+                asked,
+            ));
             switchboard.run(&client, moves).await;
             shared.published().await;
             let _ = client.flush().await;
@@ -193,7 +198,12 @@ impl Dispatch {
             roll_calls: figures.roll_calls,
             queued_bytes: letters.bytes + kept.events.bytes + kept.pings.bytes,
             answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
-            dropped: vec![("request", letters.dropped), ("event", kept.events.dropped), ("ping", kept.pings.dropped), ("incoming", shared.overruns.load(Relaxed))],
+            dropped: vec![
+                ("request", letters.dropped),
+                ("event", kept.events.dropped),
+                ("ping", kept.pings.dropped),
+                ("incoming", shared.overruns.load(Relaxed)),
+            ],
         }
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::agent::{Agent, Host};
 use crate::backlog::{Backlog, Stage};
 use crate::events::unix_micros;
+use crate::heirs::{GROUP, Heirs};
 use crate::link::Link;
 use crate::message::{self, BackendId, Push, Revocation, Verdict};
 use crate::service::Shared;
@@ -27,6 +28,8 @@ const MAX_STORING: usize = 1024;
 const MAX_MENDING: usize = 16;
 /// How long a backend that is leaving goes on passing along what was already sent to it.
 const LINGER: Duration = Duration::from_millis(200);
+/// Between looks at which backends have gone.
+const INHERIT: Duration = Duration::from_millis(100);
 
 pub struct Switchboard<L> {
     agent: Agent<Link>,
@@ -61,6 +64,7 @@ impl<L: Ledger> Switchboard<L> {
         let shared = Arc::clone(&self.shared);
         let mut timer = pin!(sleep_until(self.started));
         let (mut leaves_at, mut connection) = (None, 0);
+        let (mut heirs, mut inherit_at) = (Heirs::default(), Duration::ZERO);
         loop {
             if shared.is_connected() && connection != shared.connections() {
                 connection = shared.connections();
@@ -68,6 +72,10 @@ impl<L: Ledger> Switchboard<L> {
             }
             let now = self.started.elapsed();
             let due = self.started + self.agent.poll(now);
+            if now >= inherit_at && leaves_at.is_none() {
+                inherit_at = now + INHERIT;
+                heirs.follow(self.agent.staying(), client, &shared.events.prefix);
+            }
             if self.agent.begin_reading(now) {
                 self.reading.spawn(read(self.ledger.clone()));
             }
@@ -96,6 +104,7 @@ impl<L: Ledger> Switchboard<L> {
                 () = shared.reconnected.notified() => {}
                 () = shared.stop.notified() => {
                     self.agent.leave();
+                    heirs.requests.clear();
                     leaves_at = Some(Instant::now() + LINGER);
                     for subscription in requests.iter_mut().chain([&mut revocations]) {
                         let _ = subscription.drain().await;
@@ -107,6 +116,8 @@ impl<L: Ledger> Switchboard<L> {
                     }
                 }
                 Some(message) = requests.next() => self.request(&message),
+                Some(message) = heirs.requests.next() => self.request(&message),
+                () = std::future::ready(()), if self.agent.is_recovering() => self.agent.recovered(),
                 () = cooperative(shared.outbox.room()), if !self.backlog.is_empty() => self.serve(),
             }
         }
@@ -118,7 +129,7 @@ impl<L: Ledger> Switchboard<L> {
 
     fn serve(&mut self) {
         match self.backlog.take(self.started.elapsed()) {
-            Some((Stage::Deliver, push)) => self.agent.host.deliver(push),
+            Some((Stage::Deliver, push)) => self.agent.deliver(self.started.elapsed(), push),
             Some((Stage::Route, push)) => self.agent.route(push),
             Some((Stage::New, push)) => self.agent.push(push),
             None => {}
@@ -131,15 +142,16 @@ impl<L: Ledger> Switchboard<L> {
         let reply = message.reply.as_deref();
         let subject = self.shared.events.prefix.strip(&message.subject);
         let outcome = match subject.and_then(|subject| subject.split_once('.')) {
-            Some(("update", name)) => {
-                let push = request::update(name, message, unix_micros());
-                push.map(|push| self.queue(Stage::New, push))
-            }
+            Some(("update", name)) => self.update(name, message, Stage::New),
             // If the driver has left this backend, the update then takes the usual way.
             Some(("via", rest)) => {
-                let name = rest.split_once('.').unwrap_or_default().1;
-                let push = request::update(name, message, unix_micros());
-                push.map(|push| self.queue(Stage::Deliver, push))
+                let (backend, name) = rest.split_once('.').unwrap_or_default();
+                let is_own = u64::from_str_radix(backend, 16) == Ok(self.shared.events.backend.0);
+                self.update(
+                    name,
+                    message,
+                    if is_own { Stage::Deliver } else { Stage::New },
+                )
             }
             Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
                 .map(|request| self.revoke(request, reply)),
@@ -155,6 +167,15 @@ impl<L: Ledger> Switchboard<L> {
         if let Err(error) = outcome {
             self.agent.host.refuse(reply, &error);
         }
+    }
+
+    fn update(&mut self, name: &str, message: &Message, stage: Stage) -> Result<(), String> {
+        let mut push = request::update(name, message)?;
+        push.direct = stage == Stage::Deliver;
+        if let Some(push) = self.agent.admit(self.started.elapsed(), push) {
+            self.queue(stage, push);
+        }
+        Ok(())
     }
 
     fn revoke(&mut self, request: (String, u64, Option<u64>), reply: Option<&str>) {
@@ -194,7 +215,7 @@ impl<L: Ledger> Switchboard<L> {
                 .host
                 .answer(parts.next(), Verdict::Unknown, sequence);
         } else {
-            match postcard::from_bytes(&message.payload).ok()? {
+            match message::Message::decode(&message.payload)? {
                 (from, message)
                     if from == self.shared.events.backend
                         && !matches!(message, message::Message::Tick(_)) => {}
@@ -215,13 +236,11 @@ async fn subscribe(
     shared: &Shared,
 ) -> Result<(Subscriber, Inbox, Inbox), SubscribeError> {
     let (own, prefix) = (shared.events.backend, &shared.events.prefix);
-    let any_one = |subject| client.queue_subscribe(prefix.join(subject), "backends".into());
+    let any_one = |subject: &str| client.queue_subscribe(prefix.join(subject), GROUP.into());
     let revocations = any_one("revoke.>").await?;
     let requests = [
         any_one("update.>").await?,
-        client
-            .subscribe(prefix.join(format!("via.{own}.>")))
-            .await?,
+        any_one(&format!("via.{own}.>")).await?,
         client.subscribe(prefix.join("online")).await?,
     ];
     let own = prefix.join(format_args!("fleet.{own}.>"));

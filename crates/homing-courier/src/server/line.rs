@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use homing::quic::Connection;
 use homing::{CloseReason, Session};
@@ -11,7 +11,7 @@ use thin_vec::ThinVec;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Departure;
+use super::{Courier, Departure};
 use crate::protocol::BackendSession;
 use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
 
@@ -25,6 +25,8 @@ pub(super) struct State {
     pub protocol: BackendSession,
     /// Those who wait for the phone's answers, in the order of their updates.
     waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
+    /// When the first update went that the phone has not been heard since, and the bytes heard by then.
+    unheard: Option<Box<(u64, u64)>>,
     /// Why this end closed the session.
     closed_for: Option<Box<Departure>>,
 }
@@ -66,6 +68,7 @@ impl Line {
         let state = Mutex::new(State {
             protocol: BackendSession::new(clock.now_us()),
             waiting: ThinVec::new(),
+            unheard: None,
             closed_for: None,
         });
         Self {
@@ -90,20 +93,39 @@ impl Line {
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
         let (id, now_us) = (id(), self.clock.now_us());
+        let heard = self.bytes_heard();
         let answers = (self.session)
             .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
+        if state.unheard.as_ref().is_none_or(|it| it.1 != heard) {
+            state.unheard = Some(Box::new((now_us, heard)));
+        }
         let (answer, outcome) = oneshot::channel();
         state.waiting.extend(answers.then_some(answer));
         Ok(PendingUpdate { id, outcome })
     }
 
+    pub fn is_silent(&self) -> bool {
+        let unheard = self.state.lock().unheard.as_deref().copied();
+        unheard.is_some_and(|(sent_us, heard)| {
+            Duration::from_micros(self.clock.now_us() - sent_us) >= Courier::SILENCE
+                && heard == self.bytes_heard()
+        })
+    }
+
+    fn bytes_heard(&self) -> u64 {
+        (self.session).with_connection(|session| session.stats().bytes_received)
+    }
+
     pub fn answer(&self, outcome: UpdateOutcome) {
-        let waiting = &mut self.state.lock().waiting;
+        let State {
+            waiting, unheard, ..
+        } = &mut *self.state.lock();
         if !waiting.is_empty() {
             _ = waiting.remove(0).send(outcome);
         }
         if waiting.is_empty() {
             waiting.shrink_to_fit();
+            *unheard = None;
         }
     }
 

@@ -8,6 +8,7 @@ mod task;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
@@ -41,6 +42,9 @@ struct Shared {
 }
 
 impl Courier {
+    /// A session is silent once nothing has come from its phone for this long after an update.
+    pub const SILENCE: Duration = Duration::from_millis(1500);
+
     /// Without a store, every photo is refused, except test photos that `config.load` discards.
     pub fn new(config: Config, store: Option<PhotoStore>) -> Self {
         Self(Arc::new(Shared {
@@ -82,19 +86,26 @@ impl Courier {
         visits.map(|(name, visit)| (name.clone(), visit)).collect()
     }
 
-    /// The driver's newest session with this backend.
+    /// The driver's session with this backend that updates go on. That is the newest which is not
+    /// silent, or else the newest.
     pub fn visit(&self, driver: &Name) -> Option<Visit> {
-        Some(self.0.roster.lock().sessions(driver).last()?.0)
+        Some(self.session(driver)?.0)
     }
 
-    /// Sends a route update on the driver's newest session here, under an ID of this backend's.
+    /// Whether the driver has sessions here, and all of them are silent.
+    pub fn is_silent(&self, driver: &Name) -> bool {
+        self.session(driver)
+            .is_some_and(|(_, line)| line.is_silent())
+    }
+
+    /// Sends a route update on the session that [`Self::visit`] gives, under an ID of this backend's.
     /// After an error, nothing has been sent.
     pub fn send_update(&self, driver: &Name, update: &[u8]) -> Result<PendingUpdate, UpdateError> {
         let id = || UpdateId {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.newest_line(driver)?.send_update(id, update)
+        self.line(driver)?.send_update(id, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -104,7 +115,7 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.newest_line(driver)?.send_update(|| id, update)
+        self.line(driver)?.send_update(|| id, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
@@ -129,10 +140,19 @@ impl Courier {
         std::future::poll_fn(move |cx| task.poll(cx))
     }
 
-    fn newest_line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
-        let roster = self.0.roster.lock();
-        let newest = roster.sessions(driver).last();
-        Ok(newest.ok_or(UpdateError::NoSession)?.1.clone())
+    fn line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
+        Ok(self.session(driver).ok_or(UpdateError::NoSession)?.1)
+    }
+
+    fn session(&self, driver: &Name) -> Option<(Visit, Arc<Line>)> {
+        let mut sessions = match self.0.roster.lock().sessions(driver) {
+            [only] => return Some(only.clone()),
+            sessions => sessions.to_vec(),
+        };
+        match sessions.iter().rposition(|(_, line)| !line.is_silent()) {
+            Some(heard) => Some(sessions.swap_remove(heard)),
+            None => sessions.pop(),
+        }
     }
 }
 

@@ -58,6 +58,11 @@ impl Calls {
         None
     }
 
+    /// Has the next call ask where a driver is, though no update waits.
+    pub fn ask(&mut self, driver: String) {
+        self.with_room().pushes.entry(driver).or_default();
+    }
+
     pub fn confirm(&mut self, revocation: Revocation, reply: String) {
         self.with_room().revocations.push((revocation, reply));
     }

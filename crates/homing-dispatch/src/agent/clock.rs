@@ -1,4 +1,4 @@
-//! The fleet's clock, which stamps a revocation that comes without a sequence.
+//! The fleet's clock, which stamps a revocation or an update that comes without a sequence.
 //!
 //! It follows whichever backend's wall clock is furthest ahead. A backend takes even its own wall
 //! clock only when NATS brings that back, so it draws no stamp that the others could fail to pass.

@@ -55,6 +55,10 @@ impl Footing {
         self.echoed = self.echoed.max(Some(sent));
     }
 
+    pub fn has_echo_since(&self, time: Duration) -> bool {
+        self.echoed >= Some(time)
+    }
+
     /// Whether what it reads from NATS has only just been sent to it. NATS keeps the order, so
     /// whatever had waited longer came before the echo.
     pub fn is_current(&self, now: Duration, between_ticks: Duration) -> bool {

@@ -2,20 +2,21 @@
 //!
 //! An update comes to any backend, goes to the driver's keeper, and from there to the backend that
 //! has the driver. A keeper holds only hints. Where it has none it calls the roll, and it answers
-//! `offline` only once every backend has denied having the driver. `read` is the phone's own word.
+//! `offline` only once every backend has denied having the driver, twice. `read` is the phone's own word.
 //! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
 
 mod calls;
 mod clock;
 mod footing;
 mod hints;
+mod numbering;
 mod revocations;
 mod revoking;
 mod roster;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use homing_courier::Presence;
@@ -24,6 +25,7 @@ use self::calls::{Call, Calls};
 use self::clock::Clock;
 use self::footing::Footing;
 use self::hints::Hints;
+use self::numbering::Numbering;
 use self::revocations::Revocations;
 use self::revoking::Readings;
 use self::roster::{Roster, SHARDS, shard};
@@ -35,11 +37,11 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Heartbeats slow down past this many backends, so that each backend hears 200 a second at most.
 const BACKENDS_PER_HEARTBEAT: usize = 200;
 const SWEEP: Duration = Duration::from_secs(60);
-const MAX_MISSES: u8 = 4;
+pub const MAX_MISSES: u8 = 4;
 
 /// The backend that an agent runs in.
 pub trait Host {
-    /// The driver's newest session here.
+    /// The driver's session here that updates go on.
     fn session(&self, driver: &str) -> Option<Since>;
     fn sessions(&self) -> Vec<(String, Since)>;
     /// The balancers' word, unless they may have taken this backend for dead.
@@ -62,6 +64,7 @@ pub struct Agent<H> {
     revocations: Revocations,
     footing: Footing,
     clock: Clock,
+    numbering: Numbering,
     readings: Readings,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
@@ -85,6 +88,7 @@ impl<H: Host> Agent<H> {
             revocations: Revocations::default(),
             footing: Footing::default(),
             clock: Clock::default(),
+            numbering: Numbering::default(),
             readings: Readings::default(),
             leaving: false,
             told: [None; SHARDS],
@@ -99,6 +103,7 @@ impl<H: Host> Agent<H> {
     /// Does what is due, and says when to call again. Call it after any other method too.
     pub fn poll(&mut self, now: Duration) -> Duration {
         self.review(now);
+        self.notice_hang(now);
         if now >= self.heartbeat_at {
             self.beat(now);
         }
@@ -130,11 +135,18 @@ impl<H: Host> Agent<H> {
         ) {
             return self.answer(&push, verdict);
         }
-        // The driver may have a newer session that the keeper has not heard of.
-        let gone = Message::Gone(push.driver.clone());
-        self.send(self.roster.keeper(&push.driver), gone);
+        // Only a session's end removes its hint, since a phone that is slow is still the driver's.
+        let news = match verdict {
+            Verdict::Offline => Some(Message::Gone(push.driver.clone())),
+            _ => (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone())),
+        };
+        if let Some(news) = news {
+            self.send(self.roster.keeper(&push.driver), news);
+        }
         push.sent |= verdict == Verdict::Unknown;
-        if let Some(next) = push.others.pop() {
+        if std::mem::take(&mut push.direct) {
+            self.push(push);
+        } else if let Some(next) = push.others.pop() {
             self.send(next, Message::Deliver(push));
         } else if verdict != Verdict::Offline {
             self.answer(&push, verdict);
@@ -175,7 +187,8 @@ impl<H: Host> Agent<H> {
         match message {
             Message::Heartbeat(heartbeat) => self.hear(now, from, &heartbeat),
             Message::Route(push) => self.route(push),
-            Message::Deliver(push) => self.host.deliver(push),
+            Message::Deliver(push) => self.deliver(now, push),
+            Message::Unanswered(driver) => self.calls.ask(driver),
             Message::Here(drivers) => self.found(from, drivers),
             Message::Gone(driver) => self.hints.forget(&driver, from),
             Message::Call {
@@ -252,11 +265,22 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, mut push: Push) {
+        push.denied = false;
         let places = self.hints.places(&push.driver);
         push.others = places.filter(|&id| self.roster.contains(id)).collect();
         if let Some(newest) = push.others.pop() {
             self.send(newest, Message::Deliver(push));
-        } else if let Some(refused) = self.calls.hold(push) {
+        } else {
+            self.hold(push);
+        }
+    }
+
+    pub fn staying(&self) -> BTreeSet<BackendId> {
+        self.roster.staying().collect()
+    }
+
+    fn hold(&mut self, push: Push) {
+        if let Some(refused) = self.calls.hold(push) {
             self.answer(&refused, Verdict::Unknown);
         }
     }
@@ -289,8 +313,13 @@ impl<H: Host> Agent<H> {
         } else {
             (Verdict::Unknown, Verdict::Unknown)
         };
-        for push in call.pushes.values().flatten() {
-            self.answer(push, absent);
+        for mut push in call.pushes.into_values().flatten() {
+            // The backends answer at different times, so one call can miss a driver who is moving.
+            if absent == Verdict::Offline && !std::mem::replace(&mut push.denied, true) {
+                self.hold(push);
+            } else {
+                self.answer(&push, absent);
+            }
         }
         for (revocation, reply) in &call.revocations {
             let stands = self.contrary(std::slice::from_ref(revocation)).is_empty();
@@ -306,7 +335,7 @@ impl<H: Host> Agent<H> {
             other => other,
         };
         let reply = push.reply.as_deref();
-        self.host.answer(reply, verdict, Some(push.sequence));
+        self.host.answer(reply, verdict, push.number());
     }
 
     fn hear(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {

@@ -116,7 +116,7 @@ impl<H: Host> Agent<H> {
         self.caught_up_until().is_some()
     }
 
-    fn is_current(&self, now: Duration) -> bool {
+    pub(super) fn is_current(&self, now: Duration) -> bool {
         self.footing.is_current(now, self.heartbeat_interval())
     }
 
@@ -154,7 +154,7 @@ impl<H: Host> Agent<H> {
     pub(super) fn tick(&self, now: Duration) -> Message {
         Message::Tick(Tick {
             sent: now,
-            clock_us: self.clock.read(now).max(self.host.unix_micros()),
+            clock_us: self.fleet_micros(now),
             catching_up: self.footing.is_catching_up(),
         })
     }

@@ -84,6 +84,12 @@ impl Roster {
         self.members.contains_key(&id)
     }
 
+    /// The other backends that are not leaving.
+    pub fn staying(&self) -> impl Iterator<Item = BackendId> {
+        let members = self.members.iter();
+        members.filter_map(|(&id, member)| (id != self.own && !member.leaving).then_some(id))
+    }
+
     pub fn ids(&self) -> impl ExactSizeIterator<Item = BackendId> {
         self.members.keys().copied()
     }

@@ -8,6 +8,7 @@ use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
 use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token, update};
+use super::sessions::abandon_session;
 use crate::support::{Fleet, Role, any_port, until};
 
 /// A stream of updates to each of many phones, every one pushed until it is read.
@@ -245,16 +246,7 @@ async fn an_absent_driver_is_offline_while_one_worker_of_a_backend_waits_to_drai
     let dispatcher = Dispatcher::connect(&nats).await;
     assert_eq!(dispatcher.push("nobody", 1).await, "offline");
 
-    // This phone goes quiet, since its runtime stops with its first photo.
-    let token = token(&fleet, "ann", "1h").await;
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().build().unwrap();
-    let phone = {
-        let _entered = runtime.enter();
-        Phone::with_token(&fleet, &token)
-    };
-    std::thread::scope(|scope| _ = scope.spawn(|| runtime.block_on(phone.upload("1")).unwrap()));
-    runtime.shutdown_background();
+    abandon_session(&fleet, "ann").await;
 
     let backends = fleet.nodes(Role::Backend);
     let holder = &backends[usize::from(backends[0].metric("homing_sessions").await == 0.0)];

@@ -1,8 +1,10 @@
 //! Dispatch through real NATS servers. `.ci/steps/dispatch` installs one and runs these.
 
+mod events;
 mod faults;
 mod revocations;
 pub mod rig;
+mod sessions;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -222,4 +224,40 @@ async fn the_python_dispatcher_routes_a_driver_who_arrives() {
     expect("ping ann.lee here").await;
     phone.upload("parcel-1").await.unwrap();
     expect("photo ann.lee parcel-1").await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_burst_of_updates_without_a_sequence_is_shown_as_it_was_answered() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 3).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut phone = Phone::of(&fleet, "ann").await;
+    phone.upload("1").await.unwrap();
+    let (mut read, mut shown) = (BTreeSet::new(), BTreeSet::new());
+    let push = async |number| {
+        let request = Request::new().payload(update("ann", number).into());
+        (
+            number,
+            dispatcher.ask("homing.update.ann".into(), request).await,
+        )
+    };
+    let bursts = async {
+        for burst in 0..300 {
+            for (number, answer) in join_all((burst * 10..burst * 10 + 10).map(push)).await {
+                assert_ne!(answer, "superseded");
+                read.extend((answer == "read").then(|| update("ann", number)));
+            }
+        }
+    };
+    let show = async {
+        while let Some(update) = phone.updates.recv().await {
+            assert!(shown.insert(update));
+        }
+    };
+    tokio::select! {
+        () = bursts => {}
+        () = show => panic!("the phone has stopped"),
+    }
+    assert!(!read.is_empty() && read.is_subset(&shown));
 }

@@ -1,5 +1,6 @@
 //! Agents on a virtual clock, joined by a network that may lose, delay and cut.
 
+mod answers;
 mod revoking;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,8 @@ struct Backend {
     unix_micros: u64,
     sent: Vec<(Option<BackendId>, Message)>,
     answers: Vec<(String, Verdict)>,
+    /// The sequence in each answer.
+    sequences: Vec<Option<u64>>,
     arriving: Vec<Push>,
     revoked: BTreeMap<String, u64>,
 }
@@ -41,7 +44,8 @@ impl Host for Backend {
         self.sent.push((to, message.clone()));
     }
 
-    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, _: Option<u64>) {
+    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>) {
+        self.sequences.push(sequence);
         self.answers.push((reply.unwrap().to_owned(), verdict));
     }
 
@@ -120,13 +124,10 @@ impl Fleet {
         let reply = self.requests.to_string();
         self.agents[entry].push(Push {
             driver: driver.into(),
-            sender: 0,
             sequence: self.requests,
             body: "route".into(),
             reply: Some(reply.clone()),
-            others: Vec::new(),
-            misses: 0,
-            sent: false,
+            ..Push::default()
         });
         reply
     }
@@ -327,4 +328,26 @@ fn a_new_backend_catches_up_from_another_and_a_lifted_revocation_stays_lifted() 
     fleet.agents[2].load(fleet.now, Some(&[old]));
     let expected = BTreeMap::from([("ann".into(), 0), ("bob".into(), 77)]);
     assert_eq!(fleet.agents[2].host.revoked, expected);
+}
+
+#[test]
+fn a_driver_who_moves_during_a_roll_call_is_not_called_offline() {
+    let mut fleet = Fleet::new(7, 3);
+    let keeper = fleet.agents[0].roster.keeper("ann");
+    let keeper = fleet.agents.iter().position(|it| it.id == keeper).unwrap();
+    let reply = fleet.push("ann", keeper);
+    fleet.step();
+    // Each backend denies having her, though one gets her as it answers. Its news is slow.
+    let arrived = Since {
+        micros: 0,
+        origin: None,
+    };
+    for (_, from, to, message) in take(&mut fleet.in_flight) {
+        let agent = fleet.agents.iter_mut().find(|it| it.id == to).unwrap();
+        agent.receive(fleet.now, from, message);
+    }
+    let sessions = &mut fleet.agents[(keeper + 1) % 3].host.sessions;
+    sessions.insert("ann".into(), arrived);
+    fleet.run(1);
+    assert_eq!(fleet.answers[&reply], Verdict::Read);
 }

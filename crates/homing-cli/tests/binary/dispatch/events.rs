@@ -1,0 +1,160 @@
+//! No confirmed ping and no photo's event is lost while its backend lives.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use async_nats::Subscriber;
+use futures_util::future::join_all;
+use nix::sys::signal::Signal;
+use tokio::io::{copy, copy_bidirectional, sink};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token};
+use crate::support::fleet::Node;
+use crate::support::{Fleet, Role, any_port, until};
+
+/// One backend, whose way to NATS can be cut, with a phone and a dispatcher.
+struct Rig {
+    _nats: Nats,
+    fleet: Fleet,
+    backend: Node,
+    is_cut: watch::Sender<bool>,
+    phone: Phone,
+    pings: Subscriber,
+    photos: Subscriber,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let nats = Nats::start(1, &["--no_advertise"]).await;
+        let (is_cut, cut) = watch::channel(false);
+        let relay = TcpListener::bind(any_port()).await.unwrap();
+        let url = format!("nats://{}", relay.local_addr().unwrap());
+        let server = nats.urls().replace("nats://", "");
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = relay.accept().await {
+                let mut far = TcpStream::connect(&server).await.unwrap();
+                let mut cut = cut.clone();
+                tokio::spawn(async move {
+                    tokio::select! {
+                        biased;
+                        _ = cut.wait_for(|&it| it) => {}
+                        _ = copy_bidirectional(&mut near, &mut far) => return,
+                    }
+                    _ = copy(&mut near, &mut sink()).await;
+                });
+            }
+        });
+        let fleet = Fleet::up(&["--nats", &url, "--backends", "1", "--threads", "1"]).await;
+        let dispatcher = Dispatcher::connect(&nats).await;
+        let mut rig = Self {
+            pings: dispatcher.follow("homing.ping.*").await,
+            photos: dispatcher.follow("homing.photo.*").await,
+            phone: Phone::of(&fleet, "ann").await,
+            backend: fleet.nodes(Role::Backend).remove(0),
+            _nats: nats,
+            fleet,
+            is_cut,
+        };
+        rig.send(0..1).await;
+        rig.expect(0..1).await;
+        rig
+    }
+
+    async fn send(&self, numbers: std::ops::Range<u32>) {
+        for name in numbers.map(|it| it.to_string()) {
+            let courier = &self.phone.courier;
+            courier.ping_confirmed(name.as_bytes()).await.unwrap();
+            self.phone.upload(&name).await.unwrap();
+        }
+    }
+
+    async fn expect(&mut self, numbers: std::ops::Range<u32>) {
+        let mut pings = BTreeSet::from_iter(numbers.map(|it| it.to_string()));
+        let mut photos = pings.clone();
+        while !pings.is_empty() {
+            pings.remove(str::from_utf8(&next(&mut self.pings).await.payload).unwrap());
+        }
+        while !photos.is_empty() {
+            let photo = json(&next(&mut self.photos).await);
+            photos.remove(photo["delivery"].as_str().unwrap());
+        }
+    }
+
+    async fn given_up(&self) {
+        let is_cut_off = async || self.backend.metric("homing_dispatch_connected").await == 0.0;
+        until("the backend to give up its connection", is_cut_off).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn events_that_went_into_a_dead_connection_are_published_on_the_next() {
+    let mut rig = Rig::start().await;
+    rig.is_cut.send_replace(true);
+    rig.send(1..10).await;
+    rig.given_up().await;
+    rig.is_cut.send_replace(false);
+    rig.expect(1..10).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_that_is_stopped_waits_for_nats_to_take_its_events() {
+    let mut rig = Rig::start().await;
+    rig.is_cut.send_replace(true);
+    rig.given_up().await;
+    rig.send(1..10).await;
+    rig.phone.courier.close();
+    rig.backend.signal(Signal::SIGTERM);
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    rig.is_cut.send_replace(false);
+    rig.expect(1..10).await;
+    until("the exit", async || !rig.backend.is_running()).await;
+    assert!(!rig.fleet.log().contains("NATS has not taken"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_that_cannot_wait_for_nats_says_what_it_drops() {
+    let rig = Rig::start().await;
+    rig.is_cut.send_replace(true);
+    rig.given_up().await;
+    rig.send(1..3).await;
+    until("the exit", async || {
+        let is_running = rig.backend.is_running();
+        if is_running {
+            rig.backend.signal(Signal::SIGTERM);
+        }
+        !is_running
+    })
+    .await;
+    assert!(rig.fleet.log().contains("NATS has not taken"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 1).await;
+    let token = token(&fleet, &"\u{1}".repeat(64), "1h").await;
+    let phones = Vec::from_iter((0..100).map(|_| Phone::with_token(&fleet, &token)));
+    join_all(phones.iter().map(|phone| phone.courier.ping_confirmed(b""))).await;
+    let dispatcher = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
+    let mut pages = dispatcher.follow("pages").await;
+    // The backend finds them all waiting, and their answers add up to over 40 MB.
+    let backend = &fleet.nodes(Role::Backend)[0];
+    backend.signal(Signal::SIGSTOP);
+    for _ in 0..1000 {
+        let asked = (dispatcher.0).publish_with_reply("homing.online", "pages", "".into());
+        asked.await.unwrap();
+    }
+    dispatcher.follow("nothing").await;
+    backend.signal(Signal::SIGCONT);
+    for _ in 0..1000 {
+        assert!(next(&mut pages).await.payload.len() > 40_000);
+    }
+    let dropped = "homing_dispatch_dropped_total{kind=\"event\"}";
+    assert_eq!(backend.metric(dropped).await, 0.0);
+}

@@ -1,0 +1,71 @@
+//! Gives a sequence to an update that came without one.
+//!
+//! The backend that hands it to the phone picks it, so all of a session's come from one counter. That
+//! follows the fleet's clock, so it goes on rising when the driver moves. An update that has waited
+//! long is refused, since its dispatcher may have given up on it and sent a newer one.
+
+use std::time::Duration;
+
+use super::{Agent, Host};
+use crate::message::{Push, Verdict};
+
+/// An update may wait this long to be taken from NATS, and again on its way to the phone's backend.
+/// Together they stay under the second after which a dispatcher may move on.
+const MAX_WAIT: Duration = Duration::from_millis(450);
+
+#[derive(Default)]
+pub struct Numbering {
+    last: u64,
+    /// When the agent was last known to run.
+    ran: Duration,
+    /// When it woke from a hang, until it has read all that waited for it.
+    woke: Option<Duration>,
+}
+
+impl<H: Host> Agent<H> {
+    /// Notes on a dispatcher's update when it came. Or else it answers.
+    pub fn admit(&mut self, now: Duration, mut push: Push) -> Option<Push> {
+        if push.unnumbered {
+            self.notice_hang(now);
+            if self.numbering.woke.is_some() || !self.is_current(now) {
+                self.answer(&push, Verdict::Unknown);
+                return None;
+            }
+            push.sequence = self.fleet_micros(now);
+        }
+        Some(push)
+    }
+
+    /// Takes an update for a driver who may be here.
+    pub fn deliver(&mut self, now: Duration, mut push: Push) {
+        if push.unnumbered && self.host.session(&push.driver).is_some() {
+            let time_us = self.fleet_micros(now);
+            if time_us.saturating_sub(push.sequence) > MAX_WAIT.as_micros() as u64 {
+                return self.answer(&push, Verdict::Unknown);
+            }
+            self.numbering.last = time_us.max(self.numbering.last + 1);
+            (push.sequence, push.unnumbered) = (self.numbering.last, false);
+        }
+        self.host.deliver(push);
+    }
+
+    /// Whether NATS has delivered all that waited during a hang. Call [`Agent::recovered`] once
+    /// those requests have been passed to [`Agent::admit`].
+    pub fn is_recovering(&self) -> bool {
+        (self.numbering.woke).is_some_and(|woke| self.footing.has_echo_since(woke))
+    }
+
+    pub fn recovered(&mut self) {
+        self.numbering.woke = None;
+    }
+
+    pub(super) fn notice_hang(&mut self, now: Duration) {
+        if now > std::mem::replace(&mut self.numbering.ran, now) + MAX_WAIT {
+            (self.numbering.woke, self.heartbeat_at) = (Some(now), now);
+        }
+    }
+
+    pub(super) fn fleet_micros(&self, now: Duration) -> u64 {
+        self.clock.read(now).max(self.host.unix_micros())
+    }
+}
