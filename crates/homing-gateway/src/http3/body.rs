@@ -14,10 +14,11 @@ use hyper::body::{Body, Frame};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::half_close::HalfClose;
+use super::outlet::Outlet;
 use super::transport::Receiver;
 
 pub(super) struct RequestBody {
+    outlet: Arc<Outlet>,
     shared: Arc<Shared>,
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
@@ -30,14 +31,11 @@ pub(super) struct RequestBody {
 /// neither reads nor closes, so it only borrows the stream. Dropping this stops it.
 pub(super) struct Upload {
     shared: Arc<Shared>,
-    /// The body has a receiver, as has each piece that hyper has yet to write.
-    underway: watch::Sender<()>,
-    pub half_close: Arc<HalfClose>,
+    pub outlet: Arc<Outlet>,
 }
 
 struct Shared {
     reading: Mutex<Option<Reading>>,
-    service_read: AtomicBool,
     awaiting_client: AtomicBool,
 }
 
@@ -62,36 +60,32 @@ impl Upload {
         let reader = Waker::noop().clone();
         let shared = Shared {
             reading: Mutex::new(Some(Reading { stream, reader })),
-            service_read: AtomicBool::new(false),
             awaiting_client: AtomicBool::new(false),
         };
-        let underway = watch::Sender::new(());
         Self {
             shared: Arc::new(shared),
-            half_close: Arc::new(HalfClose::new(underway.clone())),
-            underway,
+            outlet: Arc::new(Outlet::new()),
         }
-    }
-
-    pub fn is_underway(&self) -> bool {
-        !self.underway.is_closed()
     }
 
     /// Waits until the service's socket has taken all of the body, or will take no more.
     pub async fn passed_on(&self) {
-        self.underway.closed().await;
+        tokio::select! {
+            biased;
+            () = self.outlet.underway.closed() => {}
+            () = self.outlet.broken.notified() => {}
+        }
     }
 
     /// Whether the service, since the last call, has read or has wanted to. That tells a stuck
     /// service from a slow upload.
     pub fn has_progressed(&self) -> bool {
-        let shared = &self.shared;
-        shared.service_read.swap(false, Relaxed) || shared.awaiting_client.load(Relaxed)
+        self.outlet.progress.swap(false, Relaxed) || self.shared.awaiting_client.load(Relaxed)
     }
 
     /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.
     pub fn stop(&self) {
-        self.half_close.let_through();
+        self.outlet.abandon();
         if let Some(reading) = self.shared.reading.lock().take() {
             reading.reader.wake();
         }
@@ -135,7 +129,8 @@ impl RequestBody {
             missing: length,
             next: None,
             phase: Phase::Data,
-            underway: upload.underway.subscribe(),
+            underway: upload.outlet.underway.subscribe(),
+            outlet: upload.outlet.clone(),
         };
         if matches!(length, None | Some(0)) {
             poll_fn(|cx| body.poll_fill(cx)).await?;
@@ -192,7 +187,7 @@ impl Body for RequestBody {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BodyError>>> {
         let filled = self.poll_fill(cx);
-        self.shared.service_read.store(true, Relaxed);
+        self.outlet.note_progress();
         (self.shared.awaiting_client).store(filled.is_pending(), Relaxed);
         ready!(filled)?;
         Poll::Ready(self.next.take().map(|bytes| {

@@ -1,9 +1,10 @@
 //! Connections to the service, each of which can say whether it has served a request before.
 
-use std::io::{self, IoSlice};
+use std::error::Error as _;
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -13,30 +14,40 @@ use hyper_util::client::legacy::Error;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::half_close::HalfClose;
+use super::outlet::Outlet;
 use crate::service::CONNECT_TIMEOUT;
 
 /// A phone may be out of coverage for this long, and a service may wait for it before it reads on.
 const PHONE_PATIENCE: Duration = Duration::from_secs(180);
 
+/// The kernel would take megabytes at once, and the service's reading of them would look like a stall.
+const UNSENT_BYTES: u32 = 32 * 1024;
+
 #[derive(Clone)]
 pub(super) struct Connector(HttpConnector);
 
-pub(super) struct Link(TokioIo<TcpStream>, Used, Carrying);
+pub(super) struct Link {
+    tcp: TokioIo<TcpStream>,
+    used: Used,
+    carrying: Carrying,
+    /// Why a write failed. A response may have come before that, so reading decides the outcome.
+    failure: Option<ErrorKind>,
+}
 
 /// The last upload that a connection was given.
 #[derive(Clone, Default)]
-pub(super) struct Carrying(Arc<Mutex<Weak<HalfClose>>>);
+pub(super) struct Carrying(Arc<Mutex<Option<Arc<Outlet>>>>);
 
 impl Carrying {
-    pub fn set(connection: &Connected, upload: &Arc<HalfClose>) {
+    pub fn set(connection: &Connected, upload: &Arc<Outlet>) {
         let mut extras = Extensions::new();
         connection.get_extras(&mut extras);
         if let Some(Self(carrying)) = extras.get() {
-            *carrying.lock() = Arc::downgrade(upload);
+            *carrying.lock() = Some(upload.clone());
         }
     }
 }
@@ -54,6 +65,10 @@ impl Used {
 
     /// Whether the error came on a kept connection, which the service may just have been closing.
     pub fn was_behind(error: &Error) -> bool {
+        let cause = error.source().and_then(|it| it.downcast_ref());
+        if cause.is_some_and(hyper::Error::is_parse) {
+            return false;
+        }
         let mut extras = Extensions::new();
         error
             .connect_info()
@@ -77,28 +92,40 @@ impl Connector {
 
 impl Service<Uri> for Connector {
     type Response = Link;
-    type Error = <HttpConnector as Service<Uri>>::Error;
+    type Error = Box<dyn std::error::Error + Send + Sync>;
     type Future = Pin<Box<dyn Future<Output = Result<Link, Self::Error>> + Send>>;
 
     fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.0.poll_ready(cx)
+        self.0.poll_ready(cx).map_err(Into::into)
     }
 
     fn call(&mut self, service: Uri) -> Self::Future {
         let connecting = self.0.call(service);
         Box::pin(async {
-            Ok(Link(
-                connecting.await?,
-                Used::default(),
-                Carrying::default(),
-            ))
+            let tcp = connecting.await?;
+            SockRef::from(tcp.inner()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+            Ok(Link {
+                tcp,
+                used: Used::default(),
+                carrying: Carrying::default(),
+                failure: None,
+            })
         })
     }
 }
 
 impl Connection for Link {
     fn connected(&self) -> Connected {
-        Connected::new().extra(self.1.clone()).extra(self.2.clone())
+        Connected::new()
+            .extra(self.used.clone())
+            .extra(self.carrying.clone())
+    }
+}
+
+impl Link {
+    fn poll_is_at_end(&self, cx: &mut Context<'_>) -> Poll<io::Result<bool>> {
+        let peeked = (self.tcp.inner()).poll_peek(cx, &mut tokio::io::ReadBuf::new(&mut [0]));
+        peeked.map_ok(|length| length == 0)
     }
 }
 
@@ -108,18 +135,19 @@ impl Read for Link {
         cx: &mut Context<'_>,
         buffer: ReadBufCursor<'_>,
     ) -> Poll<io::Result<()>> {
-        let upload = self.2.0.lock().upgrade();
-        if let Some(upload) = upload
-            && ready!(
-                self.0
-                    .inner()
-                    .poll_peek(cx, &mut tokio::io::ReadBuf::new(&mut [0]))
-            )? == 0
-            && upload.holds_back(cx)
-        {
-            return Poll::Pending;
+        let upload = self.carrying.0.lock().clone().filter(|it| it.is_underway());
+        if (upload.is_some() || self.failure.is_some()) && ready!(self.poll_is_at_end(cx))? {
+            match self.failure {
+                None if upload.is_some_and(|it| it.half_close.holds_back(cx)) => {
+                    return Poll::Pending;
+                }
+                // A broken pipe means that an orderly close came before the reset.
+                None | Some(ErrorKind::BrokenPipe) => {}
+                // A response that has no length must not look whole.
+                Some(failure) => return Poll::Ready(Err(failure.into())),
+            }
         }
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        Pin::new(&mut self.tcp).poll_read(cx, buffer)
     }
 }
 
@@ -137,7 +165,32 @@ impl Write for Link {
         cx: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(cx, pieces)
+        let upload = self.carrying.0.lock().clone();
+        if self.failure.is_none() {
+            match Pin::new(&mut self.tcp).poll_write_vectored(cx, pieces) {
+                Poll::Ready(Ok(length)) => {
+                    upload.inspect(|it| it.note_progress());
+                    return Poll::Ready(Ok(length));
+                }
+                Poll::Ready(Err(error)) => {
+                    self.failure = Some(error.kind());
+                    upload.iter().for_each(|it| it.broken.notify_one());
+                    // An end of file may have been held back.
+                    cx.waker().wake_by_ref();
+                }
+                Poll::Pending => {}
+            }
+        }
+        match upload {
+            Some(upload) if upload.is_abandoned(cx) => {
+                // The reset frees what the kernel holds too.
+                SockRef::from(self.tcp.inner()).set_linger(Some(Duration::ZERO))?;
+                Poll::Ready(Err(ErrorKind::ConnectionAborted.into()))
+            }
+            Some(upload) if upload.is_underway() => Poll::Pending,
+            _ if self.failure.is_none() => Poll::Pending,
+            _ => Poll::Ready(Ok(pieces.iter().map(|piece| piece.len()).sum())),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -145,10 +198,10 @@ impl Write for Link {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.tcp).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.tcp).poll_shutdown(cx)
     }
 }

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use h3::error::{Code, StreamError};
 use h3::server::{RequestResolver, RequestStream};
 use homing::Session;
-use http::{Request, Response, StatusCode, header};
+use http::{Request, Response, StatusCode, Version, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Incoming};
-use hyper_util::client::legacy::connect::capture_connection;
+use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 
 use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
@@ -108,7 +108,9 @@ async fn answer(
     headers::remove_hop_by_hop(&mut head.headers);
     // A service that is still owed the request's body may not read on until it has written.
     let unless_owed = |sent: Result<(), StreamError>| match sent {
-        Err(_) if is_success && upload.is_underway() && session.close_reason().is_some() => Ok(()),
+        Err(_) if is_success && upload.outlet.is_underway() && session.close_reason().is_some() => {
+            Ok(())
+        }
         sent => sent,
     };
     unless_owed(send.send_response(Response::from_parts(head, ())).await)?;
@@ -118,7 +120,7 @@ async fn answer(
                 Some(frame) => frame,
                 None if is_unframed => None,
                 None => {
-                    upload.half_close.let_through();
+                    upload.outlet.half_close.let_through();
                     body.frame().await
                 }
             }
@@ -130,8 +132,9 @@ async fn answer(
         unless_owed(match frame?.into_data() {
             Ok(data) => send.send_data(data).await,
             Err(frame) => {
-                send.send_trailers(frame.into_trailers().unwrap_or_default())
-                    .await
+                let mut trailers = frame.into_trailers().unwrap_or_default();
+                headers::remove_hop_by_hop(&mut trailers);
+                send.send_trailers(trailers).await
             }
         })?;
     }
@@ -144,7 +147,7 @@ async fn unless_half_closed<T>(upload: &Upload, step: impl Future<Output = T>) -
     // A step that is pending only to let other tasks run must not count as waiting.
     let mut step = pin!(tokio::task::unconstrained(step));
     poll_fn(|cx| {
-        let is_half_closed = upload.half_close.is_held_back(cx);
+        let is_half_closed = upload.outlet.half_close.is_held_back(cx);
         match step.as_mut().poll(cx) {
             Poll::Pending if is_half_closed => Poll::Ready(None),
             polled => polled.map(Some),
@@ -208,6 +211,12 @@ async fn ask_service(
     match outcome {
         // HTTP/3 has no upgrades, and none was asked for.
         Ok(response) if response.status().is_informational() => Err(StatusCode::BAD_GATEWAY),
+        Ok(response)
+            if !response.body().is_end_stream() && headers::is_coded(response.headers()) =>
+        {
+            tracing::warn!(service = %gateway.service, "the service used a transfer coding other than chunked");
+            Err(StatusCode::BAD_GATEWAY)
+        }
         Ok(mut response) => {
             Used::note(response.extensions_mut());
             Ok(response)
@@ -225,21 +234,38 @@ async fn send_request(
     mut request: Request<RequestBody>,
     upload: &Upload,
 ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
-    if request.body().is_empty() {
-        return gateway.pool().request(request).await;
-    }
     let mut connection = capture_connection(&mut request);
+    let response = if request.body().is_empty() {
+        gateway.pool().request(request).await?
+    } else {
+        send_upload(gateway, request, upload, &mut connection).await?
+    };
+    // hyper would send the connection's next request as HTTP/1.0, without a body of unknown length.
+    if response.version() == Version::HTTP_10
+        && let Some(connected) = &*connection.connection_metadata()
+    {
+        connected.poison();
+    }
+    Ok(response)
+}
+
+async fn send_upload(
+    gateway: &HttpGateway,
+    request: Request<RequestBody>,
+    upload: &Upload,
+    connection: &mut CaptureConnection,
+) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
     let mut response = gateway.pool().request(request);
     tokio::select! {
         biased;
         outcome = &mut response => return outcome,
         connected = connection.wait_for_connection_metadata() => {
-            connected.iter().for_each(|it| Carrying::set(it, &upload.half_close));
+            connected.iter().for_each(|it| Carrying::set(it, &upload.outlet));
         }
     }
     if let Some(outcome) = unless_half_closed(upload, &mut response).await {
         return outcome;
     }
-    upload.half_close.let_through();
+    upload.outlet.half_close.let_through();
     response.await
 }

@@ -86,12 +86,26 @@ pub(super) fn remove_hop_by_hop(headers: &mut HeaderMap) {
     }
 }
 
-/// CGI and WSGI services cannot tell `_` from `-`.
+/// Whether a body has a transfer coding that hyper has not undone, for which HTTP/3 has no label.
+pub(super) fn is_coded(headers: &HeaderMap) -> bool {
+    let mut values = headers.get_all(header::TRANSFER_ENCODING).iter();
+    let is_plain = |value: &HeaderValue| {
+        [&b"chunked"[..], b"identity"]
+            .iter()
+            .any(|it| value.as_bytes().eq_ignore_ascii_case(it))
+    };
+    !values.next().is_none_or(is_plain) || values.next().is_some()
+}
+
+/// CGI and WSGI services may take any punctuation in a name for `-`.
 fn is_vouched(name: &HeaderName) -> bool {
-    let name = name
-        .as_str()
-        .bytes()
-        .map(|byte| if byte == b'_' { b'-' } else { byte });
+    let name = name.as_str().bytes().map(|byte| {
+        if byte.is_ascii_alphanumeric() {
+            byte
+        } else {
+            b'-'
+        }
+    });
     VOUCHED_PREFIXES
         .iter()
         .any(|prefix| name.clone().take(prefix.len()).eq(prefix.bytes()))

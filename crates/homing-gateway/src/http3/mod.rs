@@ -6,6 +6,7 @@ mod exchange;
 mod frames;
 mod half_close;
 mod headers;
+mod outlet;
 mod transport;
 
 use std::future::poll_fn;
@@ -34,6 +35,9 @@ use crate::relay::CHUNK_BYTES;
 pub const HTTP3_ALPN: &[u8] = b"h3";
 
 const MAX_HEADER_BYTES: u64 = 64 * 1024;
+
+/// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
+const MAX_HEADERS: usize = MAX_HEADER_BYTES as usize / 32;
 
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
@@ -129,6 +133,7 @@ impl HttpGateway {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE)
             .http1_max_buf_size(CHUNK_BYTES)
+            .http1_max_headers(MAX_HEADERS)
             .build(Connector::new(self.response_timeout))
     }
 }

@@ -29,7 +29,7 @@ impl Browser {
         Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
 
-    async fn start_on(clock: &StillClock) -> Self {
+    pub async fn start_on(clock: &StillClock) -> Self {
         let runtime = clock.runtime.clone();
         let serve = move |service, session| {
             runtime.spawn(HttpGateway::new(service).serve(session));
@@ -87,7 +87,7 @@ impl Browser {
     }
 
     /// Sends a GET, and gives the service's socket with the request read.
-    async fn get(&mut self, headers: &[(&str, &str)]) -> (Stream, TcpStream, String) {
+    pub async fn get(&mut self, headers: &[(&str, &str)]) -> (Stream, TcpStream, String) {
         let mut stream = self.begin("GET", headers, &[]).await;
         stream.finish().await.unwrap();
         let mut service = self.rig.accept().await;

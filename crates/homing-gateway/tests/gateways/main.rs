@@ -1,5 +1,6 @@
 //! The gateways over real sessions on loopback, in front of services that the tests play.
 
+mod answers;
 mod clock;
 mod endings;
 mod http3;
