@@ -1,0 +1,1 @@
+"""Fault cases on real processes. `docs/contributing.md` says how to run and add them."""

@@ -1,0 +1,86 @@
+"""Plays the fault cases. One that `known.toml` lists must fail for that reason, and any other must pass."""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from faults.cases import CASES
+
+KNOWN: dict[str, str] = tomllib.loads(
+    Path(__file__).with_name("known.toml").read_text()
+)
+LIMIT = ["timeout", "--signal=KILL", "400"]
+NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+
+
+def play(name: str, control: bool) -> tuple[str | None, str]:
+    """Gives the broken promise, and the logs. It is empty if none broke, and None if the case itself did."""
+    with tempfile.TemporaryDirectory(prefix="homing-fault-") as folder:
+        player = [sys.executable, "-B", "-m", "faults.play", folder, name]
+        story = subprocess.run(
+            [*LIMIT, *NAMESPACES, *player, *(["--control"] if control else [])],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            check=False,
+        )
+        logs = ""
+        for log in sorted(Path(folder).glob("*.log"))[-12:]:
+            tail = log.read_text(errors="replace").splitlines(keepends=True)[-12:]
+            logs += f"-- {log.name}\n{''.join(tail)}"
+        verdict = None if story.returncode else Path(folder, "verdict").read_text()
+        return verdict, f"{logs}-- {name}\n{story.stdout}"
+
+
+def judge(verdict: str | None, reason: str | None) -> tuple[bool, str]:
+    """Says whether a verdict is the right one for a case that is listed with this reason, or not listed."""
+    if verdict is None:
+        return False, "the case itself broke"
+    if reason is None:
+        return not verdict, verdict or "it passes"
+    if not verdict:
+        return False, "it passes, so take it off faults/known.toml and the README"
+    if reason not in verdict:
+        return False, f"{verdict}, where the list expects: {reason}"
+    return True, f"known: {verdict}"
+
+
+def check(name: str, control: bool, verbose: bool) -> bool:
+    began, tries, verdict = time.monotonic(), 0, None
+    while tries == 0 or (verdict == "" and not control and tries < CASES[name].tries):
+        verdict, logs = play(name, control)
+        tries += 1
+    is_right, why = judge(verdict, None if control else KNOWN.get(name))
+    took = f"{time.monotonic() - began:.0f} s" + (f", {tries} tries" * (tries > 1))
+    line = f"{'ok' if is_right else 'FAILED':6} {name} ({took}): {why}\n"
+    print(line if is_right and not verbose else logs + line, end="", flush=True)
+    return is_right
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="faults/run", description=__doc__)
+    parser.add_argument("names", nargs="*", help="cases to play [default: all]")
+    parser.add_argument(
+        "--control", action="store_true", help="leave the triggers out: all must pass"
+    )
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)) // 2)
+    parser.add_argument("--verbose", action="store_true", help="print every log")
+    args = parser.parse_args()
+    if unknown := {*args.names, *KNOWN} - set(CASES):
+        parser.error(f"there is no case named {', '.join(sorted(unknown))}")
+    with ThreadPoolExecutor(max(1, args.jobs)) as pool:
+        names = args.names or CASES
+        right = list(pool.map(lambda it: check(it, args.control, args.verbose), names))
+    print(f"{sum(right)} passed, {len(right) - sum(right)} failed")
+    return 0 if all(right) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,6 @@
+"""Importing a module registers its cases."""
+
+from faults.cases import closes, paths, readiness, sharing, streams
+from faults.rig.case import CASES
+
+__all__ = ["CASES", "closes", "paths", "readiness", "sharing", "streams"]

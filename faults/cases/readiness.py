@@ -1,0 +1,144 @@
+"""A balancer that says `ready` must be able to route."""
+
+import time
+
+from faults.rig.case import case, expect, need, say
+from faults.rig.fleet import Fleet, Node, addresses, setting, wait_ready
+from faults.rig.network import cut
+from faults.rig.process import sh
+from faults.rig.stock import Stock, dial, need_served, public, served_since, wait_served
+
+
+def watch(balancers: list[Node], seconds: int) -> list[bool]:
+    """Asks each balancer every 5 s whether it is ready."""
+    checks = []
+    for _ in range(seconds // 5):
+        time.sleep(5)
+        checks += [it.is_ready() for it in balancers]
+    say("ready:", checks)
+    return checks
+
+
+def expect_to_stand_aside(
+    lost: list[Node], phones: list[Stock], rest: list[Stock]
+) -> None:
+    """Balancers that have just been cut off may be ready at the first check, but not for 40 s."""
+    began = time.monotonic()
+    checks = watch(lost, 40)
+    need_served(rest)
+    expect(
+        not any(checks[len(lost) :]) or served_since(began + 1, phones),
+        "ready while it serves no phone",
+    )
+
+
+@case()
+def two_balancers_cut_off(control: bool) -> None:
+    """Two balancers are cut off together from the rest. The control cuts off one."""
+    fleet = Fleet(seeds=5).start(5, 3)
+    numbers = [5] if control else [4, 5]
+    lost = [fleet.balancers[n - 1] for n in numbers]
+    phones, rest = [it for n in numbers for it in dial(fleet, n, 5)], dial(fleet, 1, 5)
+    wait_served(phones + rest)
+    cut(addresses(lost), addresses(it for it in fleet.nodes if it not in lost))
+    expect_to_stand_aside(lost, phones, rest)
+
+
+@case()
+def mute_balancer_stays_ready(control: bool) -> None:
+    """Nothing that a balancer sends reaches the fleet. The control makes it deaf too."""
+    fleet = Fleet(seeds=3).start(3, 3)
+    victim, phones, rest = fleet.balancers[2], dial(fleet, 3, 6), dial(fleet, 1, 3)
+    wait_served(phones + rest)
+    others = addresses(it for it in fleet.nodes if it is not victim)
+    cut([victim.ip], others, both_ways=control)
+    expect_to_stand_aside([victim], phones, rest)
+
+
+def cut_off_with_a_backend(in_two_steps: bool, phones_move: bool) -> None:
+    fleet = Fleet(seeds=3).start(3, 2)
+    victim, stuck, movers = fleet.balancers[2], dial(fleet, 3, 5), dial(fleet, 1, 8)
+    wait_served(stuck + movers, echoes=1)
+    rest = addresses(it for it in fleet.nodes if it is not victim)
+    wait_ready(beside := fleet.backend().start())
+    time.sleep(2)
+    cut([victim.ip], rest)
+    time.sleep(5 if in_two_steps else 0)
+    cut([beside.ip], rest)
+    for _ in range(6):
+        time.sleep(5)
+        # New sessions keep coming on both sides.
+        dial(fleet, 3, 1)
+        dial(fleet, 1, 1)
+        if phones_move:
+            movers.pop().address = public(3)
+    need_served(movers)
+    expect(not victim.is_ready(), "ready on the smaller side of a partition")
+
+
+@case()
+def partition_signal_missed(control: bool) -> None:
+    """A balancer is cut off, and a backend joins it 5 s later. The control cuts both at once."""
+    cut_off_with_a_backend(in_two_steps=not control, phones_move=True)
+
+
+@case()
+def partition_signal_needs_a_move(control: bool) -> None:
+    """A balancer and a backend are cut off, and no phone crosses over. In the control some do."""
+    cut_off_with_a_backend(in_two_steps=False, phones_move=control)
+
+
+@case()
+def relay_drops_handshakes(control: bool) -> None:
+    """A balancer reaches the backends only by a relay. The control cuts it from just one."""
+    fleet = Fleet(seeds=3).start(3, 3)
+    victim = fleet.balancers[2]
+    wait_served(dial(fleet, 3, 6))
+    cut([victim.ip], addresses(fleet.backends[:1] if control else fleet.backends))
+    time.sleep(5)
+    new, rest = dial(fleet, 3, 10), dial(fleet, 1, 3)
+    checks = watch([victim], 20)
+    need_served(rest)
+    expect(
+        not all(checks) or all(it.connected for it in new),
+        "ready while new sessions cannot connect",
+    )
+
+
+@case()
+def link_between_zones(control: bool) -> None:
+    """A balancer loses the zone of the other balancer and one backend, but not the third zone.
+
+    The control leaves the link between the balancers whole, so that one relays for the other.
+    """
+    fleet = Fleet(seeds=2).start(2, 1)
+    (victim, other), owner = fleet.balancers, fleet.backends[0]
+    phones, rest = dial(fleet, 1, 5), dial(fleet, 2, 5)
+    wait_served(phones + rest, echoes=1)
+    wait_ready(fleet.backend().start(), fleet.backend().start())
+    time.sleep(2)
+    cut([victim.ip], [owner.ip] if control else [owner.ip, other.ip])
+    time.sleep(30)
+    served = served_since(time.monotonic() - 2, phones)
+    need_served(rest)
+    expect(
+        served == 5 or not victim.is_ready(),
+        f"ready while it serves {served} of 5 phones of a living backend",
+    )
+
+
+@case()
+def direct_return_other_address(control: bool) -> None:
+    """Direct return names only the IPv4 address, and phones use IPv6 too. The control leaves it off."""
+    sh("ip address add 203.0.113.7/32 dev lo")
+    sh("ip address add 2001:db8::7/128 dev lo nodad")
+    fleet = Fleet()
+    direct = [] if control else setting('backend.direct_return=["203.0.113.7:443"]')
+    wait_ready(
+        fleet.balancer(listen="[::]:443").start(), fleet.backend(*direct).start()
+    )
+    four = [Stock(fleet, ("203.0.113.7", 443)) for _ in range(3)]
+    six = [Stock(fleet, ("2001:db8::7", 443)) for _ in range(3)]
+    time.sleep(10)
+    need(all(it.echoes for it in four), "the IPv4 phones were not served")
+    expect(all(it.echoes for it in six), "IPv6 phones get no reply")

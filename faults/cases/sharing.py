@@ -1,0 +1,97 @@
+"""Balancers that share one public address on a machine, as under `homing up`."""
+
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from faults.rig.case import case, expect, need, say, until
+from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
+from faults.rig.process import HOMING, UPLOAD, Probe, Process
+
+
+def shares(fleet: Fleet) -> list[float]:
+    """How many of 300 datagrams, each from another port, reach each balancer."""
+
+    def counts() -> list[float]:
+        malformed = 'homing_dropped_total{reason="malformed"'
+        return [it.metric(malformed) for it in fleet.balancers]
+
+    before = counts()
+    for _ in range(300):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.sendto(b"counted", ("127.0.0.1", 4433))
+    time.sleep(0.3)
+    return [new - old for old, new in zip(before, counts(), strict=True)]
+
+
+@case(tries=3)
+def shared_restart_takes_all(control: bool) -> None:
+    """One of three balancers is restarted, and later paused. The control leaves the restart out."""
+    fleet = Fleet(seeds=2).start(3, 2, shared=PUBLIC)
+    time.sleep(1)
+    say("shares at first:", shares(fleet))
+    victim = fleet.balancers[0]
+    if not control:
+        drain(victim)
+        wait_ready(victim.start())
+        time.sleep(1)
+        say("shares after the restart:", shares(fleet))
+    crowd = Probe("crowd", PUBLIC, fleet.ca, 30)
+    time.sleep(2)
+    need(until(lambda: crowd.do("served 3")[1] == 30, 20), "the phones did not connect")
+    victim.signal(signal.SIGSTOP)
+    time.sleep(15)
+    served = crowd.do("served 3")[1]
+    expect(served >= 25, f"one paused balancer leaves {served:.0f} of 30 phones served")
+
+
+@case()
+def balancers_started_together(control: bool) -> None:
+    """Four balancers start at the same moment, over and over. In the control they take turns."""
+    fleet = Fleet()
+    shared = setting("balancer.shared=true")
+    balancers = [fleet.balancer(*shared, listen=PUBLIC) for _ in range(4)]
+    on_cue = ["sh", "-c", 'read go; exec "$@"', "sh"]
+    end, rounds = time.monotonic() + (40 if control else 120), 0
+    while time.monotonic() < end:
+        rounds += 1
+        started = [Process(it.name, *on_cue, *it.argv) for it in balancers]
+        for process in started:
+            process.tell("go")
+            need(not control or until(process.log, 30), "a balancer said nothing")
+        for process in started:
+            need(until(process.log, 30), "a balancer said nothing")
+            expect(
+                "Address already in use" not in process.log(),
+                f"a balancer exits with `Address already in use`, in round {rounds}",
+            )
+        for process in started:
+            process.kill()
+
+
+@case(tries=3)
+def dial_behind_failed_balancer(control: bool) -> None:
+    """400 apps start and store a small photo while one of four balancers hangs. In the control none does."""
+    fleet = Fleet().start(4, 1, shared=PUBLIC, program=HOMING)
+    time.sleep(2)
+    if not control:
+        fleet.balancers[1].signal(signal.SIGSTOP)
+    time.sleep(1)
+    upload = UPLOAD, PUBLIC, "localhost", fleet.ca, fleet.token()
+
+    def wait_of(number: int) -> float:
+        time.sleep(number / 40)
+        began = time.monotonic()
+        app = Process("upload", *upload, number, fleet.config)
+        is_stored = until((fleet.home / f"photos/v1/photos/ann/{number}").exists, 60)
+        took = time.monotonic() - began
+        need(is_stored or app.child.poll() is None, f"an app failed: {app.log()}")
+        return took
+
+    with ThreadPoolExecutor(400) as pool:
+        waits = sorted(pool.map(wait_of, range(400)))
+    say(f"median {waits[200]:.2f} s, longest {waits[-1]:.2f} s")
+    need(waits[0] < 60, "no photo was stored")
+    late = sum(it > 1 for it in waits)
+    expect(late <= 1, f"{late} of 400 apps waited over 1 s")

@@ -1,0 +1,83 @@
+//! A driver's app on the calls that Kotlin and Swift get. Its folder is `queue`.
+
+use std::collections::HashMap;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing_mobile::{Courier, HomingError, NetworkAccess, Networks, Settings, TokenProvider};
+use parking_lot::Mutex;
+use socket2::SockRef;
+
+use crate::courier::PHOTO_LEN;
+use crate::{Outcome, obey};
+
+struct Login(String);
+
+#[async_trait::async_trait]
+impl TokenProvider for Login {
+    async fn token(&self) -> Result<String, HomingError> {
+        Ok(self.0.clone())
+    }
+}
+
+/// An interface, with a resolver that takes 30 ms to give the same address for any name.
+struct Device {
+    name: String,
+    answer: Mutex<String>,
+}
+
+impl NetworkAccess for Device {
+    fn bind(&self, descriptor: i32) -> Result<(), HomingError> {
+        // SAFETY: The caller keeps the socket open during this call.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let bound = SockRef::from(&socket).bind_device(Some(self.name.as_bytes()));
+        bound.map_err(|error| HomingError::Callback {
+            reason: error.to_string(),
+        })
+    }
+
+    fn resolve(&self, _: String) -> Result<Vec<String>, HomingError> {
+        std::thread::sleep(Duration::from_millis(30));
+        Ok(vec![self.answer.lock().clone()])
+    }
+}
+
+pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
+    let settings = Settings {
+        address: address.into(),
+        server_name: Some("localhost".into()),
+        roots: Some(std::fs::read_to_string(ca)?),
+        identity: None,
+    };
+    let networks = Arc::new(Networks::new(true));
+    let (mut devices, mut courier) = (HashMap::new(), None::<Arc<Courier>>);
+    obey(async |words| {
+        let held = courier.clone().ok_or("the courier is not open");
+        match *words {
+            ["up", name, preference, answer] => {
+                let (name, answer) = (name.to_owned(), Mutex::new(answer.into()));
+                let device = Arc::new(Device { name, answer });
+                networks.up(device.name.clone(), preference.parse()?, device.clone());
+                devices.insert(device.name.clone(), device);
+            }
+            ["resolve", name, answer] => *devices[name].answer.lock() = answer.into(),
+            ["open"] => {
+                let (login, networks) = (Arc::new(Login(token.into())), Some(networks.clone()));
+                let opened = Courier::new(settings.clone(), "queue".into(), login, networks, None)?;
+                let opened = courier.insert(Arc::new(opened)).clone();
+                tokio::spawn(async move {
+                    while let Ok(event) = opened.next_event().await {
+                        eprintln!("{event:?}");
+                    }
+                });
+            }
+            ["ping"] => held?.ping_confirmed(b"here".into()).await?,
+            ["enqueue", name] => held?.queue_photo(name.into(), vec![7; PHOTO_LEN]).await?,
+            ["receipt"] => assert_eq!(held?.next_photo_outcome().await?.refusal, None),
+            _ => panic!("there is no command {words:?}"),
+        }
+        Ok(String::new())
+    })
+    .await
+}

@@ -1,0 +1,55 @@
+"""What a case is, and how it tells a bug from a fault of its own."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+STARTED = time.monotonic()
+
+
+class Broken(Exception):
+    """The product broke a promise. Any other exception means that the case itself is broken."""
+
+
+@dataclass(frozen=True)
+class Case:
+    play: Callable[[bool], None]
+    tries: int
+
+
+CASES: dict[str, Case] = {}
+
+
+def case(tries: int = 1) -> Callable[[Callable[[bool], None]], None]:
+    """Registers a function, which leaves its trigger out when it is given `True` for `control`.
+
+    If the bug needs luck to show, the case must pass `tries` times, each from a fresh start.
+    """
+
+    def register(play: Callable[[bool], None]) -> None:
+        CASES[play.__name__.replace("_", "-")] = Case(play, tries)
+
+    return register
+
+
+def expect(kept: object, otherwise: str) -> None:
+    """Checks a promise of the product."""
+    if not kept:
+        raise Broken(otherwise)
+
+
+def need(met: object, otherwise: str) -> None:
+    """Checks something that the case relies on."""
+    if not met:
+        raise RuntimeError(otherwise)
+
+
+def until(test: Callable[[], object], seconds: float) -> bool:
+    end = time.monotonic() + seconds
+    while not (met := bool(test())) and time.monotonic() < end:
+        time.sleep(0.01)
+    return met
+
+
+def say(*what: object) -> None:
+    print(f"[{time.monotonic() - STARTED:6.2f}]", *what, flush=True)

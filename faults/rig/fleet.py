@@ -1,0 +1,145 @@
+"""A fleet of real processes on loopback addresses."""
+
+import http.client
+import itertools
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Self
+
+from faults.rig.case import need, until
+from faults.rig.process import EXAMPLES, HOMING, Process, Word, run
+
+ADMIN_PORTS = itertools.count(9000)
+# A backend that echoes every stream.
+ECHO = EXAMPLES / "own_handler"
+PUBLIC = "127.0.0.1:4433"
+
+
+def setting(*pairs: str) -> list[str]:
+    return [word for pair in pairs for word in ("--set", pair)]
+
+
+class Node:
+    """It has files of its own, as on its own machine. Only the store is shared."""
+
+    process: Process
+
+    def __init__(self, home: Path, name: str, tunnel: str, *argv: Word) -> None:
+        self.name, self.ip, self.admin = name, tunnel.split(":")[0], next(ADMIN_PORTS)
+        self.folder = home.with_name(f"{home.name}-{name}")
+        shutil.copytree(home, self.folder, ignore=shutil.ignore_patterns("photos"))
+        (self.folder / "photos").symlink_to(home / "photos")
+        self.argv = [*argv, "--config", self.folder / "homing.toml", "--threads", 1]
+        self.argv += ["--tunnel", tunnel, "--admin", f"127.0.0.1:{self.admin}"]
+
+    def start(self, *more: str) -> Self:
+        """Waits for it to bind its sockets, since balancers that do so at once can collide."""
+        self.process = Process(self.name, *self.argv, *more)
+        started = until(lambda: "started" in self.process.log(), 30)
+        need(started, f"{self.name} did not start: {self.process.log()}")
+        return self
+
+    def signal(self, number: signal.Signals) -> None:
+        self.process.child.send_signal(number)
+
+    def lose_state(self) -> None:
+        shutil.rmtree(self.folder / "state")
+
+    def get(self, path: str) -> tuple[int, str]:
+        link = http.client.HTTPConnection("127.0.0.1", self.admin, timeout=10)
+        try:
+            link.request("GET", path)
+            answer = link.getresponse()
+            return answer.status, answer.read().decode().strip()
+        finally:
+            link.close()
+
+    def is_ready(self) -> bool:
+        return self.get("/ready")[0] == 200
+
+    def metric(self, name: str) -> float:
+        """The sum of the series that start with `name`."""
+        lines = self.get("/metrics")[1].splitlines()
+        return sum(float(it.split()[-1]) for it in lines if it.startswith(name))
+
+
+def addresses(nodes: Iterable[Node]) -> list[str]:
+    return [it.ip for it in nodes]
+
+
+def wait_ready(*nodes: Node) -> None:
+    for node in nodes:
+        need(until(node.is_ready, 30), f"{node.name} says {node.get('/ready')}")
+
+
+def drain(*nodes: Node) -> None:
+    for node in nodes:
+        node.signal(signal.SIGTERM)
+    for node in nodes:
+        need(node.process.child.wait(20) == 0, f"{node.name} did not drain")
+
+
+class Fleet:
+    """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N."""
+
+    def __init__(self, seeds: int = 1, name: str = "fleet") -> None:
+        self.home = Path(name).absolute()
+        self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
+        self.balancers: list[Node] = []
+        self.backends: list[Node] = []
+        # A second fleet has the same addresses, on other ports.
+        self.port = 4434 if name == "fleet" else 4435
+        init: list[Word] = ["--dir", self.home, "--backend-network", "127.0.1.0/24"]
+        for n in range(1, seeds + 1):
+            init += ["--balancer", f"127.0.0.{n}:{self.port}"]
+        for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
+            init += ["--name", host]
+        run(HOMING, "init", *init)
+        self.homing("photos", "create")
+
+    @property
+    def nodes(self) -> list[Node]:
+        return self.balancers + self.backends
+
+    def homing(
+        self, *words: str, check: bool = True
+    ) -> subprocess.CompletedProcess[str]:
+        return run(HOMING, *words, "--config", self.config, check=check)
+
+    def token(self) -> str:
+        return self.homing("token", "ann").stdout.strip()
+
+    def balancer(self, *more: str, listen: str | None = None) -> Node:
+        """Its public address is 127.0.9.N:4433, unless `listen` gives another."""
+        n = len(self.balancers) + 1
+        argv = "balancer", "--listen", listen or f"127.0.9.{n}:4433", *more
+        tunnel = f"127.0.0.{n}:{self.port}"
+        self.balancers.append(Node(self.home, f"balancer{n}", tunnel, HOMING, *argv))
+        return self.balancers[-1]
+
+    def backend(self, *more: str, program: Path = ECHO) -> Node:
+        n = len(self.backends) + 1
+        tunnel = f"127.0.1.{n}:{5000 + self.port - 4434}"
+        node = Node(self.home, f"backend{n}", tunnel, program, "backend", *more)
+        self.backends.append(node)
+        return node
+
+    def start(
+        self,
+        balancers: int,
+        backends: int,
+        shared: str | None = None,
+        program: Path = ECHO,
+        settings: Sequence[str] = (),
+    ) -> Self:
+        """With `shared`, the balancers share that public address, as under `homing up`."""
+        more = setting(*settings, *(["balancer.shared=true"] if shared else []))
+        for _ in range(balancers):
+            self.balancer(*more, listen=shared).start()
+        for _ in range(backends):
+            self.backend(*more, program=program).start()
+        wait_ready(*self.nodes)
+        return self

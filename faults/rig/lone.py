@@ -1,0 +1,27 @@
+"""A server without a fleet, and a phone on the library for it."""
+
+from pathlib import Path
+
+from faults.rig.case import need
+from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.process import Probe, Word
+
+CELL, WIFI = "127.0.7.1", "127.0.7.2"
+
+
+def server(address: str = PUBLIC) -> Path:
+    """Starts it, and gives the certificate that phones must trust."""
+    files = Fleet()
+    probe = Probe(
+        "server", address, files.home / "server.pem", files.home / "server.key"
+    )
+    need(probe.line(30), "the server did not start")
+    return files.ca
+
+
+def phone(ca: Path, *streams: Word) -> Probe:
+    """It has a session on `cell`, and knows of `wifi`."""
+    probe = Probe("phone", PUBLIC, ca, *streams)
+    probe.do(f"network cell {CELL}", f"network wifi {WIFI}")
+    probe.do("switch_to cell", "session")
+    return probe

@@ -1,0 +1,56 @@
+"""Links and packet filters, all inside the case's own network namespace."""
+
+import os
+from collections.abc import Iterable
+
+from faults.rig.case import need, until
+from faults.rig.process import Process, run, sh
+
+
+def prepare() -> None:
+    """Makes loopback like a real link, whose filters see each datagram by itself."""
+    sh("ip link set lo up mtu 1500 gso_max_segs 1")
+    # As in deploy/sysctl.conf.
+    sh("sysctl -qw net.ipv4.icmp_ratelimit=0 net.ipv6.icmp.ratelimit=0")
+    run("nft", "add table inet faults")
+    run("nft", "add chain inet faults in { type filter hook input priority 0; }")
+
+
+def drop(match: str) -> None:
+    run("nft", f"add rule inet faults in {match} drop")
+
+
+def cut(these: Iterable[str], those: Iterable[str], both_ways: bool = True) -> None:
+    """Silently drops UDP from some addresses to others."""
+    sides = ", ".join(these), ", ".join(those)
+    for source, target in [sides, sides[::-1]][: 1 + both_ways]:
+        drop(f"meta l4proto udp ip saddr {{ {source} }} ip daddr {{ {target} }}")
+
+
+class Device:
+    """A phone's own namespace. Its Nth link is 10.N.0.2, with a default route of metric N."""
+
+    def __init__(self, *links: str, routed: bool = True) -> None:
+        pid = Process("device", "unshare", "--net", "sleep", "infinity").child.pid
+        space, own = f"/proc/{pid}/ns/net", os.readlink("/proc/self/ns/net")
+        need(until(lambda: os.readlink(space) != own, 10), "there is no namespace")
+        self.enter = ["nsenter", f"--net={space}"]
+        self.sh("ip link set lo up")
+        for n, name in enumerate(links, 1):
+            no_filter = (
+                "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{}.rp_filter=0"
+            )
+            sh(f"""ip link add to-{name} type veth peer name {name} netns {pid}
+                ip address add 10.{n}.0.1/24 dev to-{name}; ip link set to-{name} up
+                {no_filter.format(f"to-{name}")}""")
+            self.sh(f"""ip address add 10.{n}.0.2/24 dev {name}; ip link set {name} up
+                {no_filter.format(name)}""")
+            if routed:
+                self.sh(f"ip route add default via 10.{n}.0.1 dev {name} metric {n}")
+
+    def sh(self, script: str) -> None:
+        run(*self.enter, "sh", "-ec", script)
+
+    def silence(self, link: str) -> None:
+        """Drops all that is sent to the device on this link."""
+        sh(f"tc qdisc add dev to-{link} root pfifo limit 0")

@@ -1,0 +1,95 @@
+"""The programs that a case runs. They end with its PID namespace, and log to its folder."""
+
+import itertools
+import os
+import subprocess
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from queue import Empty, Queue
+
+from faults.rig.case import need, say
+
+HOMING = Path(os.environ["HOMING"]).absolute()
+EXAMPLES = HOMING.parent / "examples"
+UPLOAD = EXAMPLES / "upload"
+NUMBERS = itertools.count(1)
+
+Word = str | Path | int
+
+
+def sh(script: str) -> None:
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def run(*argv: Word, check: bool = True) -> subprocess.CompletedProcess[str]:
+    done = subprocess.run(
+        list(map(str, argv)), capture_output=True, text=True, check=False
+    )
+    need(not (check and done.returncode), f"{argv} failed: {done.stderr}")
+    return done
+
+
+class Process:
+    def __init__(self, name: str, *argv: Word) -> None:
+        self.log_file = Path(f"{next(NUMBERS):03}-{name}.log")
+        with self.log_file.open("w") as log:
+            self.child = subprocess.Popen(
+                list(map(str, argv)),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+            )
+        self.lines: Queue[str] = Queue()
+        threading.Thread(target=self.read, daemon=True).start()
+
+    def read(self) -> None:
+        assert self.child.stdout
+        with self.child.stdout as lines:
+            for line in lines:
+                self.lines.put(line.strip())
+
+    def line(self, seconds: float) -> str | None:
+        """The next line of its output, if one comes in time. It must not exit meanwhile."""
+        try:
+            return self.lines.get(timeout=seconds)
+        except Empty:
+            need(self.child.poll() is None, f"{self.log_file} ends: {self.log()}")
+            return None
+
+    def tell(self, line: str) -> None:
+        print(line, file=self.child.stdin, flush=True)
+
+    def log(self) -> str:
+        return self.log_file.read_text()
+
+    def kill(self) -> None:
+        assert self.child.stdin
+        self.child.kill()
+        self.child.wait()
+        self.child.stdin.close()
+
+
+class Probe(Process):
+    """One of the programs in `faults/probe`."""
+
+    def __init__(self, kind: str, *words: Word, enter: Sequence[str] = ()) -> None:
+        super().__init__(kind, *enter, HOMING.parent / "fault-probe", kind, *words)
+
+    def ask(self, command: str, seconds: float) -> str:
+        """Its answer. After `no answer` it is still busy, and cannot be asked again."""
+        self.tell(command)
+        answer = self.line(seconds) or f"no answer in {seconds} s"
+        say(f"{command}: {answer}")
+        return answer
+
+    def does(self, command: str, seconds: float) -> bool:
+        return self.ask(command, seconds).startswith("ok")
+
+    def do(self, *commands: str, seconds: float = 20) -> list[float]:
+        """Gives commands that must succeed. The last one's time comes back, and any number it gave."""
+        for command in commands:
+            answer = self.ask(command, seconds)
+            need(answer.startswith("ok"), f"{command}: {answer}")
+        return [float(it) for it in answer.split()[1:]]

@@ -1,0 +1,102 @@
+"""Phones on aioquic, which know nothing of Homing."""
+
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Iterable
+
+from aioquic.quic import events
+from aioquic.quic.configuration import QuicConfiguration
+from aioquic.quic.connection import QuicConnection
+
+from faults.rig.case import need, until
+from faults.rig.fleet import Fleet
+
+GAP = 0.2
+
+
+def public(balancer: int) -> tuple[str, int]:
+    return f"127.0.9.{balancer}", 4433
+
+
+class Stock(threading.Thread):
+    """It sends a record on one stream, and the next one 200 ms after the echo.
+
+    It takes replies from any address. The balancers then look as if they had one, behind a router
+    that gives this phone to the balancer at `address`.
+    """
+
+    def __init__(self, fleet: Fleet, address: tuple[str, int], idle: int = 60) -> None:
+        super().__init__(daemon=True)
+        config = QuicConfiguration(
+            alpn_protocols=["echo"], server_name="localhost", idle_timeout=idle
+        )
+        config.load_verify_locations(str(fleet.ca))
+        self.quic, self.address = QuicConnection(configuration=config), address
+        six = ":" in address[0]
+        family = socket.AF_INET6 if six else socket.AF_INET
+        self.socket = socket.socket(family, socket.SOCK_DGRAM)
+        self.socket.bind(("::" if six else "127.0.8.1", 0))
+        self.connected, self.echoes, self.last_echo = False, 0, 0.0
+        self.ended: float | None = None
+        self.awaited = b""
+        self.start()
+
+    def run(self) -> None:
+        quic = self.quic
+        quic.connect(self.address, now=time.monotonic())
+        while not self.ended:
+            now = time.monotonic()
+            if self.connected and not self.awaited and now >= self.last_echo + GAP:
+                self.awaited = os.urandom(8)
+                quic.send_stream_data(0, self.awaited)
+            for data, _ in quic.datagrams_to_send(now):
+                self.socket.sendto(data, self.address)
+            wait = min((quic.get_timer() or now + 1) - now, 0.05)
+            if select.select([self.socket], [], [], max(0, wait))[0]:
+                self.receive(self.socket.recv(2000))
+            now = time.monotonic()
+            if (timer := quic.get_timer()) is not None and now >= timer:
+                quic.handle_timer(now)
+            while event := quic.next_event():
+                self.handle(event, now)
+
+    def receive(self, data: bytes) -> None:
+        # aioquic does not act on stateless resets, so they are recognised here (RFC 9000, 10.3.1).
+        if data[-16:] == self.quic._peer_cid.stateless_reset_token:
+            self.ended = time.monotonic()
+        else:
+            self.quic.receive_datagram(data, self.address, now=time.monotonic())
+
+    def handle(self, event: events.QuicEvent, now: float) -> None:
+        if isinstance(event, events.HandshakeCompleted):
+            self.connected = True
+        elif isinstance(event, events.ConnectionTerminated):
+            self.ended = now
+        elif isinstance(event, events.StreamDataReceived) and event.data:
+            need(self.awaited.startswith(event.data), "an echo is wrong")
+            self.awaited = self.awaited.removeprefix(event.data)
+            if not self.awaited:
+                self.echoes, self.last_echo = self.echoes + 1, now
+
+
+def dial(fleet: Fleet, balancer: int, count: int, idle: int = 60) -> list[Stock]:
+    return [Stock(fleet, public(balancer), idle) for _ in range(count)]
+
+
+def wait_served(phones: list[Stock], echoes: int = 4) -> None:
+    connected = until(lambda: all(it.echoes >= echoes for it in phones), 30)
+    need(connected, "the phones did not connect")
+
+
+def served_since(when: float, phones: Iterable[Stock]) -> int:
+    return sum(it.last_echo > when for it in phones)
+
+
+def need_served(phones: list[Stock]) -> None:
+    """Makes sure that the fault has spared these phones."""
+    now = time.monotonic()
+    served = until(lambda: served_since(now, phones) == len(phones), 10)
+    need(served, "the rest of the fleet does not serve")
