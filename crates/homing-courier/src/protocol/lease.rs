@@ -13,12 +13,14 @@ pub(super) struct Lease {
 
 impl Lease {
     pub fn new(expiry_s: u64, now_us: u64) -> Self {
-        let mut lease = Self {
+        let expiry_us = expiry_s.saturating_mul(1_000_000);
+        Self {
             expiry_s,
-            ask_at_us: 0,
-        };
-        lease.plan_request(now_us);
-        lease
+            ask_at_us: expiry_us
+                .saturating_sub(NOTICE_US)
+                .max(now_us)
+                .min(expiry_us),
+        }
     }
 
     pub fn expiry_s(&self) -> u64 {
@@ -27,7 +29,9 @@ impl Lease {
 
     pub fn extend(&mut self, expiry_s: u64, now_us: u64) {
         if expiry_s > self.expiry_s {
-            *self = Self::new(expiry_s, now_us);
+            // Asking at once would never end, if the login service gives short tokens.
+            self.expiry_s = expiry_s;
+            self.plan_request(now_us);
         }
     }
 
@@ -58,5 +62,18 @@ impl Lease {
 
     fn expiry_us(&self) -> u64 {
         self.expiry_s.saturating_mul(1_000_000)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_request_is_five_minutes_before_the_expiry_or_at_once() {
+        for (left_s, wait_s) in [(3600, 3300), (310, 10), (180, 0)] {
+            let lease = Lease::new(1000 + left_s, 1_000_000_000);
+            assert_eq!(lease.deadline_us(), Some((1000 + wait_s) * 1_000_000));
+        }
     }
 }

@@ -256,7 +256,8 @@ fn a_session_ends_with_its_token_unless_the_same_driver_shows_a_fresh_one() {
     world.token = token("ann", 20);
     world.run(11_000);
     let is_request = |it: &PhoneEvent| *it == PhoneEvent::Session(0, Event::TokenWanted);
-    assert_eq!(world.count(is_request), 1);
+    // It is asked at once, and again when half of the time has passed.
+    assert_eq!(world.count(is_request), 2);
     for fresh in [token("ann", 40), token("bob", 99), token("ann", 99) + "x"] {
         world.phone.renew_token(&mut world.dialer, &fresh);
     }
