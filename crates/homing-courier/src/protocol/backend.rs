@@ -408,7 +408,7 @@ impl BackendSession {
     fn take(&mut self, mut piece: Piece<'_>, config: &Config, now_us: u64) -> Result<(), Fault> {
         match (piece.kind, &self.driver, &mut self.test) {
             (kind::HELLO, None, _) => self.greet(piece.bytes, config, now_us)?,
-            (kind::HELLO, ..) | (_, None, _) | (kind::TEST_PING, _, None) => {
+            (kind::HELLO, ..) | (_, None, _) => {
                 return Err(Fault::Malformed);
             }
             (kind::ORIGIN, ..) => self.origin = Some(Origin::decode(piece.bytes)?),

@@ -273,7 +273,9 @@ impl Deframer {
 
             let [kind, length @ ..] = self.header;
             let length = u32::from_be_bytes(length);
-            let streamed = matches!(kind, kind::TEST_PING | kind::TEST_UPDATE);
+            // Test messages and unknown kinds are never held whole, so they may have any length.
+            let streamed =
+                !matches!(kind, kind::HELLO..=kind::TOKEN | kind::STAMP..=kind::WRONG_BYTE);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }
@@ -303,6 +305,25 @@ impl Deframer {
 mod tests {
     use super::super::pattern::mix;
     use super::*;
+
+    #[test]
+    fn an_unknown_kind_of_any_length_is_never_held() {
+        let mut deframer = Deframer::default();
+        let unknown = [&message_header(0x40, 100_000)[..], &[0; 100_000]].concat();
+        let mut ended = Vec::new();
+        for input in unknown
+            .chunks(999)
+            .chain([&message_header(kind::PING, 0)[..]])
+        {
+            let collect = |piece: Piece<'_>| {
+                ended.extend(piece.ends.map(|_| piece.kind));
+                Ok(())
+            };
+            deframer.feed(input, collect).unwrap();
+            assert_eq!(deframer.partial.capacity(), 0);
+        }
+        assert_eq!(ended, [0x40, kind::PING]);
+    }
 
     #[test]
     fn messages_come_out_whole_wherever_the_stream_is_cut() {

@@ -176,3 +176,18 @@ async fn every_ping_of_a_long_burst_is_passed_on() {
         ));
     }
 }
+
+#[tokio::test]
+async fn a_test_ping_outside_a_test_is_skipped() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let (_session, (mut up, _down), _probes) = open(&depot).await;
+    let messages = [&hello(1)[..], b"\x10\0\0\0\x01t", b"\x03\0\0\0\x01p"];
+    up.write_all(&messages.concat()).await.unwrap();
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    let (ping, mark) = (b"p"[..].into(), None);
+    assert_eq!(
+        next(&mut activities).await,
+        ActivityKind::Ping { ping, mark }
+    );
+}
