@@ -145,6 +145,11 @@ impl Dispatch {
         self.0.is_connected() && !self.0.figures.lock().is_minority
     }
 
+    /// Whether NATS is connected, however few other backends it joins this one to.
+    pub fn reaches_nats(&self) -> bool {
+        self.0.is_connected()
+    }
+
     /// Whether the revocations are known, from the ledger or from another backend. That ends if the
     /// balancers may have taken this backend for dead, until it has learnt them again.
     pub fn is_caught_up(&self) -> bool {

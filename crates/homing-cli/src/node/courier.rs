@@ -67,7 +67,11 @@ impl CourierSlot {
         let _ = self.server.set(Arc::downgrade(server));
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
-            standing.follow_dispatch(move || dispatch.is_connected());
+            // The few that have NATS are the best there is, unless others have it too.
+            let fleet = standing.clone();
+            standing.follow_dispatch(move || {
+                dispatch.is_connected() || dispatch.reaches_nats() && !fleet.others_have_dispatch()
+            });
         }
     }
 

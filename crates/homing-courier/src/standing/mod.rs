@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use comparison::Comparison;
 
 const SERVICES: [&str; 2] = ["the photo store", "dispatch"];
+const DISPATCH: usize = 1;
 
 type IsConnected = Box<dyn Fn() -> bool + Send + Sync>;
 
@@ -53,6 +54,12 @@ impl Standing {
         self.has_dispatch.get_or_init(|| Box::new(is_connected));
     }
 
+    /// Whether any other backend that this one hears of vouches for its link to dispatch.
+    pub fn others_have_dispatch(&self) -> bool {
+        let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
+        neighbours.is_some_and(|it| it.notes.iter().any(|note| vouches_for(note, DISPATCH)))
+    }
+
     fn change(&self, change: impl FnOnce(&mut Facts)) {
         let mut facts = self.facts.lock();
         let before = facts.clone();
@@ -68,6 +75,10 @@ impl Standing {
             server.set_emptying(facts.left_out_of.is_some());
         }
     }
+}
+
+fn vouches_for(note: &Note, service: usize) -> bool {
+    note.first().is_some_and(|bits| bits >> service & 1 == 1)
 }
 
 impl Fleet for Standing {
@@ -111,7 +122,7 @@ impl Fleet for Standing {
         let mut comparisons = self.comparisons.lock();
         for (service, own) in [store, dispatch].into_iter().enumerate() {
             let comparison = &mut comparisons[service];
-            let vouch = |note: &Note| note.first().is_some_and(|bits| bits >> service & 1 == 1);
+            let vouch = |note: &Note| vouches_for(note, service);
             comparison.look(
                 own,
                 neighbours.as_ref().map(|it| it.notes.iter().map(vouch)),

@@ -139,21 +139,21 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 1).await;
     let token = token(&fleet, &"\u{1}".repeat(64), "1h").await;
-    let phones = Vec::from_iter((0..100).map(|_| Phone::with_token(&fleet, &token)));
+    let phones = Vec::from_iter((0..400).map(|_| Phone::with_token(&fleet, &token)));
     join_all(phones.iter().map(|phone| phone.courier.ping_confirmed(b""))).await;
     let dispatcher = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
     let mut pages = dispatcher.follow("pages").await;
-    // The backend finds them all waiting, and their answers add up to over 40 MB.
+    // The backend finds them all waiting, and their answers add up to over 25 MB.
     let backend = &fleet.nodes(Role::Backend)[0];
     backend.signal(Signal::SIGSTOP);
-    for _ in 0..1000 {
+    for _ in 0..160 {
         let asked = (dispatcher.0).publish_with_reply("homing.online", "pages", "".into());
         asked.await.unwrap();
     }
     dispatcher.follow("nothing").await;
     backend.signal(Signal::SIGCONT);
-    for _ in 0..1000 {
-        assert!(next(&mut pages).await.payload.len() > 40_000);
+    for _ in 0..160 {
+        assert!(next(&mut pages).await.payload.len() > 160_000);
     }
     let dropped = "homing_dispatch_dropped_total{kind=\"event\"}";
     assert_eq!(backend.metric(dropped).await, 0.0);

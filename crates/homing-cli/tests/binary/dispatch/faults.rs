@@ -256,3 +256,27 @@ async fn an_absent_driver_is_offline_while_one_worker_of_a_backend_waits_to_drai
     assert_eq!(dispatcher.push("nobody", 1).await, "offline");
     assert!(holder.is_running());
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn two_backends_without_nats_send_their_phones_to_the_third() {
+    let nats = Nats::start(1, &[]).await;
+    let mut fleet = fleet(&nats, 3).await;
+    let mute = std::net::TcpListener::bind(any_port()).unwrap();
+    let setting = format!("--set=dispatch.nats=nats://{}", mute.local_addr().unwrap());
+    let mut cut_off = fleet.nodes(Role::Backend);
+    let third = cut_off.pop().unwrap();
+    for backend in &cut_off {
+        fleet.kill(backend).await;
+    }
+    // They return only once it has stopped hearing them.
+    let is_alone = async || third.metric("homing_dispatch_backends").await == 1.0;
+    until("the third to be alone", is_alone).await;
+    for backend in &mut cut_off {
+        backend.argv.push(setting.clone());
+        backend.pid = fleet.spawn(backend);
+    }
+    let have_left = async || fleet.log().matches("sending phones to them").count() >= 2;
+    until("both to stand aside", have_left).await;
+    assert!(third.is_ready().await);
+}

@@ -1,0 +1,8 @@
+# A wide space in a request's subject takes down a backend's connection to NATS
+
+Status: open
+
+The independent test of dispatch sent a request with a header to a name with an unescaped U+3000. The library async-nats 0.53 splits such a line at any
+Unicode space, fails to parse it, and reconnects. That request and others on their way get no answer. Pings and photo events [are sent again](events-lost-in-a-nats-cut.md).
+
+The fix is `split_ascii_whitespace` in that library, which parses the line before Homing sees it. We have not forked it. A dispatcher that escapes names as the manual says never meets this.
