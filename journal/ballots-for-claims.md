@@ -18,7 +18,8 @@ writer made anyway, so a photo costs one more small request.
 
 **With 0.2.0 in the fleet.** Its writers skip a name with no dot, so they do not see ballots. They take a claim in the new form for
 another photo's, and give way. A ballot may not choose against a standing claim of theirs. So of two writers of different kinds, the one whose
-claim was confirmed last sees the other's, as before.
+claim was confirmed last sees the other's, as before. A claim takes the spelling of one of theirs for the same photo. Without that, the
+independent test of this change showed that two deaths made them refuse the one photo as if it were two.
 
 The task that repeated a failed copy or void for an hour is gone, since no claim can block a ballot. It had been a hazard too: it could
 overwrite a photo [long after the read that allowed it](bugs/front-404-overwrites-photo.md).

@@ -4,8 +4,10 @@ Status: fixed
 
 The independent test of the store found it. The S3 client gave a whole request 30 s, with its body.
 
-A request fails after 30 s with no progress. One with a body of over 1 MiB is also given the time that it takes at 64 KiB a second.
+A request fails after 30 s in which the socket takes no more of its body and no answer comes. The first fix gave a large request the time that it
+takes at 64 KiB a second. The independent test of that fix showed that one unanswered put then held a driver's large photos for eight minutes.
 
-A service that takes a large photo and never answers holds that write for up to nine minutes.
+What is in the socket's buffer at the end must still be sent within 30 s.
 
-Test: `a_large_photo_is_given_the_time_that_a_slow_link_needs`.
+Tests: `a_request_lasts_as_long_as_it_makes_progress`, `a_large_put_arrives_whole_with_its_length` and
+`a_large_put_that_is_never_answered_fails_as_soon_as_a_small_one`.

@@ -112,7 +112,7 @@ impl<S: Storage> Writer<'_, S> {
             _ => return Ok(false),
         };
         let digest = rival.map_or(self.digest, |rival| rival.digest);
-        let claim = self.place(digest.claimed_in(ballot));
+        let claim = self.place(self.seen.name_claim(digest, ballot));
         match rival.map(|rival| self.place(&rival.name)) {
             None => self.storage.put_once(&claim, self.photo.clone()).await?,
             Some(theirs) if self.storage.relay(&theirs, &claim).await? => {}
@@ -146,7 +146,7 @@ impl<S: Storage> Writer<'_, S> {
     /// Writing the same bytes again is the only way to have the service confirm them.
     async fn repeat(&self, ballot: Ballot) -> Result<bool, StoreError> {
         // The claim stays, since a try at the copy that timed out may still be reading it.
-        let claim = self.place(self.digest.claimed_in(ballot));
+        let claim = self.place(self.seen.name_claim(self.digest, ballot));
         self.storage.put_once(&claim, self.photo.clone()).await?;
         self.storage.copy(&claim, self.key).await?;
         Ok(true)

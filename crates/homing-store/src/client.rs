@@ -1,21 +1,27 @@
 //! The HTTP client that talks to a bucket's service.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http_body_util::{BodyDataStream, BodyExt};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Client, ClientBuilder, redirect};
+use reqwest::{Body, Client, ClientBuilder, redirect};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
 /// A larger request may need longer than `STALL` just to be sent.
 const SMALL_BYTES: usize = 1 << 20;
-/// A large request is given the time that it takes at this rate, and `STALL` more.
-const LEAST_BYTES_A_SECOND: usize = 64 << 10;
+/// A large request's progress is seen in pieces of this size.
+const PIECE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Clients {
@@ -33,19 +39,53 @@ impl Clients {
                 .http1_only()
                 .dns_resolver(Shuffled)
                 .connect_timeout(Duration::from_secs(5))
-                .tcp_user_timeout(STALL)
                 // An outage can leave every idle connection dead, and each would then hang a request.
                 .pool_idle_timeout(Duration::from_secs(3))
         };
         Ok(Self {
             small: builder().read_timeout(STALL).build()?,
-            large: builder().timeout(time_for(64 << 20)).build()?,
+            large: builder().build()?,
+        })
+    }
+
+    /// The client's own timeouts would count the time that the body takes to be sent.
+    async fn send_large(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let progress = Arc::new(Notify::new());
+        let request = request.map(|body| {
+            let progress = progress.clone();
+            let pieces = BodyDataStream::new(body).map_ok(|bytes| {
+                let pieces = bytes.chunks(PIECE_BYTES).map(|it| Ok(bytes.slice_ref(it)));
+                stream::iter(Vec::<Result<_, HttpError>>::from_iter(pieces))
+            });
+            Body::wrap_stream(pieces.try_flatten().inspect(move |_| progress.notify_one()))
+        });
+        let exchange = async {
+            let response = http::Response::from(self.large.execute(request.try_into()?).await?);
+            let (head, body) = response.into_parts();
+            let body = body.collect().await?.to_bytes();
+            reqwest::Result::Ok(HttpResponse::from_parts(head, body.into()))
+        };
+        let outcome = until_it_stalls(exchange, &progress).await?;
+        outcome.map_err(|error| match error.is_connect() {
+            true => HttpError::new(HttpErrorKind::Connect, error),
+            false => HttpError::new(HttpErrorKind::Interrupted, error),
         })
     }
 }
 
-fn time_for(bytes: usize) -> Duration {
-    STALL + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64)
+async fn until_it_stalls<T>(
+    work: impl Future<Output = T>,
+    progress: &Notify,
+) -> Result<T, HttpError> {
+    let mut work = pin!(work);
+    loop {
+        tokio::select! {
+            outcome = &mut work => return Ok(outcome),
+            moved = timeout(STALL, progress.notified()) => {
+                moved.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?;
+            }
+        }
+    }
 }
 
 impl HttpConnector for Clients {
@@ -59,9 +99,7 @@ impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         match request.body().content_length() {
             ..=SMALL_BYTES => self.small.call(request).await,
-            bytes => tokio::time::timeout(time_for(bytes), self.large.call(request))
-                .await
-                .map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?,
+            _ => self.send_large(request).await,
         }
     }
 }
@@ -76,5 +114,22 @@ impl Resolve for Shuffled {
             fastrand::shuffle(&mut addresses);
             Ok(Box::new(addresses.into_iter()) as Addrs)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_lasts_as_long_as_it_makes_progress() {
+        let progress = Notify::new();
+        let slow = async {
+            for _ in 0..100 {
+                tokio::time::sleep(STALL / 2).await;
+                progress.notify_one();
+            }
+        };
+        until_it_stalls(slow, &progress).await.unwrap();
     }
 }

@@ -119,16 +119,14 @@ impl Storage for Objects {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
     use std::time::Duration;
 
     use super::*;
     use crate::{Bucket, Credentials, Races, StoreError};
 
-    /// A service that answers each request as `answer` does its first line, and keeps the connection open.
-    fn service(answer: fn(&str) -> String) -> Objects {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    fn bucket_at(listener: &TcpListener) -> Objects {
         let bucket = Bucket {
             url: "s3://photos".into(),
             endpoint: format!("http://{}", listener.local_addr().unwrap()),
@@ -138,6 +136,13 @@ mod tests {
                 secret: "secret".into(),
             },
         };
+        bucket.connect().unwrap()
+    }
+
+    /// A service that answers each request as `answer` does its first line, and keeps the connection open.
+    fn service(answer: fn(&str) -> String) -> Objects {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let objects = bucket_at(&listener);
         std::thread::spawn(move || {
             let mut open = Vec::new();
             for mut stream in listener.incoming().flatten() {
@@ -147,7 +152,7 @@ mod tests {
                 open.push(stream);
             }
         });
-        bucket.connect().unwrap()
+        objects
     }
 
     fn reply(status: u16, length: usize, body: &str) -> String {
@@ -182,9 +187,33 @@ mod tests {
         assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
     }
 
+    #[tokio::test]
+    async fn a_large_put_arrives_whole_with_its_length() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (objects, photo) = (
+            bucket_at(&listener),
+            Vec::from_iter((0..3_000_001).map(|it| (it % 251) as u8)),
+        );
+        let service = std::thread::spawn(move || {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            let lines = stream.by_ref().lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            assert!(head.contains(&"content-length: 3000001".into()), "{head:?}");
+            let mut body = vec![0; 3_000_001];
+            stream.read_exact(&mut body).unwrap();
+            stream
+                .get_mut()
+                .write_all(reply(200, 0, "").as_bytes())
+                .unwrap();
+            body
+        });
+        objects.put_once("1", photo.clone().into()).await.unwrap();
+        assert!(service.join().unwrap() == photo);
+    }
+
     /// The service never answers, and the clock runs as fast as it can.
     #[tokio::test(start_paused = true)]
-    async fn a_large_photo_is_given_the_time_that_a_slow_link_needs() {
+    async fn a_large_put_that_is_never_answered_fails_as_soon_as_a_small_one() {
         static CONNECTED: std::sync::Barrier = std::sync::Barrier::new(2);
         let objects = service(|_| {
             CONNECTED.wait();
@@ -196,7 +225,7 @@ mod tests {
         objects.put_once("1", photo.into()).await.unwrap_err();
         connecting.await.unwrap();
         assert!(
-            began.elapsed() > Duration::from_secs(320),
+            began.elapsed() < Duration::from_secs(100),
             "{:?}",
             began.elapsed()
         );

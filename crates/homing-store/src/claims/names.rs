@@ -67,7 +67,7 @@ impl Digest {
         bytes.first_chunk().copied().map(Self)
     }
 
-    pub fn claimed_in(self, ballot: Ballot) -> String {
+    fn claimed_in(self, ballot: Ballot) -> String {
         format!("{}.{ballot}", BASE64.encode(self.0))
     }
 }
@@ -117,6 +117,16 @@ impl Listing {
 
     pub fn next_ballot(&self) -> Ballot {
         Ballot::fresh(self.highest.map_or(0, |it| it.number.saturating_add(1)))
+    }
+
+    /// A writer with no ballot compares digests as text, so its spelling of one is kept.
+    pub fn name_claim(&self, digest: Digest, ballot: Ballot) -> String {
+        let is_alike = |claim: &&Claim| claim.ballot.is_none() && claim.digest == digest;
+        let alike = self.claims.iter().find(is_alike);
+        match alike.and_then(|claim| claim.name.split_once('.')) {
+            Some((spelling, _)) => format!("{spelling}.{ballot}"),
+            None => digest.claimed_in(ballot),
+        }
     }
 
     pub fn outbids(&self, ballot: Ballot) -> bool {

@@ -282,7 +282,13 @@ fn a_dead_writers_claim_with_no_ballot_is_carried_on() {
         model.lock().objects.remove(PHOTO);
         let second = store(Client::new(&model), "b").await;
         assert!(matches!(second, Err(StoreError::Conflict)));
-        assert_eq!(model.lock().objects[PHOTO].0, "a");
+        let objects = &model.lock().objects;
+        assert_eq!(objects[PHOTO].0, "a");
+        // Two spellings would be two photos to such a writer.
+        let digests = objects
+            .keys()
+            .filter_map(|key| Some(key.split_once('.')?.0));
+        assert_eq!(BTreeSet::from_iter(digests).len(), 1);
     });
 }
 
