@@ -1,11 +1,14 @@
 //! A backend's link to NATS: its settings, its metrics, and where it keeps revocations.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use homing_dispatch::{ConnectOptions, Dispatch, Ledger, ServerAddr, Settings};
 use percent_encoding::percent_decode_str;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::CertifiedKey;
 
 use super::metrics::Metrics;
 use crate::config::{self, Config};
@@ -13,12 +16,7 @@ use crate::{files, pem};
 
 /// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
 pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
-    let mut options = log_in(config, table)?;
-    if table.ca.is_some() || table.certificate.is_some() || table.key.is_some() {
-        options = options
-            .tls_client_config(tls(config, table)?)
-            .require_tls(true);
-    }
+    let options = with_tls(log_in(config, table)?, config, table)?;
     // The client logs its URLs, and `log_in` has taken what it needs from them.
     let anonymous = |server: &ServerAddr| {
         let mut url = server.clone().into_inner();
@@ -37,35 +35,54 @@ pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
     })
 }
 
-/// The client is given what was read and checked here, and not the paths to read in its own way.
-fn tls(config: &Config, table: &config::Dispatch) -> Result<rustls::ClientConfig> {
+/// The client reads the files at each dial, so a renewed certificate needs no restart.
+fn with_tls(
+    mut options: ConnectOptions,
+    config: &Config,
+    table: &config::Dispatch,
+) -> Result<ConnectOptions> {
     let origin = &config.origin;
-    let roots = match &table.ca {
-        Some(ca) => pem::roots(&origin.path(ca)).with_context(|| origin.at("dispatch.ca"))?,
-        None => pem::system_roots(),
-    };
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let tls = rustls::ClientConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots);
+    if let Some(ca) = &table.ca {
+        let ca = origin.path(ca);
+        pem::roots(&ca)
+            .and_then(|_| plain_certificates(&ca))
+            .with_context(|| origin.at("dispatch.ca"))?;
+        options = options.add_root_certificates(ca).require_tls(true);
+    }
     match (&table.certificate, &table.key) {
         (Some(chain), Some(key)) => {
             let (chain, key) = (origin.path(chain), origin.path(key));
-            let chain =
-                pem::certificates(&chain).with_context(|| origin.at("dispatch.certificate"))?;
-            let key = pem::key(&key).with_context(|| origin.at("dispatch.key"))?;
-            let mismatch = || {
-                format!(
-                    "{}: not the key of dispatch.certificate",
-                    origin.at("dispatch.key")
-                )
+            let certificates =
+                plain_certificates(&chain).with_context(|| origin.at("dispatch.certificate"))?;
+            let check_key = || {
+                let private = pem::key(&key)?;
+                ensure_plain(&key, PrivateKeyDer::from_pem_file(&key).is_ok())?;
+                CertifiedKey::from_der(certificates, private, &homing::tls::provider())
+                    .context("not the key of dispatch.certificate")
             };
-            tls.with_client_auth_cert(chain, key).with_context(mismatch)
+            check_key().with_context(|| origin.at("dispatch.key"))?;
+            Ok(options.add_client_certificate(chain, key).require_tls(true))
         }
-        (None, None) => Ok(tls.with_no_client_auth()),
+        (None, None) => Ok(options),
         (Some(_), None) => bail!("{} needs dispatch.key", origin.at("dispatch.certificate")),
         (None, Some(_)) => bail!("{} needs dispatch.certificate", origin.at("dispatch.key")),
     }
+}
+
+/// Fails if the client, which forgives less than [`pem`] does, would skip a certificate.
+fn plain_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let all = pem::certificates(path)?;
+    let seen = CertificateDer::pem_file_iter(path)?.flatten().count();
+    ensure_plain(path, seen == all.len()).map(|()| all)
+}
+
+fn ensure_plain(path: &Path, is_plain: bool) -> Result<()> {
+    ensure!(
+        is_plain,
+        "the NATS client cannot read {}: save it with no byte order mark, and with each BEGIN at the start of a line",
+        path.display()
+    );
+    Ok(())
 }
 
 fn log_in(config: &Config, table: &config::Dispatch) -> Result<ConnectOptions> {

@@ -310,3 +310,20 @@ async fn check_names_a_nats_key_that_is_another_certificates() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn check_names_a_file_that_the_nats_client_cannot_read() {
+    for file in ["ca.pem", "client.pem", "client.key"] {
+        let dir = initialised().await;
+        edit(&dir.path().join("homing.toml"), |text| {
+            text + "\n[dispatch]\nnats = '127.0.0.1'\nca = 'ca.pem'\ncertificate = 'client.pem'\nkey = 'client.key'"
+        });
+        assert!(homing(dir.path(), &["check"]).await.status.success());
+        edit(&dir.path().join(file), |text| format!("\u{feff}{text}"));
+        let error = refusal(dir.path(), &["check"]).await;
+        assert!(
+            error.contains(&format!("{file}: save it with no byte")),
+            "{error}"
+        );
+    }
+}
