@@ -21,6 +21,12 @@ def stored_name(event: Event) -> str:
     return f"fleet/photos/{photo_key(event.driver, event.delivery)}"
 
 
+def renames(record: Record) -> list[tuple[float, str, str]]:
+    """The time, the source and the target of each, in order."""
+    matches = filter(None, map(RENAME.match, record.syscalls))
+    return sorted((float(match[1]), match[2], match[3]) for match in matches)
+
+
 def receipts(record: Record, verdict: Verdict) -> None:
     """Courier: a receipt is right, and means that exactly this photo is in the store"""
     for event in record["receipt"]:
@@ -40,9 +46,17 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     sent = {file.read_bytes() for file in record.folder.glob("sent/*")}
     for name, photo in record.stored.items():
         verdict.require(photo in sent, f"{name} is no photo that was sent")
-    names = [match[3] for line in record.syscalls if (match := RENAME.match(line))]
-    names = [name for name in names if name.startswith(STORE)]
-    verdict.require(len(names) == len(set(names)), "a stored photo was replaced")
+    receipted = {stored_name(event): event.t for event in record["receipt"][::-1]}
+    written: dict[str, list[str]] = defaultdict(list)
+    for t, source, name in renames(record):
+        if name.startswith(STORE):
+            # Only a name that may not be on the disk is written again, so never after a receipt.
+            verdict.require(
+                not written[name]
+                or (source not in written[name] and t < receipted.get(name, 0.0)),
+                "a stored photo was replaced",
+            )
+            written[name].append(source)
     for event in record["refused"]:
         conflict = event.file.endswith("-other") and event.error == CONFLICT
         verdict.require(conflict, f"{event.file} was refused: {event.error}")
@@ -51,15 +65,13 @@ def stored_once(record: Record, verdict: Verdict) -> None:
 def synced_before_receipt(record: Record, verdict: Verdict) -> None:
     """Courier: the photo is synced, then renamed, then both its folders are synced, before a receipt"""
     syncs: dict[str, list[tuple[float, float]]] = defaultdict(list)
-    renames: dict[str, tuple[float, str]] = {}
+    last = {name: (t, source) for t, source, name in renames(record)}
     for line in record.syscalls:
         if match := SYNC.match(line):
             syncs[match[2]].append((float(match[1]), float(match[1]) + float(match[3])))
-        elif match := RENAME.match(line):
-            renames[match[3]] = (float(match[1]), match[2])
     for event in record["receipt"]:
         name = stored_name(event)
-        renamed, source = renames.get(name, (0.0, ""))
+        renamed, source = last.get(name, (0.0, ""))
         verdict.require(
             any(end <= renamed for _, end in syncs[source]),
             f"{name} was renamed unsynced",

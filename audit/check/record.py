@@ -1,6 +1,7 @@
 """A recorded run, read into memory, and the questions that several checks ask of it."""
 
 import json
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Container
@@ -74,8 +75,9 @@ class Record:
             for file in (folder / "fleet/photos/v1/incoming").rglob("*")
             if file.is_file()
         }
+        # A name that is relative to an open directory is written as a whole path.
         self.syscalls = [
-            line
+            re.sub(r'\d+<([^>]*)>, "(?!/)', r'"\1/', line)
             for file in folder.glob("syscalls/*")
             for line in file.read_text().splitlines()
         ]
