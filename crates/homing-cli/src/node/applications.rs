@@ -103,8 +103,7 @@ impl Applications {
     }
 }
 
-/// How long the client's certificate has left, if it showed one. TLS checks none on resumption, and
-/// each ticket earns the next (RFC 8446 §4.6.1).
+/// How long the client's certificate has left, if it showed one. TLS checks it only in the handshake.
 fn certificate_life(session: &Session) -> Option<Duration> {
     let expiry_s = pem::expiry_s(&[session.client_certificate()?]).ok()?;
     let left_s = (expiry_s + 1).saturating_sub_unsigned(host::unix_time());

@@ -21,7 +21,7 @@ pub struct Tls {
     pub chain: Vec<CertificateDer<'static>>,
     /// Why phones would refuse the chain, if they would. Its dates are judged by this machine's clock.
     pub acceptable: Result<()>,
-    /// A resumed session skips client authentication, so a ticket is tied to these roots.
+    /// A resumed session skips client authentication, so a ticket is tied to these roots and their use.
     pub client_roots: Vec<u8>,
 }
 
@@ -53,7 +53,8 @@ impl Tls {
                 verifier
             }
             .build()?;
-            client_roots = files::read(&path)?;
+            // The prefix keeps out tickets of an older backend, which stand for certificates.
+            client_roots = [&b"anonymous tickets\n"[..], &files::read(&path)?].concat();
         }
 
         let mut server = rustls::ServerConfig::builder_with_provider(homing::tls::provider())

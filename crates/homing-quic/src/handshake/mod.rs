@@ -206,11 +206,20 @@ impl Handshake {
         }
     }
 
+    /// TLS verifies no certificate on resumption, and each ticket earns the next (RFC 8446 §4.6.1).
+    /// So a client that proved one gets no ticket, which is all that a server writes at the end.
+    fn withholds_tickets(&self) -> bool {
+        self.writing == Space::Data
+            && matches!(self.tls(), Some(quic::Connection::Server(it)) if it.peer_certificates().is_some())
+    }
+
     fn write_tls(&mut self, data_keys: &mut Option<DataKeys>) {
         while let Some(tls) = &mut self.tls {
             let mut bytes = Vec::new();
             let change = tls.write_hs(&mut bytes);
-            self.crypto[self.writing as usize].outgoing.push(&bytes);
+            if !self.withholds_tickets() {
+                self.crypto[self.writing as usize].outgoing.push(&bytes);
+            }
             match change {
                 Some(KeyChange::Handshake { keys }) => {
                     self.spaces[1] = Some(LongSpace {
