@@ -69,9 +69,10 @@ impl ConnectArgs {
         tls.alpn_protocols = vec![homing_gateway::TCP_ALPN.to_vec()];
         tls.key_log = Arc::new(rustls::KeyLogFile::new());
 
-        // A mistyped name is reported at once. From here on, the client resolves it on each network.
-        let resolved = self.server.resolve().await;
-        resolved.with_context(|| format!("cannot resolve {}", self.server))?;
+        // A mistyped name cannot be told from a resolver that is not up yet, so it is only reported.
+        if let Err(error) = self.server.resolve().await {
+            tracing::warn!(server = %self.server, %error, "cannot resolve the server yet, and will keep trying");
+        }
         let mut destination = Destination::with_tls(&self.server.to_string(), Arc::new(tls))?;
         destination.transport = Arc::new(homing_gateway::transport_config());
         if let Some(name) = &self.name {

@@ -82,6 +82,25 @@ async fn connect_carries_a_local_port_with_the_certificate_that_init_wrote() {
 }
 
 #[tokio::test]
+async fn connect_starts_before_its_servers_name_resolves() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = rcgen::generate_simple_self_signed([]).unwrap().cert;
+    fs::write(dir.path().join("ca.pem"), root.pem()).unwrap();
+    // No resolver can be reached from an empty network namespace.
+    let mut connect = Command::new("unshare")
+        .current_dir(dir.path())
+        .args(["--map-root-user", "--net", HOMING])
+        .args("connect fleet.test:4433 --listen 0.0.0.0:2222 --ca ca.pem".split(' '))
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(connect.stdout.take().unwrap()).lines();
+    let line = within("the port", lines.next_line()).await.unwrap();
+    assert_eq!(line.unwrap(), "Forwarding 0.0.0.0:2222 to fleet.test:4433");
+}
+
+#[tokio::test]
 async fn stalled_readers_do_not_hold_up_another_connection() {
     let fleet = Fleet::echoing(&["--threads", "1"]).await;
     let (_process, local) = connect(&fleet).await;
@@ -164,10 +183,7 @@ async fn neither_a_ticket_nor_an_open_session_keeps_an_expired_client_certificat
     const VALID: Duration = Duration::from_secs(5);
     let service = services::tcp_echo().await.to_string();
     let fleet = Fleet::up(&["--forward", &service]).await;
-    let root_key = fs::read_to_string(fleet.dir().join("ca.key")).unwrap();
-    let (mut root, mut leaf) = <(CertificateParams, CertificateParams)>::default();
-    (root.distinguished_name).push(DnType::CommonName, "Homing fleet root");
-    let root = Issuer::new(root, KeyPair::from_pem(&root_key).unwrap());
+    let (root, mut leaf) = (root_of(&fleet), CertificateParams::default());
     let key = KeyPair::generate().unwrap();
     leaf.not_after = (SystemTime::now() + VALID).into();
     let chain = vec![leaf.signed_by(&key, &root).unwrap().into()];
@@ -179,4 +195,31 @@ async fn neither_a_ticket_nor_an_open_session_keeps_an_expired_client_certificat
     tokio::time::sleep(VALID + Duration::from_secs(1)).await;
     stock::assert_is_closed(&open).await;
     assert!(!stock::is_served(&endpoint, fleet.manifest.public).await);
+}
+
+#[tokio::test]
+async fn no_ticket_outlives_the_issuer_of_a_client_certificate() {
+    const VALID: Duration = Duration::from_secs(5);
+    let service = services::tcp_echo().await.to_string();
+    let fleet = Fleet::up(&["--forward", &service]).await;
+    let mut middle = CertificateParams::default();
+    middle.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    middle.not_after = (SystemTime::now() + VALID).into();
+    let [middle_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
+    let signed = middle.signed_by(&middle_key, &root_of(&fleet)).unwrap();
+    let leaf = CertificateParams::default().signed_by(&key, &Issuer::new(middle, middle_key));
+    let chain = vec![leaf.unwrap().into(), signed.into()];
+    let tls = stock::tls().with_root_certificates(stock::roots(&fleet.manifest.ca));
+    let endpoint = stock::endpoint_with(tls.with_client_auth_cert(chain, key.into()).unwrap());
+
+    assert!(stock::is_served(&endpoint, fleet.manifest.public).await);
+    tokio::time::sleep(VALID + Duration::from_secs(1)).await;
+    assert!(!stock::is_served(&endpoint, fleet.manifest.public).await);
+}
+
+fn root_of(fleet: &Fleet) -> Issuer<'static, KeyPair> {
+    let key = fs::read_to_string(fleet.dir().join("ca.key")).unwrap();
+    let mut root = CertificateParams::default();
+    (root.distinguished_name).push(DnType::CommonName, "Homing fleet root");
+    Issuer::new(root, KeyPair::from_pem(&key).unwrap())
 }
