@@ -7,6 +7,7 @@ mod connect;
 mod http3;
 mod relay;
 mod service;
+mod tab;
 mod tcp;
 mod windows;
 

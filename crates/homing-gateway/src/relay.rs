@@ -17,6 +17,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::tab::Tab;
+
 /// The most that one direction holds. An idle connection holds nothing.
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
@@ -46,12 +48,18 @@ pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
 }
 
 /// Ends when each end has all that it will get. Dropping it before then resets both.
-/// `tcp` must have been through [`prepare`].
-pub(crate) async fn relay(tcp: TcpStream, send: SendStream, recv: RecvStream) -> io::Result<()> {
+/// `tcp` must have been through [`prepare`]. Chunks that have to wait are counted on `tab`.
+pub(crate) async fn relay(
+    tcp: TcpStream,
+    send: SendStream,
+    recv: RecvStream,
+    tab: Option<Tab>,
+) -> io::Result<()> {
     let mut stream = Stream(send, recv);
     let Stream(send, recv) = &mut stream;
     let socket = Socket {
         tcp,
+        tab,
         written: AtomicU64::new(0),
         is_written: AtomicBool::new(false),
     };
@@ -85,6 +93,7 @@ impl Drop for Stream {
 
 struct Socket {
     tcp: TcpStream,
+    tab: Option<Tab>,
     written: AtomicU64,
     /// Nothing more will be written.
     is_written: AtomicBool,
@@ -129,6 +138,13 @@ impl Socket {
         }
     }
 
+    async fn holding<T>(&self, chunk: &Vec<u8>, step: impl Future<Output = T>) -> T {
+        match &self.tab {
+            Some(tab) => tab.while_waiting(chunk.capacity(), step).await,
+            None => step.await,
+        }
+    }
+
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
         loop {
             let mut chunk = Vec::new();
@@ -138,7 +154,7 @@ impl Socket {
                 _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);
                 return Ok(());
             }
-            match self.write_all(&chunk).await {
+            match self.holding(&chunk, self.write_all(&chunk)).await {
                 // The other end closed in good order, and what it sent first may still be unread.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {
                     recv.stop(StreamCode::Broken as u64);
@@ -169,7 +185,9 @@ impl Socket {
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
             match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
                 Some(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
-                Some(_) if send.write_all(&chunk).await.is_err() => return Ok(End::Unwanted),
+                Some(_) if self.holding(&chunk, send.write_all(&chunk)).await.is_err() => {
+                    return Ok(End::Unwanted);
+                }
                 _ => {}
             }
         }

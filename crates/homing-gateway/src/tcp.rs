@@ -11,8 +11,12 @@ use tokio::net::TcpStream;
 use crate::Service;
 use crate::relay::{self, StreamCode};
 use crate::service::CONNECT_TIMEOUT;
+use crate::tab::Tab;
 
 pub const TCP_ALPN: &[u8] = b"homing/tcp";
+
+/// What a connection's task and socket take.
+const CONNECTION_BYTES: usize = 4 << 10;
 
 /// From the PROXY protocol's range for applications.
 const CLIENT_CERTIFICATE_TLV: u8 = 0xe0;
@@ -42,15 +46,17 @@ impl TcpGateway {
 
     /// Serves a session until it ends.
     pub async fn serve(self, session: Session) {
+        let tab = Tab::open(session.clone());
         while let Ok((send, recv)) = session.accept_bi().await {
-            tokio::spawn(self.clone().forward(send, recv));
+            tokio::spawn(self.clone().forward(send, recv, tab.clone()));
         }
     }
 
-    async fn forward(self, mut send: SendStream, mut recv: RecvStream) {
+    async fn forward(self, mut send: SendStream, mut recv: RecvStream, tab: Tab) {
+        let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(send.session()).await {
             Ok(tcp) => {
-                if let Err(error) = relay::relay(tcp, send, recv).await {
+                if let Err(error) = relay::relay(tcp, send, recv, Some(tab)).await {
                     tracing::debug!(%error, "a forwarded connection broke");
                 }
             }

@@ -18,6 +18,14 @@ use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
+use crate::tab::Charge;
+
+/// hyper's task and first buffers for a connection to the service.
+const CONNECTION_BYTES: usize = 24 << 10;
+/// A request's head is kept as a map, as text and for a repeat.
+const HEAD_COPIES: usize = 3;
+/// hyper reads the response into one buffer, queues another, and a third is being sent.
+const RESPONSE_BUFFERS: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -38,11 +46,15 @@ pub(super) async fn run(
     resolver: RequestResolver<Transport, Bytes>,
     watch: Sender,
     cut_off: impl Future,
+    mut charge: Charge,
     _underway: Arc<()>,
 ) {
     let Ok((request, stream)) = resolver.resolve_request().await else {
         return;
     };
+    let head_bytes = headers::footprint(request.headers()) + headers::target_bytes(&request);
+    charge.add(CONNECTION_BYTES + HEAD_COPIES * head_bytes);
+    let mut buffers = charge.tab().charge(0);
     let (mut send, recv) = stream.split();
     let (session, upload) = (watch.session(), Upload::new(recv));
     let mut upload_over = pin!(async {
@@ -59,7 +71,7 @@ pub(super) async fn run(
     };
     let outcome = tokio::select! {
         biased;
-        outcome = answer(&gateway, &session, request, &upload, &mut send) => outcome,
+        outcome = answer(&gateway, &session, request, &upload, &mut send, &mut buffers) => outcome,
         () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
@@ -88,6 +100,7 @@ async fn answer(
     request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
+    buffers: &mut Charge,
 ) -> Result<Option<Incoming>, Failure> {
     let (mut head, mut body) = match ask_service(gateway, session, request, upload).await {
         Ok(response) => response.into_parts(),
@@ -102,6 +115,7 @@ async fn answer(
             return Ok(None);
         }
     };
+    buffers.raise_to(RESPONSE_BUFFERS * headers::footprint(&head.headers));
     let is_success = head.status.is_success();
     let is_unframed =
         body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
@@ -130,7 +144,10 @@ async fn answer(
             break;
         };
         unless_owed(match frame?.into_data() {
-            Ok(data) => send.send_data(data).await,
+            Ok(data) => {
+                buffers.raise_to(RESPONSE_BUFFERS * data.len());
+                send.send_data(data).await
+            }
             Err(frame) => {
                 let mut trailers = frame.into_trailers().unwrap_or_default();
                 headers::remove_hop_by_hop(&mut trailers);

@@ -31,6 +31,8 @@ enum Expecting {
     StreamType,
     Header,
     Payload(u64),
+    /// The payload of any frame but DATA, which `h3` would keep piece by piece until it is whole.
+    Whole(usize),
     /// `h3` does not read on past the type of such a stream.
     Unframed,
 }
@@ -62,6 +64,7 @@ impl FrameGate {
                     left.min(CHUNK_BYTES as u64) as usize,
                 );
             }
+            Expecting::Whole(length) => return append(&mut self.chunk, piece, length),
             Expecting::Unframed => return append(&mut self.chunk, piece, CHUNK_BYTES),
         };
         let mut taken = 0;
@@ -88,6 +91,7 @@ impl FrameGate {
         self.expecting = match (self.expecting, first, second) {
             _ if self.chunk.is_empty() => return Ok(None),
             (Expecting::Payload(left), ..) => payload(left - self.chunk.len() as u64),
+            (Expecting::Whole(length), ..) if self.chunk.len() == length => Expecting::Header,
             (Expecting::StreamType, Some(CONTROL_STREAM), _) => Expecting::Header,
             (Expecting::StreamType, Some(_), _) | (Expecting::Unframed, ..) => Expecting::Unframed,
             (Expecting::Header, Some(DATA_FRAME), Some(0)) => {
@@ -98,15 +102,27 @@ impl FrameGate {
                 if kind == WEBTRANSPORT_FRAME || (kind != DATA_FRAME && length > MAX_HEADER_BYTES) {
                     return Err(FrameError::Refused);
                 }
-                payload(length)
+                match (kind, length) {
+                    (DATA_FRAME, _) | (_, 0) => payload(length),
+                    _ => Expecting::Whole(length as usize),
+                }
             }
             _ => return Ok(None),
         };
         Ok(Some(std::mem::take(&mut self.chunk)))
     }
 
+    /// The memory taken by the frame that is being gathered whole, if one is.
+    pub fn allocated(&self) -> usize {
+        match self.expecting {
+            Expecting::Whole(_) => self.chunk.capacity(),
+            _ => 0,
+        }
+    }
+
     pub fn end(&self) -> Result<(), FrameError> {
-        let inside = matches!(self.expecting, Expecting::Payload(_)) || !self.chunk.is_empty();
+        let inside = matches!(self.expecting, Expecting::Payload(_) | Expecting::Whole(_))
+            || !self.chunk.is_empty();
         if inside {
             Err(FrameError::Truncated)
         } else {

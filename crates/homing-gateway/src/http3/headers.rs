@@ -5,7 +5,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use homing::Session;
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use http::request::Parts;
-use http::{Method, StatusCode, Uri, Version};
+use http::{Method, Request, StatusCode, Uri, Version};
 
 use crate::Service;
 
@@ -68,6 +68,21 @@ pub(super) fn translate_request(
     head.uri = uri.build().map_err(|_| StatusCode::BAD_REQUEST)?;
     head.version = Version::HTTP_11;
     Ok(length)
+}
+
+/// About how much memory the headers take.
+pub(super) fn footprint(headers: &HeaderMap) -> usize {
+    const ENTRY_BYTES: usize = 128;
+    let text = |(name, value): (&HeaderName, &HeaderValue)| name.as_str().len() + value.len();
+    headers.iter().map(text).sum::<usize>() + headers.len() * ENTRY_BYTES
+}
+
+/// The length of the method, the authority and the path.
+pub(super) fn target_bytes(request: &Request<()>) -> usize {
+    let uri = request.uri();
+    request.method().as_str().len()
+        + uri.authority().map_or(0, |it| it.as_str().len())
+        + uri.path_and_query().map_or(0, |it| it.as_str().len())
 }
 
 pub(super) fn remove_hop_by_hop(headers: &mut HeaderMap) {

@@ -31,6 +31,7 @@ use self::connector::Connector;
 use self::transport::{Bidi, Transport};
 use crate::Service;
 use crate::relay::CHUNK_BYTES;
+use crate::tab::Tab;
 
 pub const HTTP3_ALPN: &[u8] = b"h3";
 
@@ -38,6 +39,10 @@ const MAX_HEADER_BYTES: u64 = 64 * 1024;
 
 /// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
 const MAX_HEADERS: usize = MAX_HEADER_BYTES as usize / 32;
+
+/// What `h3` and the task take for a session, and a request's task before its head has come.
+const SESSION_BYTES: usize = 4 << 10;
+const REQUEST_BYTES: usize = 8 << 10;
 
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
@@ -87,12 +92,13 @@ impl HttpGateway {
     }
 
     async fn accept_requests(&self, session: &Session) -> Result<(), ConnectionError> {
+        let tab = Tab::open(session.clone());
+        let _charge = tab.charge(SESSION_BYTES);
         let mut builder = h3::server::builder();
         builder
             .max_field_section_size(MAX_HEADER_BYTES)
             .send_grease(false);
-        let mut connection =
-            Box::pin(builder.build::<_, Bytes>(Transport(session.clone()))).await?;
+        let mut connection = Box::pin(builder.build::<_, Bytes>(Transport(tab.clone()))).await?;
         // Each request holds a clone. Joining requests instead would wake this task once more for each.
         let requests = Arc::new(());
         let mut draining = pin!(session.draining());
@@ -101,7 +107,7 @@ impl HttpGateway {
             tokio::select! {
                 biased;
                 Ok(halves) = poll_fn(|cx| session.poll_accept_bi(cx)) => {
-                    let stream = Bidi::new(halves);
+                    let stream = Bidi::new(halves, &tab);
                     if !accepting {
                         stream.reject();
                         continue;
@@ -110,7 +116,8 @@ impl HttpGateway {
                     let (watch, cut_off) = (stream.watch(), stream.cut_off());
                     let stream = FrameStream::new(BufRecvStream::new(stream));
                     let resolver = connection.create_resolver(stream);
-                    tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, requests.clone()));
+                    let charge = tab.charge(REQUEST_BYTES);
+                    tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, charge, requests.clone()));
                 }
                 error = poll_fn(|cx| poll_control(&mut connection, cx)) => return Err(error),
                 () = &mut draining, if accepting => {

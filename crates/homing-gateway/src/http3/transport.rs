@@ -12,9 +12,10 @@ use homing::{CloseReason, RecvStream, SendStream, Session, StreamError, StreamId
 use parking_lot::Mutex;
 
 use super::frames::{FrameError, FrameGate};
+use crate::tab::{Charge, Tab};
 
 #[derive(Clone)]
-pub(super) struct Transport(pub Session);
+pub(super) struct Transport(pub Tab);
 
 pub(super) struct Bidi(Sender, Receiver);
 
@@ -26,15 +27,18 @@ pub(super) struct Sender {
 pub(super) struct Receiver {
     stream: RecvStream,
     gate: FrameGate,
+    /// For the largest frame other than DATA, since `h3` keeps a copy of trailers.
+    charge: Charge,
 }
 
 impl Bidi {
-    pub fn new((send, stream): (SendStream, RecvStream)) -> Self {
+    pub fn new((send, stream): (SendStream, RecvStream), tab: &Tab) -> Self {
         Self(
             Sender::new(send),
             Receiver {
                 stream,
                 gate: FrameGate::for_request(),
+                charge: tab.charge(0),
             },
         )
     }
@@ -89,10 +93,11 @@ impl quic::Connection<Bytes> for Transport {
         &mut self,
         cx: &mut Context<'_>,
     ) -> Poll<Result<Receiver, ConnectionErrorIncoming>> {
-        let stream = ready!(self.0.poll_accept_uni(cx)).map_err(connection_error)?;
+        let stream = ready!(self.0.session().poll_accept_uni(cx)).map_err(connection_error)?;
         Poll::Ready(Ok(Receiver {
             stream,
             gate: FrameGate::for_unidirectional(),
+            charge: self.0.charge(0),
         }))
     }
 
@@ -116,8 +121,9 @@ impl quic::OpenStreams<Bytes> for Transport {
 
     fn poll_open_bidi(&mut self, cx: &mut Context<'_>) -> Poll<Result<Bidi, StreamErrorIncoming>> {
         self.0
+            .session()
             .poll_open_bi(cx)
-            .map_ok(Bidi::new)
+            .map_ok(|halves| Bidi::new(halves, &self.0))
             .map_err(stream_error)
     }
 
@@ -126,6 +132,7 @@ impl quic::OpenStreams<Bytes> for Transport {
         cx: &mut Context<'_>,
     ) -> Poll<Result<Sender, StreamErrorIncoming>> {
         self.0
+            .session()
             .poll_open_uni(cx)
             .map_err(stream_error)
             .map_ok(|mut stream| {
@@ -136,7 +143,9 @@ impl quic::OpenStreams<Bytes> for Transport {
     }
 
     fn close(&mut self, code: Code, reason: &[u8]) {
-        self.0.close(code.value(), &String::from_utf8_lossy(reason));
+        self.0
+            .session()
+            .close(code.value(), &String::from_utf8_lossy(reason));
     }
 }
 
@@ -188,8 +197,9 @@ impl quic::RecvStream for Receiver {
             if read.map_err(stream_error)?.is_none() {
                 return Poll::Ready(self.gate.end().map(|()| None).map_err(frame_error));
             }
+            self.charge.raise_to(self.gate.allocated());
             if let Some(chunk) = self.gate.next_chunk().map_err(frame_error)? {
-                return Poll::Ready(Ok(Some(chunk.into())));
+                return Poll::Ready(Ok(Some(self.charge.tab().hold(chunk))));
             }
         }
     }

@@ -93,6 +93,8 @@ async fn a_refusal_arrives_whole_though_its_reset_fails_a_write() {
     tokio::spawn(async move { while upload.send_data(contents(4000).into()).await.is_ok() {} });
     let mut service = browser.rig.accept().await;
     soon(service.read_exact(&mut [0; 100_000])).await.unwrap();
+    // Every buffer on the way fills meanwhile, so a write is waiting.
+    tokio::time::sleep(Duration::from_millis(500)).await;
     let mut service = service.into_std().unwrap();
     // This runs on the gateway's thread, which so meets the response and the reset at once.
     clock.runtime.spawn(async move {

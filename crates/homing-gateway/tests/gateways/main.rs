@@ -5,6 +5,7 @@ mod clock;
 mod endings;
 mod http3;
 mod http3_garbage;
+mod memory;
 mod rig;
 mod tcp;
 mod windows;

@@ -17,14 +17,25 @@ pub enum Account {
     Stranger,
     /// A hash of the peer's proven name.
     Named(u64),
+    /// A hash of what a gateway knows of its client. It may use whatever memory is free, never makes
+    /// memory short, and gives way as one holder when the worker runs out.
+    Gateway(u64),
 }
 
 impl Account {
     pub fn named(name: &[u8]) -> Self {
-        let mut hasher = DefaultHasher::new();
-        name.hash(&mut hasher);
-        Self::Named(hasher.finish())
+        Self::Named(hash(name))
     }
+
+    pub fn gateway(client: &[u8]) -> Self {
+        Self::Gateway(hash(client))
+    }
+}
+
+fn hash(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    bytes.hash(&mut hasher);
+    hasher.finish()
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +56,8 @@ impl Connection {
         self.holdings.application_bytes = bytes.try_into().unwrap_or(u32::MAX);
     }
 
-    pub(crate) fn account(&self) -> Account {
+    /// Server: who answers for this session.
+    pub fn account(&self) -> Account {
         if self.confirmed {
             self.holdings.account
         } else {

@@ -98,7 +98,7 @@ impl Ledger {
 
     fn limit(&self, account: Account, budget: usize) -> usize {
         match account {
-            Account::Own => usize::MAX,
+            Account::Own | Account::Gateway(_) => usize::MAX,
             Account::Stranger => budget / STRANGERS_PART,
             Account::Named(_) if self.is_short(budget) => budget / SHORT_ACCOUNT_PART,
             Account::Named(_) => budget / ACCOUNT_PART,
@@ -163,7 +163,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let units =
             |bytes| u32::try_from(bytes / SESSION_BYTES * SESSION_BYTES).unwrap_or(u32::MAX);
         let buffers = units(held.unread + held.in_transit + held.standing);
-        let draining = units(held.unread + usize::from(!is_silent) * held.in_transit);
+        let draining = match slot.session.account() {
+            // A gateway waits for its client and its service for as long as they like.
+            Account::Gateway(_) => 0,
+            _ => units(held.unread + usize::from(!is_silent) * held.in_transit),
+        };
         let is_evicted = slot.session.is_evicted();
         let charge = Charge {
             account: if is_evicted {

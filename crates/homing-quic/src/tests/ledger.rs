@@ -374,3 +374,24 @@ fn uploads_that_have_only_begun_are_charged_and_do_not_wait_for_each_other() {
     assert!(crowd.stats().buffered_bytes > MEMORY as u64 / 2);
     assert_an_upload_flows(&mut crowd);
 }
+
+#[test]
+fn a_gateways_client_gives_way_as_one_holder_and_never_makes_memory_short() {
+    let mut crowd = Crowd::new();
+    let hold = |crowd: &mut Crowd, client: &[u8], bytes| {
+        let phone = crowd.join(Account::gateway(client));
+        crowd.served(phone).set_application_bytes(bytes);
+        crowd.run(5);
+        phone
+    };
+    let modest = hold(&mut crowd, b"ann", MEMORY / 3);
+    let mut greedy: Vec<_> = (0..20)
+        .map(|_| hold(&mut crowd, b"bob", MEMORY / 32))
+        .collect();
+    assert_eq!(
+        (crowd.stats().evictions, crowd.stats().load),
+        (0, Load::Normal)
+    );
+    greedy.extend((0..20).map(|_| hold(&mut crowd, b"bob", MEMORY / 32)));
+    assert!(crowd.is_open(modest) && !crowd.is_open(greedy[0]));
+}

@@ -1,0 +1,125 @@
+//! Counts what a gateway holds for a session in its worker's memory budget.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use homing::Session;
+use homing::quic::Account;
+
+/// The session is told of a change only in these steps, since that takes its worker's lock.
+const STEP_BYTES: usize = 4 << 10;
+
+/// The sum of a session's charges. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Tab(Arc<Sum>);
+
+struct Sum {
+    session: Session,
+    bytes: AtomicUsize,
+}
+
+/// Memory that counts until this is dropped.
+pub(crate) struct Charge {
+    tab: Tab,
+    bytes: usize,
+}
+
+struct Charged {
+    bytes: Vec<u8>,
+    _charge: Charge,
+}
+
+impl Tab {
+    /// Makes the session's client answer for it, unless the server has named someone else.
+    pub fn open(session: Session) -> Self {
+        let client = client_of(&session);
+        session.with_connection(|it| {
+            if it.account() == Account::Own {
+                it.set_account(client);
+            }
+        });
+        let bytes = AtomicUsize::new(0);
+        Self(Arc::new(Sum { session, bytes }))
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.0.session
+    }
+
+    pub fn charge(&self, bytes: usize) -> Charge {
+        let tab = self.clone();
+        let mut charge = Charge { tab, bytes: 0 };
+        charge.raise_to(bytes);
+        charge
+    }
+
+    /// The buffer counts for as long as anyone keeps a part of it.
+    pub fn hold(&self, bytes: Vec<u8>) -> Bytes {
+        let _charge = self.charge(bytes.capacity() + size_of::<Charged>());
+        Bytes::from_owner(Charged { bytes, _charge })
+    }
+
+    /// Counts `bytes` only if `step` has to wait, and until it is done.
+    pub async fn while_waiting<T>(&self, bytes: usize, step: impl Future<Output = T>) -> T {
+        let (mut step, mut charge) = (pin!(step), None);
+        poll_fn(|cx| {
+            let polled = step.as_mut().poll(cx);
+            if polled.is_pending() {
+                charge.get_or_insert_with(|| self.charge(bytes));
+            }
+            polled
+        })
+        .await
+    }
+
+    fn report(&self, before: usize, after: usize) {
+        let Sum { session, bytes } = &*self.0;
+        if before / STEP_BYTES != after / STEP_BYTES {
+            session.with_connection(|it| it.set_application_bytes(bytes.load(Relaxed)));
+        }
+    }
+}
+
+fn client_of(session: &Session) -> Account {
+    match (
+        session.client_certificate(),
+        session.peer_address().ip().to_canonical(),
+    ) {
+        (Some(certificate), _) => Account::gateway(&certificate),
+        (None, IpAddr::V4(ip)) => Account::gateway(&ip.octets()),
+        (None, IpAddr::V6(ip)) => Account::gateway(&ip.octets()[..8]),
+    }
+}
+
+impl Charge {
+    pub fn tab(&self) -> &Tab {
+        &self.tab
+    }
+
+    pub fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        let before = self.tab.0.bytes.fetch_add(bytes, Relaxed);
+        self.tab.report(before, before + bytes);
+    }
+
+    pub fn raise_to(&mut self, bytes: usize) {
+        self.add(bytes.saturating_sub(self.bytes));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let before = self.tab.0.bytes.fetch_sub(self.bytes, Relaxed);
+        self.tab.report(before, before - self.bytes);
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
