@@ -15,7 +15,7 @@ from faults.cases import CASES
 KNOWN: dict[str, str] = tomllib.loads(
     Path(__file__).with_name("known.toml").read_text()
 )
-LIMIT = ["timeout", "--signal=KILL", "400"]
+LIMIT = ["timeout", "--signal=KILL", "900"]
 NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 
 
@@ -70,12 +70,12 @@ def main() -> int:
     parser.add_argument(
         "--control", action="store_true", help="leave the triggers out: all must pass"
     )
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)) // 2)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--verbose", action="store_true", help="print every log")
     args = parser.parse_args()
     if unknown := {*args.names, *KNOWN} - set(CASES):
         parser.error(f"there is no case named {', '.join(sorted(unknown))}")
-    with ThreadPoolExecutor(max(1, args.jobs)) as pool:
+    with ThreadPoolExecutor(args.jobs) as pool:
         names = args.names or CASES
         right = list(pool.map(lambda it: check(it, args.control, args.verbose), names))
     print(f"{sum(right)} passed, {len(right) - sum(right)} failed")

@@ -1,6 +1,15 @@
 """Importing a module registers its cases."""
 
-from faults.cases import closes, paths, readiness, sharing, streams
+from faults.cases import closes, paths, readiness, sharing, simulated, store, streams
 from faults.rig.case import CASES
 
-__all__ = ["CASES", "closes", "paths", "readiness", "sharing", "streams"]
+__all__ = [
+    "CASES",
+    "closes",
+    "paths",
+    "readiness",
+    "sharing",
+    "simulated",
+    "store",
+    "streams",
+]

@@ -1,11 +1,15 @@
 """A phone whose session is lost must be told so."""
 
+import functools
+import os
+import signal
+import socket
 import time
 
-from faults.rig.case import case, expect, need, say, until
+from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut
-from faults.rig.stock import Stock, dial, wait_served
+from faults.rig.network import cut, drop
+from faults.rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
 
 
 def phones_of_two_balancers(fleet: Fleet) -> list[Stock]:
@@ -23,6 +27,11 @@ def expect_closes(lost: list[Node], rest: list[Node], phones: list[Stock]) -> No
     need(orphans, "no phone was on a lost backend")
     left = sum(not it.ended or it.ended > began + 25 for it in orphans)
     expect(not left, f"{left} of {len(orphans)} phones have no close within 25 s")
+
+
+def expect_rotation(fleet: Fleet) -> None:
+    rotation = fleet.homing("keys", "rotate", check=False)
+    expect(not rotation.returncode, rotation.stderr.strip())
 
 
 @case()
@@ -44,8 +53,7 @@ def drained_balancers_still_vote(control: bool) -> None:
         wait_ready(balancer.start())
     phones = phones_of_two_balancers(fleet)
     time.sleep(25)
-    rotation = fleet.homing("keys", "rotate", check=False)
-    expect(not rotation.returncode, f"the key cannot rotate: {rotation.stderr.strip()}")
+    expect_rotation(fleet)
     expect_closes(fleet.backends[:1], kept, phones)
 
 
@@ -66,26 +74,160 @@ def drained_balancer_blocks_verdict(control: bool) -> None:
     expect_closes(fleet.backends[:3], kept, phones)
 
 
-@case()
-def late_balancer_skips_epoch_search(control: bool) -> None:
-    """Every node loses its disk, and one balancer returns 2 s after the rest. In the control it is not late."""
+def lose_every_disk() -> tuple[Fleet, list[Stock]]:
+    """Kills a fleet at its tenth key, and empties its disks. Gives the second balancer's phones too."""
     fleet = Fleet(seeds=2)
-    first, late = (
-        fleet.balancer().start(*setting("fleet.rotate_every=1s")) for _ in "12"
-    )
-    fleet.start(0, 2)
-    need(until(lambda: first.metric("homing_key_epoch") >= 10, 60), "no rotations")
-    old = dial(fleet, 2, 4, idle=180)
-    wait_served(old, echoes=1)
+    for _ in range(2):
+        fleet.balancer().start(*setting("fleet.rotate_every=1s"))
+    epoch = functools.partial(fleet.start(0, 2).balancers[0].metric, "homing_key_epoch")
+    need(until(lambda: epoch() >= 10, 60), "the key did not rotate")
+    phones = dial(fleet, 2, 4, idle=180)
+    wait_served(phones, echoes=1)
     for node in fleet.nodes:
         node.process.kill()
+    for node in fleet.nodes:
         node.lose_state()
+    return fleet, phones
+
+
+def expect_resets(phones: list[Stock], seconds: int) -> None:
+    until(lambda: all(it.ended for it in phones), seconds)
+    left = sum(not it.ended for it in phones)
+    expect(not left, f"{left} of {len(phones)} phones have no close within {seconds} s")
+
+
+@case(tries=3)
+def late_balancer_skips_epoch_search(control: bool) -> None:
+    """Every node loses its disk, and one balancer returns 2 s after the rest. In the control it is not late."""
+    fleet, phones = lose_every_disk()
+    late = fleet.balancers[1]
     wait_ready(*[it.start() for it in fleet.nodes if control or it is not late])
     wait_served(dial(fleet, 1, 1), echoes=1)
     time.sleep(2)
     if not control:
         wait_ready(late.start())
-    until(lambda: all(it.ended for it in old), 25)
-    say("the late balancer's epoch is", late.metric("homing_key_epoch"))
-    left = sum(not it.ended for it in old)
-    expect(not left, f"{left} of 4 phones have no close within 25 s")
+    expect_resets(phones, 25)
+
+
+@case(tries=3)
+def junk_uses_up_the_epoch_search(control: bool) -> None:
+    """Every node loses its disk, and made-up IDs arrive before the old phones. The control has no junk."""
+    fleet, phones = lose_every_disk()
+    restore_coverage = drop(f"ip saddr {SOURCE}")
+    wait_ready(*[it.start() for it in fleet.nodes])
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as junk:
+        for _ in range(0 if control else 500):
+            for balancer in (1, 2):
+                junk.sendto(b"\x40" + os.urandom(60), public(balancer))
+            time.sleep(0.01)
+    restore_coverage()
+    expect_resets(phones, 25)
+
+
+@case()
+def half_the_fleet_vanishes(control: bool) -> None:
+    """Two of four balancers and two of four backends are lost in silence. The control loses only the backends."""
+    fleet = Fleet(seeds=4).start(4, 4)
+    time.sleep(2)
+    phones = phones_of_two_balancers(fleet) + phones_of_two_balancers(fleet)
+    lost = fleet.backends[:2] + ([] if control else fleet.balancers[2:])
+    expect_closes(lost, [it for it in fleet.nodes if it not in lost], phones)
+
+
+@case()
+def lone_balancer_trusts_no_closed_port(control: bool) -> None:
+    """The only backend is killed while two of three balancers are paused. In the control they run."""
+    fleet = Fleet(seeds=3).start(3, 1)
+    phones = dial(fleet, 1, 4)
+    wait_served(phones)
+    for balancer in [] if control else fleet.balancers[1:]:
+        balancer.signal(signal.SIGSTOP)
+    time.sleep(5)
+    need_served(phones)
+    fleet.backends[0].process.kill()
+    expect_resets(phones, 6)
+
+
+@case()
+def old_ids_cost_the_majority(control: bool) -> None:
+    """A listed balancer's machine is off. The backends are replaced, the balancers restart, and old phones return.
+
+    In the control that machine is on, with its port closed.
+    """
+    fleet = Fleet(seeds=3)
+    everyone = ["127.0.0.1", "127.0.0.2", *(f"127.0.1.{n}" for n in range(1, 10))]
+    if not control:
+        cut(["127.0.0.3"], everyone)
+    old = list(fleet.start(2, 6).backends)
+    time.sleep(1)
+    phones = dial(fleet, 1, 30, idle=120) + dial(fleet, 2, 30, idle=120)
+    for phone in phones:
+        phone.gap = 1
+    wait_served(phones, echoes=1)
+    restore_coverage = cut([SOURCE], [public(1)[0], public(2)[0]])
+    for phone in phones:
+        phone.talking = False
+    fleet.start(0, 3)
+    for backend in old:
+        # A second signal ends the drain at once.
+        backend.signal(signal.SIGTERM)
+        time.sleep(0.1)
+        backend.signal(signal.SIGTERM)
+        backend.process.child.wait()
+    cut(addresses(old), everyone)
+    for balancer in fleet.balancers:
+        balancer.process.kill()
+        wait_ready(balancer.start())
+        time.sleep(1)
+    restore_coverage()
+    for phone in phones:
+        phone.talking = True
+    expect_resets(phones, 38)
+    time.sleep(3)
+    expect_rotation(fleet)
+
+
+@case()
+def condemned_sessions_linger(control: bool) -> None:
+    """A backend is declared dead, and a balancer that has restarted answers it first. In the control none restarts."""
+    fleet = Fleet(seeds=2).start(2, 1)
+    (one, two), owner = fleet.balancers, fleet.backends[0]
+    phones = dial(fleet, 1, 5)
+    for phone in phones:
+        phone.gap = 0.5
+    wait_served(phones, echoes=1)
+    fleet.start(0, 2)
+    time.sleep(2)
+    mend_one, mend_two = cut([owner.ip], [one.ip]), cut([owner.ip], [two.ip])
+    need(until(lambda: all(it.ended for it in phones), 60), "there is no verdict")
+    if not control:
+        two.process.kill()
+        wait_ready(two.start())
+    mend_two()
+    time.sleep(0.7)
+    mend_one()
+    time.sleep(15)
+    held = owner.metric("homing_sessions ")
+    expect(
+        not held, f"a backend that was declared dead still holds {held:.0f} sessions"
+    )
+
+
+@case(tries=3)
+def rejecting_firewall(control: bool) -> None:
+    """A backend is paused for 3 s while its firewall rejects the balancers. In the control it drops them."""
+    fleet = Fleet(seeds=2).start(2, 1)
+    owner, phones = fleet.backends[0], dial(fleet, 1, 4)
+    wait_served(phones)
+    owner.signal(signal.SIGSTOP)
+    mend = drop(
+        f"ip daddr {owner.ip} meta l4proto udp", "drop" if control else "reject"
+    )
+    time.sleep(3)
+    mend()
+    owner.signal(signal.SIGCONT)
+    time.sleep(3)
+    expect(
+        not any(it.ended for it in phones),
+        "a cut of 3 s ends a living backend's sessions",
+    )

@@ -7,10 +7,11 @@ import time
 
 from faults.rig import lone
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, drain, wait_ready
+from faults.rig.fleet import PUBLIC, Fleet, addresses, drain, wait_ready
 from faults.rig.lone import CELL, WIFI
-from faults.rig.network import Device, drop
+from faults.rig.network import Device, cut, drop
 from faults.rig.process import HOMING, UPLOAD, Probe, Process, run, sh
+from faults.rig.stock import dial, need_served, public, served_since, wait_served
 
 FAR_IP = "192.0.2.1"
 FAR = f"{FAR_IP}:4433"
@@ -220,3 +221,34 @@ def connect_forgets_working_route(control: bool) -> None:
             f"ip link set cell down; sleep 0.3; ip link set cell up; {cell_route}"
         )
     expect(echoes_for(3), "no echo in 20 s once the link is back")
+
+
+@case(tries=3)
+def raced_replies_stay_on_a_failed_balancer(control: bool) -> None:
+    """A stock phone's balancer is cut off for 12 s, and the router gives it to another.
+
+    An onlooker sends a copy of each of its packets first. The control has no onlooker.
+    """
+    fleet = Fleet(seeds=3).start(3, 2)
+    failed, [phone], rest = fleet.balancers[0], dial(fleet, 1, 1), dial(fleet, 2, 3)
+    wait_served([phone, *rest])
+    phone.raced_to = None if control else public(2)
+    need_served([phone])
+    cut([failed.ip], addresses(it for it in fleet.nodes if it is not failed))
+    phone.address = public(2)
+    began = time.monotonic()
+    is_served = until(lambda: served_since(began + 1, [phone]), 12)
+    need_served(rest)
+    expect(is_served, "no reply in 12 s through a working balancer")
+
+
+@case()
+def connect_exits_before_dns_is_up(control: bool) -> None:
+    """`homing connect` starts with a name that cannot be resolved yet. The control gives it an address."""
+    fleet = Fleet()
+    server = FAR if control else "fleet.test:4433"
+    # No resolver can be reached from this namespace.
+    listen = "--listen", "127.0.0.1:2222"
+    gateway = Process("connect", HOMING, "connect", server, *listen, "--ca", fleet.ca)
+    has_exited = until(lambda: gateway.child.poll() is not None, 15)
+    expect(not has_exited, f"it exits: {gateway.log().strip()}")

@@ -2,7 +2,7 @@
 
 import time
 
-from faults.rig.case import case, expect, need, say
+from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import Fleet, Node, addresses, setting, wait_ready
 from faults.rig.network import cut
 from faults.rig.process import sh
@@ -142,3 +142,24 @@ def direct_return_other_address(control: bool) -> None:
     time.sleep(10)
     need(all(it.echoes for it in four), "the IPv4 phones were not served")
     expect(all(it.echoes for it in six), "IPv6 phones get no reply")
+
+
+@case(tries=5)
+def cut_link_loses_packets(control: bool) -> None:
+    """A balancer is cut from a backend, and must relay at once. The control has no cut."""
+    fleet = Fleet(seeds=2).start(2, 1)
+    phones = dial(fleet, 1, 10)
+    for phone in phones:
+        phone.gap = 0.01
+    wait_served(phones)
+    if not control:
+        cut([fleet.balancers[0].ip], [fleet.backends[0].ip])
+    time.sleep(0.05)
+    began = time.monotonic()
+    until(lambda: served_since(began, phones), 10)
+    took = time.monotonic() - began
+    need_served(phones)
+    expect(
+        took < 0.2,
+        f"a ready balancer loses a living backend's packets for {took:.1f} s",
+    )

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
+from faults.rig import bucket
 from faults.rig.case import need, until
 from faults.rig.process import EXAMPLES, HOMING, Process, Word, run
 
@@ -85,7 +86,9 @@ def drain(*nodes: Node) -> None:
 class Fleet:
     """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N."""
 
-    def __init__(self, seeds: int = 1, name: str = "fleet") -> None:
+    def __init__(
+        self, seeds: int = 1, name: str = "fleet", on_minio: bool = False
+    ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
         self.balancers: list[Node] = []
@@ -98,6 +101,8 @@ class Fleet:
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
         run(HOMING, "init", *init)
+        if on_minio:
+            bucket.start(self.config)
         self.homing("photos", "create")
 
     @property
@@ -109,8 +114,8 @@ class Fleet:
     ) -> subprocess.CompletedProcess[str]:
         return run(HOMING, *words, "--config", self.config, check=check)
 
-    def token(self) -> str:
-        return self.homing("token", "ann").stdout.strip()
+    def token(self, driver: str = "ann") -> str:
+        return self.homing("token", driver).stdout.strip()
 
     def balancer(self, *more: str, listen: str | None = None) -> Node:
         """Its public address is 127.0.9.N:4433, unless `listen` gives another."""

@@ -1,10 +1,15 @@
 """Links and packet filters, all inside the case's own network namespace."""
 
+import itertools
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from faults.rig.case import need, until
 from faults.rig.process import Process, run, sh
+
+TABLES = itertools.count()
+# Calling it ends the fault.
+Mend = Callable[[], object]
 
 
 def prepare() -> None:
@@ -12,19 +17,22 @@ def prepare() -> None:
     sh("ip link set lo up mtu 1500 gso_max_segs 1")
     # As in deploy/sysctl.conf.
     sh("sysctl -qw net.ipv4.icmp_ratelimit=0 net.ipv6.icmp.ratelimit=0")
-    run("nft", "add table inet faults")
-    run("nft", "add chain inet faults in { type filter hook input priority 0; }")
 
 
-def drop(match: str) -> None:
-    run("nft", f"add rule inet faults in {match} drop")
+def drop(match: str, verdict: str = "drop") -> Mend:
+    table = f"inet fault{next(TABLES)}"
+    chain = f"chain in {{ type filter hook input priority 0; {match} {verdict}; }}"
+    run("nft", f"table {table} {{ {chain}; }}")
+    return lambda: run("nft", f"delete table {table}")
 
 
-def cut(these: Iterable[str], those: Iterable[str], both_ways: bool = True) -> None:
+def cut(these: Iterable[str], those: Iterable[str], both_ways: bool = True) -> Mend:
     """Silently drops UDP from some addresses to others."""
-    sides = ", ".join(these), ", ".join(those)
-    for source, target in [sides, sides[::-1]][: 1 + both_ways]:
-        drop(f"meta l4proto udp ip saddr {{ {source} }} ip daddr {{ {target} }}")
+    pairs = set(itertools.product(these, those))
+    if both_ways:
+        pairs |= {(target, source) for source, target in pairs}
+    listed = ", ".join(f"{source} . {target}" for source, target in pairs)
+    return drop(f"meta l4proto udp ip saddr . ip daddr {{ {listed} }}")
 
 
 class Device:

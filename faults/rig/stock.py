@@ -14,7 +14,10 @@ from aioquic.quic.connection import QuicConnection
 from faults.rig.case import need, until
 from faults.rig.fleet import Fleet
 
-GAP = 0.2
+SOURCE = "127.0.8.1"
+# aioquic is told this one address, whichever balancer the phone is given to.
+SERVER = "fleet", 4433
+ONLOOKER = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 
 
 def public(balancer: int) -> tuple[str, int]:
@@ -22,7 +25,7 @@ def public(balancer: int) -> tuple[str, int]:
 
 
 class Stock(threading.Thread):
-    """It sends a record on one stream, and the next one 200 ms after the echo.
+    """While it is `talking`, it sends a record on one stream, and the next one `gap` seconds after the echo.
 
     It takes replies from any address. The balancers then look as if they had one, behind a router
     that gives this phone to the balancer at `address`.
@@ -38,21 +41,27 @@ class Stock(threading.Thread):
         six = ":" in address[0]
         family = socket.AF_INET6 if six else socket.AF_INET
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
-        self.socket.bind(("::" if six else "127.0.8.1", 0))
+        self.socket.bind(("::" if six else SOURCE, 0))
         self.connected, self.echoes, self.last_echo = False, 0, 0.0
         self.ended: float | None = None
-        self.awaited = b""
+        self.awaited, self.talking, self.gap = b"", True, 0.2
+        # If set, an onlooker sends a copy of each datagram here, just ahead of the original.
+        self.raced_to: tuple[str, int] | None = None
         self.start()
 
     def run(self) -> None:
         quic = self.quic
-        quic.connect(self.address, now=time.monotonic())
+        quic.connect(SERVER, now=time.monotonic())
         while not self.ended:
             now = time.monotonic()
-            if self.connected and not self.awaited and now >= self.last_echo + GAP:
+            is_due = not self.awaited and now >= self.last_echo + self.gap
+            if self.connected and self.talking and is_due:
                 self.awaited = os.urandom(8)
                 quic.send_stream_data(0, self.awaited)
             for data, _ in quic.datagrams_to_send(now):
+                if self.raced_to:
+                    ONLOOKER.sendto(data, self.raced_to)
+                    time.sleep(0.02)
                 self.socket.sendto(data, self.address)
             wait = min((quic.get_timer() or now + 1) - now, 0.05)
             if select.select([self.socket], [], [], max(0, wait))[0]:
@@ -68,7 +77,7 @@ class Stock(threading.Thread):
         if data[-16:] == self.quic._peer_cid.stateless_reset_token:
             self.ended = time.monotonic()
         else:
-            self.quic.receive_datagram(data, self.address, now=time.monotonic())
+            self.quic.receive_datagram(data, SERVER, now=time.monotonic())
 
     def handle(self, event: events.QuicEvent, now: float) -> None:
         if isinstance(event, events.HandshakeCompleted):

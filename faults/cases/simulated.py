@@ -1,0 +1,94 @@
+"""Scenarios on the simulator's virtual clock, where a build always gives the same result."""
+
+import json
+import re
+from pathlib import Path
+from typing import Any
+
+from faults.rig.case import case, expect, need, say
+from faults.rig.process import HOMING, run
+
+ROOT = Path(__file__).resolve().parents[2]
+SCENARIOS = ROOT / "scenarios"
+
+
+def without(scenario: str, *faults: str) -> str:
+    """Leaves out the events that do these things."""
+    parts = scenario.split("[[events]]")
+    kept = [it for it in parts if not any(f'do = "{fault}"' in it for fault in faults)]
+    return "[[events]]".join(kept)
+
+
+def simulate(scenario: str, *options: str) -> dict[str, Any]:
+    file, out = Path("scenario.toml"), Path("report.json")
+    file.write_text(scenario)
+    done = run(HOMING, "sim", "seeds", file, "--report", out, *options, check=False)
+    need(done.returncode in (0, 1) and out.exists(), done.stderr)
+    say(done.stdout)
+    report: dict[str, Any] = json.loads(out.read_text())
+    return report
+
+
+def expect_promises(report: dict[str, Any]) -> None:
+    broken = [name for name, count in report["violations"].items() if count]
+    firsts = [
+        f"{it} is broken: {report['first_violations'][it][0]['what']}" for it in broken
+    ]
+    expect(not broken, "; ".join(firsts))
+
+
+@case()
+def new_fleet_drops_valid_ids(control: bool) -> None:
+    """Nodes with empty disks meet before they hear one that knows the key. The control has no rotations."""
+    scenario = (ROOT / "faults/scenarios/new-fleet-drops-valid-ids.toml").read_text()
+    expect_promises(simulate(without(scenario, "rotate_key") if control else scenario))
+
+
+@case()
+def full_link_stays_full(control: bool) -> None:
+    """An attack fills a link until second 39. The control has only the storm."""
+    scenario = (SCENARIOS / "deterministic/saturated-link.toml").read_text()
+    scenario = scenario.replace("rate = 450", "rate = 1_200")
+    report = simulate(
+        without(scenario, "attack") if control else scenario, "--seed", "1"
+    )
+    full = re.search(r"last over half full at ([0-9.]+)s", " ".join(report["notes"]))
+    late = float(full[1]) - 39 if full else 0
+    expect(late <= 6, f"the link stays full for {late:.0f} s after the attack")
+
+
+@case()
+def returning_carrier_waits(control: bool) -> None:
+    """A carrier's phones all return at once. In the control they never left."""
+    scenario = (SCENARIOS / "failures/carrier-returns.toml").read_text()
+    expect_promises(
+        simulate(without(scenario, "network") if control else scenario, "--seed", "1")
+    )
+
+
+@case()
+def full_fleet_slows_moves(control: bool) -> None:
+    """A third of the fleet is lost under a flood of handshakes. The control has neither."""
+    scenario = (SCENARIOS / "failures/zone-loss.toml").read_text()
+    report = simulate(
+        without(scenario, "kill", "attack") if control else scenario, "--seed", "1"
+    )
+    delay = report["handover"]["all"]["excess_ms"]["p999"]
+    expect(delay <= 200, f"the handover delay is {delay:.0f} ms at p99.9")
+
+
+@case()
+def short_drain_leaves_gaps(control: bool) -> None:
+    """Every node restarts in turn, with 5 s of grace for a backend. In the control none does."""
+    scenario = (SCENARIOS / "fleet/rolling-restart.toml").read_text()
+    report = simulate(
+        without(scenario, "stop") if control else scenario, "--seed", "10"
+    )
+    gaps, restarts = (
+        report["sessions"]["gaps_after_stop"],
+        report["photos"]["restarted"],
+    )
+    expect(
+        not gaps and not restarts,
+        f"planned stops leave {gaps} phones without a session, and restart {restarts} photos",
+    )

@@ -1,0 +1,133 @@
+"""Photos that wait although they could be stored, and receipts from the wrong store."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import PUBLIC, Fleet, Node, drain, setting
+from faults.rig.process import HOMING, UPLOAD, Process, sh
+
+
+def upload(fleet: Fleet, driver: str, delivery: str, size: int) -> Process:
+    """Starts an app, which exits with 0 once it has a receipt."""
+    photo = Path(f"{driver}-{delivery}.jpg")
+    photo.write_bytes(os.urandom(size))
+    server = PUBLIC, "localhost", fleet.ca
+    return Process(driver, UPLOAD, *server, fleet.token(driver), delivery, photo)
+
+
+def have_receipts(apps: list[Process], seconds: float) -> bool:
+    return until(lambda: all(it.child.poll() == 0 for it in apps), seconds)
+
+
+def wait_for_store(*backends: Node) -> None:
+    usable = until(
+        lambda: all(it.metric("homing_photo_store_ready") for it in backends), 30
+    )
+    need(usable, "a backend cannot use the store")
+
+
+def fill(folder: Path) -> None:
+    sh(f"! cat /dev/zero >>{folder}/filler 2>/dev/null")
+
+
+def on_a_small_disk(size: str) -> Fleet:
+    """A running fleet whose store has a file system of its own."""
+    sh(
+        f"mkdir -p fleet/photos; mount -t tmpfs -o size={size},mode=700 none fleet/photos"
+    )
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    wait_for_store(*fleet.backends)
+    return fleet
+
+
+@case(tries=3)
+def full_backend_keeps_phones(control: bool) -> None:
+    """A backend at `backend.max_sessions` alone loses the store. In the control it has room for one more."""
+    fleet = Fleet()
+    limit = setting(f"backend.max_sessions={4 + control}")
+    full = fleet.backend(*limit, program=HOMING).start()
+    others = fleet.start(1, 2, PUBLIC, HOMING).backends[1:]
+    wait_for_store(*fleet.backends)
+    # While the others are silent, every new phone goes to this one.
+    for other in others:
+        other.signal(signal.SIGSTOP)
+    time.sleep(2)
+    (full.folder / "photos").unlink()
+    apps = [upload(fleet, f"driver{n}", "parcel", 5000) for n in range(4)]
+    need(until(lambda: full.metric("homing_sessions ") == 4, 30), "no sessions")
+    for other in others:
+        other.signal(signal.SIGCONT)
+    are_stored = have_receipts(apps, 42)
+    need(have_receipts([upload(fleet, "zed", "parcel", 1)], 30), "no backend works")
+    expect(are_stored, "its phones have no receipt in 42 s, beside working backends")
+
+
+@case()
+def broken_tmpdir_keeps_phones(control: bool) -> None:
+    """Phones arrive for a minute while one of two backends has a full `$TMPDIR`. In the control it has room."""
+    sh("mkdir disk; mount -t tmpfs -o size=64m none disk")
+    fleet = Fleet(on_minio=True).start(1, 1, PUBLIC, HOMING)
+    ailing = fleet.backend(program=HOMING)
+    ailing.argv[:0] = "env", f"TMPDIR={Path('disk').absolute()}"
+    wait_for_store(ailing.start(), *fleet.backends)
+    if not control:
+        fill(Path("disk"))
+    apps = []
+    for n in range(24):
+        apps.append(upload(fleet, f"driver{n}", "parcel", 1_000_000))
+        time.sleep(0.1 if control else 2.5)
+    are_stored = have_receipts(apps, 45)
+    need(any(it.child.poll() == 0 for it in apps), "no backend works")
+    expect(are_stored, "its phones have no receipt in 45 s, beside a working backend")
+
+
+@case()
+def one_driver_fills_the_store(control: bool) -> None:
+    """One driver sends photos until a store of 16 MiB takes no more. In the control it sends two."""
+    fleet = on_a_small_disk("16m")
+    for n in range(2 if control else 20):
+        if not have_receipts([upload(fleet, "ann", f"parcel-{n}", 1_000_000)], 10):
+            break
+    other = upload(fleet, "bob", "parcel", 1_000_000)
+    expect(have_receipts([other], 20), "another driver gets no receipt in 20 s")
+
+
+@case()
+def store_stays_full(control: bool) -> None:
+    """A store fills, and then 400 kB are freed for a photo of 5 kB. The control frees 4 MB."""
+    fleet = on_a_small_disk("8m")
+    spare = fleet.home / "photos/spare"
+    spare.write_bytes(bytes(4_000_000 if control else 400_000))
+
+    def is_full() -> bool:
+        # A backend's trial write may have held some room during the last round.
+        fill(spare.parent)
+        return not any(it.metric("homing_photo_store_ready") for it in fleet.backends)
+
+    apps = [upload(fleet, f"driver{n}", "large", 9_000_000) for n in range(2)]
+    need(until(is_full, 90), "the backends did not notice the full store")
+    for app in apps:
+        app.kill()
+    spare.unlink()
+    small = upload(fleet, "ann", "small", 5000)
+    expect(have_receipts([small], 30), "a photo that fits gets no receipt in 30 s")
+
+
+@case()
+def a_fresh_fleet_accepts_a_wrong_store(control: bool) -> None:
+    """The only backend loses its state, and is given a store that was made earlier. In the control it keeps its state."""
+    wrong = Fleet(name="earlier").home / "photos"
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    [backend] = fleet.backends
+    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 30), "no receipt")
+    drain(backend)
+    (backend.folder / "photos").unlink()
+    (backend.folder / "photos").symlink_to(wrong)
+    if not control:
+        backend.lose_state()
+    backend.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")

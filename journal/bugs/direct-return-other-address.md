@@ -1,0 +1,13 @@
+# With direct return for the IPv4 address, every reply to an IPv6 phone is dropped
+
+Status: open
+
+The independent test of the fleet found it. Three IPv4 phones were served and three IPv6 phones were not. Every node was ready, and only
+`send_to_phone_failed` rose.
+
+**Cause.** `homing/src/server/builder.rs` reduces the list of addresses to one flag. The worker then sends every reply directly, and drops one for
+which it has no socket.
+
+**A fix to try.** Tunnel the replies whose public address is not in the list.
+
+**Test.** `faults/run direct-return-other-address` shows it.

@@ -1,0 +1,13 @@
+# A full backend that alone loses the store never sends its phones away
+
+Status: open
+
+The independent test of the core found it. A backend at `backend.max_sessions` lost the bucket. After 42 s all its phones still waited, beside two
+backends that gave receipts.
+
+**Cause.** A worker has one state, and `Full` hides `Impaired` (`serving_state` in `homing-fleet/src/worker/control.rs`). The others therefore never
+vouch that the store works.
+
+**A fix to try.** Report impairment apart from the state.
+
+**Test.** `faults/run full-backend-keeps-phones` shows it.

@@ -1,0 +1,11 @@
+# Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs
+
+Status: open
+
+The simulator found it, at dense seed 303320433 of release 0.2, which is kept as a scenario file. One balancer loses its disk and the other is cut
+off, while a new balancer and a wiped backend start. IDs are dropped for 9 to 12 ms, against P4.
+
+**Cause.** Readiness trusts a peer that started from nothing, before the backend that knows the epoch is heard. Waiting for one heartbeat would mend
+the seed but not its kind.
+
+**Test.** `faults/run new-fleet-drops-valid-ids` shows it.
