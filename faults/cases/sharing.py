@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
-from faults.rig.process import HOMING, UPLOAD, Probe, Process
+from faults.rig.process import HOMING, UPLOAD, Probe, Process, run
 
 
 def shares(fleet: Fleet) -> list[float]:
@@ -46,28 +46,25 @@ def shared_restart_takes_all(control: bool) -> None:
     expect(served >= 25, f"one paused balancer leaves {served:.0f} of 30 phones served")
 
 
-@case()
+@case(tries=3)
 def balancers_started_together(control: bool) -> None:
-    """Four balancers start at the same moment, over and over. In the control they take turns."""
-    fleet = Fleet()
-    shared = setting("balancer.shared=true")
-    balancers = [fleet.balancer(*shared, listen=PUBLIC) for _ in range(4)]
-    on_cue = ["sh", "-c", 'read go; exec "$@"', "sh"]
-    end, rounds = time.monotonic() + (40 if control else 120), 0
-    while time.monotonic() < end:
-        rounds += 1
-        started = [Process(it.name, *on_cue, *it.argv) for it in balancers]
-        for process in started:
-            process.tell("go")
-            need(not control or until(process.log, 30), "a balancer said nothing")
-        for process in started:
-            need(until(process.log, 30), "a balancer said nothing")
-            expect(
-                "Address already in use" not in process.log(),
-                f"a balancer exits with `Address already in use`, in round {rounds}",
-            )
-        for process in started:
-            process.kill()
+    """A balancer starts just as another has first bound the address. In the control they take turns.
+
+    That moment is brief, so the first balancer is held up for 3 s after each `bind`.
+    """
+    fleet, shared = Fleet(), setting("balancer.shared=true")
+    first, second = (fleet.balancer(*shared, listen=PUBLIC) for _ in range(2))
+    slowly = "-e", "trace=bind", "-e", "inject=bind:delay_exit=3000000"
+    early = Process(
+        first.name, "strace", "-fqq", "-o", "/dev/null", *slowly, *first.argv
+    )
+    need(until(lambda: run("ss", "-Hua", "src", PUBLIC).stdout, 30), "nothing is bound")
+    need(not control or until(early.log, 60), "the first balancer said nothing")
+    late = Process(second.name, *second.argv)
+    need(
+        until(lambda: late.log().endswith("\n"), 30), "the second balancer said nothing"
+    )
+    expect("started" in late.log(), late.log().strip())
 
 
 @case(tries=3)

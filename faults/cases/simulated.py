@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 from typing import Any
 
-from faults.rig.case import case, expect, need, say
+from faults.rig.case import case, expect, need
 from faults.rig.process import HOMING, run
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -24,7 +24,7 @@ def simulate(scenario: str, *options: str) -> dict[str, Any]:
     file.write_text(scenario)
     done = run(HOMING, "sim", "seeds", file, "--report", out, *options, check=False)
     need(done.returncode in (0, 1) and out.exists(), done.stderr)
-    say(done.stdout)
+    Path("simulator.log").write_text(done.stdout)
     report: dict[str, Any] = json.loads(out.read_text())
     return report
 
@@ -37,11 +37,34 @@ def expect_promises(report: dict[str, Any]) -> None:
     expect(not broken, "; ".join(firsts))
 
 
+def expect_promises_at_any_seed(name: str, *left_out: str) -> None:
+    """Plays a small scenario with its own seed and 400 more, since a change of code shifts each one's luck."""
+    scenario = without((ROOT / f"faults/scenarios/{name}.toml").read_text(), *left_out)
+    expect_promises(simulate(scenario))
+    for seed in range(400):
+        expect_promises(simulate(scenario, "--seed", str(seed)))
+
+
 @case()
 def new_fleet_drops_valid_ids(control: bool) -> None:
     """Nodes with empty disks meet before they hear one that knows the key. The control has no rotations."""
-    scenario = (ROOT / "faults/scenarios/new-fleet-drops-valid-ids.toml").read_text()
-    expect_promises(simulate(without(scenario, "rotate_key") if control else scenario))
+    expect_promises_at_any_seed("new-fleet-drops-valid-ids", *["rotate_key"] * control)
+
+
+@case()
+def new_balancer_condemns_a_rejecting_backend(control: bool) -> None:
+    """A balancer starts while a backend's firewall rejects the balancers for 7 s. In the control none starts."""
+    expect_promises_at_any_seed(
+        "new-balancer-condemns-a-rejecting-backend", *["add"] * control
+    )
+
+
+@case()
+def slow_balancer_makes_moves_late(control: bool) -> None:
+    """Phones move while a balancer is 150 ms slower than it was. In the control it is not."""
+    expect_promises_at_any_seed(
+        "slow-balancer-makes-moves-late", *["degrade"] * control
+    )
 
 
 @case()

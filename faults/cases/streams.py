@@ -18,7 +18,7 @@ def many_moves_run_out_of_ids(control: bool) -> None:
         need(answer.startswith("ok"), answer)
 
 
-@case(tries=5)
+@case(tries=20)
 def low_priority_messages_starve_high(control: bool) -> None:
     """50 kB at a high priority meet 40 senders of small messages at a low one, on 2 Mbit/s.
 

@@ -10,4 +10,5 @@ balancer's real bind fails.
 
 **A fix to try.** Skip that test when the address is shared.
 
-**Test.** `faults/run balancers-started-together` shows it.
+**Test.** `faults/run balancers-started-together` shows it. It holds the first balancer up after its `bind`, because plain starts on a loaded machine went
+hundreds of rounds without the race.
