@@ -27,6 +27,8 @@ def main() -> None:
     except Broken as broken:
         verdict = str(broken)
     Path("verdict").write_text(verdict)
+    # The phones' threads are still at work, and would trip over an orderly exit.
+    os._exit(0)
 
 
 if __name__ == "__main__":

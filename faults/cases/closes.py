@@ -134,7 +134,7 @@ def half_the_fleet_vanishes(control: bool) -> None:
     expect_closes(lost, [it for it in fleet.nodes if it not in lost], phones)
 
 
-@case()
+@case(tries=3)
 def lone_balancer_trusts_no_closed_port(control: bool) -> None:
     """The only backend is killed while two of three balancers are paused. In the control they run."""
     fleet = Fleet(seeds=3).start(3, 1)

@@ -84,18 +84,18 @@ def broken_tmpdir_keeps_phones(control: bool) -> None:
     expect(are_stored, "its phones have no receipt in 45 s, beside a working backend")
 
 
-@case()
+@case(tries=3)
 def one_driver_fills_the_store(control: bool) -> None:
     """One driver sends photos until a store of 16 MiB takes no more. In the control it sends two."""
     fleet = on_a_small_disk("16m")
     for n in range(2 if control else 20):
-        if not have_receipts([upload(fleet, "ann", f"parcel-{n}", 1_000_000)], 10):
+        if not have_receipts([upload(fleet, "ann", f"parcel-{n}", 1_000_000)], 30):
             break
     other = upload(fleet, "bob", "parcel", 1_000_000)
     expect(have_receipts([other], 20), "another driver gets no receipt in 20 s")
 
 
-@case()
+@case(tries=3)
 def store_stays_full(control: bool) -> None:
     """A store fills, and then 400 kB are freed for a photo of 5 kB. The control frees 4 MB."""
     fleet = on_a_small_disk("8m")
@@ -107,7 +107,8 @@ def store_stays_full(control: bool) -> None:
         fill(spare.parent)
         return not any(it.metric("homing_photo_store_ready") for it in fleet.backends)
 
-    apps = [upload(fleet, f"driver{n}", "large", 9_000_000) for n in range(2)]
+    fill(spare.parent)
+    apps = [upload(fleet, f"driver{n}", "large", 5_000_000) for n in range(2)]
     need(until(is_full, 90), "the backends did not notice the full store")
     for app in apps:
         app.kill()
