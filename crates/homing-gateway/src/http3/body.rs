@@ -189,7 +189,7 @@ impl Body for RequestBody {
         let filled = self.poll_fill(cx);
         self.outlet.note_progress();
         (self.shared.awaiting_client).store(filled.is_pending(), Relaxed);
-        ready!(filled)?;
+        ready!(filled).inspect_err(|_| self.outlet.abandon())?;
         Poll::Ready(self.next.take().map(|bytes| {
             let _underway = self.underway.clone();
             Ok(Frame::data(Bytes::from_owner(Piece { bytes, _underway })))

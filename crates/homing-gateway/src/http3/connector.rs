@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use http::{Extensions, Uri};
@@ -129,6 +129,16 @@ impl Link {
     }
 }
 
+/// An abandoned upload ends in a reset, which frees what the kernel holds too.
+impl Drop for Link {
+    fn drop(&mut self) {
+        let cx = Context::from_waker(Waker::noop());
+        if (self.carrying.0.lock().as_ref()).is_some_and(|it| it.is_abandoned(&cx)) {
+            _ = SockRef::from(self.tcp.inner()).set_linger(Some(Duration::ZERO));
+        }
+    }
+}
+
 impl Read for Link {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -183,8 +193,6 @@ impl Write for Link {
         }
         match upload {
             Some(upload) if upload.is_abandoned(cx) => {
-                // The reset frees what the kernel holds too.
-                SockRef::from(self.tcp.inner()).set_linger(Some(Duration::ZERO))?;
                 Poll::Ready(Err(ErrorKind::ConnectionAborted.into()))
             }
             Some(upload) if upload.is_underway() => Poll::Pending,

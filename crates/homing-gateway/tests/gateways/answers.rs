@@ -155,13 +155,19 @@ async fn a_service_that_reads_slowly_is_not_called_stalled() {
 
 #[tokio::test]
 async fn a_cancelled_upload_leaves_no_connection_to_a_hung_service() {
-    let mut browser = Browser::start().await;
-    let mut stream = browser.begin("PUT", &[], &["one"]).await;
-    let service = browser.rig.accept().await;
-    let pause = Duration::from_millis(400);
-    while (tokio::time::timeout(pause, stream.send_data(contents(4000).into())).await).is_ok() {}
-    browser.connection.close(0x100_u32.into(), b"");
-    soon(service.ready(tokio::io::Interest::ERROR))
-        .await
-        .unwrap();
+    for fills_buffers in [false, true] {
+        let mut browser = Browser::start().await;
+        let mut stream = browser.begin("PUT", &[], &["one"]).await;
+        let mut service = browser.rig.accept().await;
+        read_until(&mut service, "one").await;
+        let pause = Duration::from_millis(400);
+        while fills_buffers
+            && (tokio::time::timeout(pause, stream.send_data(contents(4000).into())).await).is_ok()
+        {
+        }
+        browser.connection.close(0x100_u32.into(), b"");
+        soon(service.ready(tokio::io::Interest::ERROR))
+            .await
+            .unwrap();
+    }
 }
