@@ -104,6 +104,7 @@ pub(crate) struct Health {
     pub pace: Mutex<Pace>,
     /// The backend is sending its phones to others, so no photo should wait here.
     pub is_emptying: AtomicBool,
+    pub has_seemed_right: AtomicBool,
     /// The store takes no write, but has every step that this backend knows of, such as this one.
     pub readable: Mutex<Option<Step>>,
     places: Arc<Semaphore>,
@@ -120,6 +121,7 @@ impl Health {
             suspicion: Notify::new(),
             pace: Mutex::default(),
             is_emptying: false.into(),
+            has_seemed_right: false.into(),
             readable: Mutex::default(),
             places: Arc::new(Semaphore::new(SLOW_STORE_PLACES)),
             stored: AtomicU64::new(0),

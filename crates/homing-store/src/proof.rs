@@ -124,6 +124,11 @@ impl Proof {
         self.note.is_proven() && !trail.is_open()
     }
 
+    /// The store has the latest step that another backend was heard to take.
+    pub fn has_found_the_latest_step(&self) -> bool {
+        (self.heard.as_ref()).is_some_and(|step| self.found.contains(step))
+    }
+
     /// Remembers the latest step that the others speak of. It asks nothing of the store.
     pub async fn hear(&mut self, peers: Option<&Peers>, now: Instant) {
         let others = Others::of(peers);

@@ -143,6 +143,11 @@ impl PhotoStore {
         self.0.health.verdict.borrow().clone().err()
     }
 
+    /// Whether the store has once taken a write and had the fleet's latest step, and lacked only a witness.
+    pub fn has_seemed_right(&self) -> bool {
+        self.0.health.has_seemed_right.load(Relaxed)
+    }
+
     pub fn stats(&self) -> Stats {
         let health = &self.0.health;
         Stats {

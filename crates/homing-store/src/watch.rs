@@ -167,8 +167,12 @@ impl Checker {
         };
         let site = self.site(store, identity);
         let verdict = (self.proof).advance(site, peers.as_ref(), is_due, Instant::now());
+        let verdict = verdict.await?;
+        if matches!(verdict, Err(Doubt::Unwitnessed)) && self.proof.has_found_the_latest_step() {
+            health.has_seemed_right.store(true, Relaxed);
+        }
         let unproven = |doubt: Doubt| Cause::Unproven.because(doubt);
-        verdict.await?.map(|()| identity).map_err(unproven)
+        verdict.map(|()| identity).map_err(unproven)
     }
 
     async fn look(&mut self, Inner { shelf, trail, .. }: &Inner) -> io::Result<Identity> {

@@ -49,13 +49,16 @@ impl Keeper {
         Some(self.standing.get_or_init(|| standing).clone())
     }
 
-    /// A rolling restart must not go on before this backend can give receipts as the others do.
+    /// A rolling restart must not go on before this backend has found the store that others give receipts from.
     /// Where none does, waiting would protect nothing. Later trouble impairs the backend.
     pub fn is_ready(&self) -> bool {
         let (Some(store), Some(standing)) = (self.store.get(), self.standing.get()) else {
             return true;
         };
-        if store.trouble().is_none() || standing.peers().is_some_and(|it| !it.has_proven()) {
+        if store.trouble().is_none()
+            || store.has_seemed_right()
+            || standing.peers().is_some_and(|it| !it.has_proven())
+        {
             self.has_joined.get_or_init(|| ());
         }
         self.has_joined.get().is_some()
