@@ -250,7 +250,13 @@ impl Governor {
         let mut delays: Vec<_> = fresh.map(|it| it.delay).collect();
         delays.sort_unstable_by(f64::total_cmp);
         let ordinary = delays.partition_point(|&delay| delay < OUTLIER);
-        delays.truncate(ordinary.max((delays.len() * 3).div_ceil(4)));
+        // Too much traffic queues in every lane, so beside clear ones even one of two is an outlier.
+        let clear = delays.partition_point(|&delay| delay < JAMMED);
+        let least = match clear {
+            1.. if clear + 1 == delays.len() => clear,
+            _ => (delays.len() * 3).div_ceil(4),
+        };
+        delays.truncate(ordinary.max(least));
         delays.iter().sum::<f64>() / delays.len() as f64
     }
 
@@ -270,11 +276,11 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// The worst load over a minute of samples, 20 ms apart, from four lanes in turn.
-    fn worst_load(mut delay: impl FnMut(u32, u16) -> Duration) -> Load {
+    /// The worst load over a minute of samples, 20 ms apart, from each lane in turn.
+    fn worst_load(lanes: u16, mut delay: impl FnMut(u32, u16) -> Duration) -> Load {
         let (mut governor, mut worst) = (Governor::new(), Load::Normal);
         for sample in 0..3000 {
-            let (now, lane) = (Time::ZERO + FRESH + 20 * MS * sample, sample as u16 % 4);
+            let (now, lane) = (Time::ZERO + FRESH + 20 * MS * sample, sample as u16 % lanes);
             governor.on_delay(now, lane, delay(sample, lane));
             governor.step(now, None, false);
             worst = worst.max(governor.load());
@@ -285,9 +291,11 @@ mod tests {
     #[test]
     fn one_slow_lane_and_single_slow_answers_hold_nothing_back() {
         let slow_lane = |_, lane| 150 * MS * u32::from(lane == 0);
-        assert_eq!(worst_load(slow_lane), Load::Normal);
+        for lanes in 2..=4 {
+            assert_eq!(worst_load(lanes, slow_lane), Load::Normal);
+        }
         let hiccups = |sample, _| 400 * MS * u32::from(sample % 10 < 2);
-        assert_eq!(worst_load(hiccups), Load::Normal);
+        assert_eq!(worst_load(4, hiccups), Load::Normal);
     }
 
     /// The parts of a minute in which a lightly loaded worker is at least busy, and full. Its two
@@ -382,11 +390,11 @@ mod tests {
             let mut jitter =
                 |sample: u32| random.random_range(0..20 * sample.clamp(1, 500)) * MS / 1000;
             assert!(
-                worst_load(|sample, _| jitter(sample)) < Load::Full,
+                worst_load(4, |sample, _| jitter(sample)) < Load::Full,
                 "seed {seed}"
             );
             let queue = |sample| 40 * MS * u32::from(sample > 2000);
-            assert_eq!(worst_load(|at, _| jitter(at) + queue(at)), Load::Full);
+            assert_eq!(worst_load(4, |at, _| jitter(at) + queue(at)), Load::Full);
         }
     }
 
