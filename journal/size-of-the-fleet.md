@@ -4,10 +4,11 @@ A majority means nothing to a balancer that does not know the whole. One that st
 
 **Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the nodes with a vote, and the balancers that it remembers.
 Every other node repeats them and writes them to its state file (`homing-fleet/src/roll.rs`). Only a present count from such a balancer can lower them.
-A newcomer takes them as a floor under its own count. It knows the fleet, and drops the floor, when one of these holds:
+A newcomer takes them as a floor under its own count, and adds the nodes that no count has included. Unless a node has had the numbers firsthand
+within 12 s, the workers that phones' IDs name count too. It knows the fleet, and drops the floor, when one of these holds:
 
-- It knows as many nodes and balancers itself.
-- It hears every balancer and some worker, and no running balancer knows better. This is the start of a whole fleet.
+- It knows as many nodes and balancers itself, and the numbers are recent.
+- It hears every balancer and some worker, and no running balancer knows better. This is the start of a whole fleet. In a new fleet, most of the nodes will do.
 - It has counted silence for 12 s, after which a veteran would have written the missing nodes off too.
 
 With no floor from anybody, it counts silence only when it hears every balancer that it knows of. It still rotates keys by its own count, since it

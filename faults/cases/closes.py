@@ -149,6 +149,22 @@ def lone_balancer_trusts_no_closed_port(control: bool) -> None:
 
 
 @case()
+def scaled_down_fleet_never_judges(control: bool) -> None:
+    """Ten nodes stop in good order, and four start again. In the control seven do."""
+    fleet = Fleet(seeds=2).start(2, 8)
+    time.sleep(3)
+    drain(*fleet.balancers)
+    drain(*fleet.backends)
+    kept = fleet.balancers[:1] + fleet.backends[: 6 if control else 3]
+    cut(addresses([it for it in fleet.nodes if it not in kept]), addresses(kept))
+    wait_ready(*[it.start() for it in kept])
+    time.sleep(15)
+    phones = dial(fleet, 1, 40, idle=180)
+    wait_served(phones)
+    expect_closes(kept[1:2], kept[:1], phones)
+
+
+@case()
 def old_ids_cost_the_majority(control: bool) -> None:
     """A listed balancer's machine is off. The backends are replaced, the balancers restart, and old phones return.
 

@@ -10,17 +10,18 @@ from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
 from faults.rig.process import HOMING, UPLOAD, Probe, Process, run
 
 
-def shares(fleet: Fleet) -> list[float]:
+def shares(fleet: Fleet, ip: str = "127.0.0.1") -> list[float]:
     """How many of 300 datagrams, each from another port, reach each balancer."""
 
     def counts() -> list[float]:
-        malformed = 'homing_dropped_total{reason="malformed"'
+        malformed = 'homing_dropped_packets_total{reason="malformed"'
         return [it.metric(malformed) for it in fleet.balancers]
 
     before = counts()
+    family = socket.AF_INET6 if ":" in ip else socket.AF_INET
     for _ in range(300):
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-            probe.sendto(b"counted", ("127.0.0.1", 4433))
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.sendto(b"counted", (ip, 4433))
     time.sleep(0.3)
     return [new - old for old, new in zip(before, counts(), strict=True)]
 
@@ -44,6 +45,18 @@ def shared_restart_takes_all(control: bool) -> None:
     time.sleep(15)
     served = crowd.do("served 3")[1]
     expect(served >= 25, f"one paused balancer leaves {served:.0f} of 30 phones served")
+
+
+@case(tries=3)
+def shared_ipv6_restart_takes_all(control: bool) -> None:
+    """One of three balancers on one IPv6 address is restarted. In the control they share the wildcard."""
+    fleet = Fleet(seeds=2).start(3, 2, shared="[::]:4433" if control else "[::1]:4433")
+    drain(fleet.balancers[0])
+    wait_ready(fleet.balancers[0].start())
+    time.sleep(1)
+    got = shares(fleet, "::1")
+    need(sum(got) == 300, f"datagrams were lost: {got}")
+    expect(all(got), f"a ready balancer gets no traffic: {got}")
 
 
 @case(tries=3)

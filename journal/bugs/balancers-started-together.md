@@ -1,6 +1,6 @@
 # Of balancers that start together on one address, one sometimes exits with `Address already in use`
 
-Status: open
+Status: fixed
 
 The independent test of dispatch met it by chance. It showed in about 1 round of 90 with four balancers, and in 1 of 120 fleets with two. `homing up`
 starts its balancers in this way.
@@ -8,7 +8,6 @@ starts its balancers in this way.
 **Cause.** `homing-balancer/src/sockets.rs` tests whether it is the first by binding a socket without `SO_REUSEPORT`. While that socket lives, another
 balancer's real bind fails.
 
-**A fix to try.** Skip that test when the address is shared.
+**Fix.** A balancer on a shared address skips that test, whose answer it never used.
 
-**Test.** `faults/run balancers-started-together` shows it. It holds the first balancer up after its `bind`, because plain starts on a loaded machine went
-hundreds of rounds without the race.
+**Test.** `balancers_that_start_together_on_a_shared_address_all_start`, and `faults/run balancers-started-together`.

@@ -1,6 +1,6 @@
 # With `balancer.shared`, a restarted balancer takes all the traffic
 
-Status: open
+Status: partly fixed
 
 The independent test of the fleet found it. Of 300 datagrams, three balancers got about 100 each before the restart, and one got all 300 after it.
 When that one was paused, none of 30 phones was served.
@@ -8,6 +8,10 @@ When that one was paused, none of 30 phones was served.
 **Cause.** `set_ready` (`homing-balancer/src/sockets.rs`) binds fresh sockets while the old, connected ones are still bound. As we read Linux from
 6.13 on, they then form a second `SO_REUSEPORT` group, which gets every packet. The case may pass on an older kernel.
 
-**A fix to try.** Close the sockets that stepped aside before binding the fresh ones.
+**Fix.** A socket that only sends holds an IPv4 address in IPv6's family (`Socket::bind_to_send`), and the kernel groups only sockets of one family. Unready
+balancers and direct return both use it. Closing a balancer's own old sockets first would not do, since any other unready balancer's would split the group too.
 
-**Test.** `faults/run shared-restart-takes-all` shows it.
+**Test.** `a_shared_address_spreads_traffic_over_every_ready_balancer_whatever_was_bound_between`, and `faults/run shared-restart-takes-all`.
+
+**What is left.** One particular IPv6 address has no second family, and Linux sets `IPV6_V6ONLY` on all its sockets, so they still split.
+`faults/run shared-ipv6-restart-takes-all` shows it. Wildcards are safe. A fix to try is to send from a socket on another address with `IPV6_PKTINFO`.

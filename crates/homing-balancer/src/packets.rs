@@ -215,6 +215,11 @@ impl PacketThread {
             self.forwarder.set_view(self.shared.view.lock().clone());
             let public = self.shared.sockets.lock().public.sockets[self.index].clone();
             let is_new = !Arc::ptr_eq(&self.public.socket, &public);
+            if is_new {
+                while self.read_public(self.shared.now(), tally) > 0 {
+                    self.flush(tally);
+                }
+            }
             self.public.socket = public;
             let pinned = self.shared.is_pinned();
             if pinned != self.pinned || (pinned && is_new) {

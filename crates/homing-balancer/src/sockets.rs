@@ -46,7 +46,7 @@ impl Sockets {
         };
         // A plain socket goes first, so that a second balancer cannot share the address by mistake.
         let tunnel = vacant(config.tunnel)
-            .and_then(|address| Group::bind(address, threads, TUNNEL))
+            .and_then(|address| Group::bind(threads, || Socket::bind(address, TUNNEL)))
             .map_err(failed("tunnel", config.tunnel))?;
         let listen = if config.listen.port() == 0 {
             vacant(config.listen)
@@ -54,9 +54,11 @@ impl Sockets {
             Ok(config.listen)
         };
         // Sockets that were there first, such as a backend's for direct return, come before these.
-        let is_first = listen.as_ref().is_ok_and(|it| vacant(*it).is_ok());
+        // The trial would make another balancer's bind fail, so a shared address gets none.
+        let is_alone =
+            !config.shared_address && listen.as_ref().is_ok_and(|it| vacant(*it).is_ok());
         let public = listen
-            .and_then(|address| Group::bind(address, threads, PUBLIC))
+            .and_then(|address| Group::public(address, threads, !config.shared_address))
             .map_err(failed("public", config.listen))?;
 
         let granted = public.sockets[0].receive_buffer_bytes().ok();
@@ -67,17 +69,13 @@ impl Sockets {
                  raise net.core.rmem_max and net.core.wmem_max to {BUFFER_BYTES}"
             );
         }
-        let mut sockets = Self {
+        Ok(Self {
             public,
             tunnel,
-            may_narrow: threads > 1 && is_first && !config.shared_address && too_small.is_none(),
+            may_narrow: threads > 1 && is_alone && too_small.is_none(),
             shared_address: config.shared_address,
-            taking_traffic: true,
-        };
-        sockets
-            .set_ready(false)
-            .map_err(failed("public", config.listen))?;
-        Ok(sockets)
+            taking_traffic: !config.shared_address,
+        })
     }
 
     pub fn public_addr(&self) -> SocketAddr {
@@ -103,20 +101,16 @@ impl Sockets {
             return Ok(false);
         }
         self.taking_traffic = ready;
-        if ready {
-            let fresh = Group::bind(self.public_addr(), self.public.sockets.len(), PUBLIC)?;
-            self.public = Group {
-                drops: self.public.kernel_drops(),
-                ..fresh
-            };
-        } else {
-            // They stay open for the replies that backends still send this way.
-            self.public
-                .sockets
-                .iter()
-                .try_for_each(|socket| socket.step_aside())?;
+        let fresh = Group::public(self.public_addr(), self.public.sockets.len(), ready)?;
+        if !ready {
+            // Each packet thread reads what is queued, and then closes its socket.
+            (self.public.sockets.iter()).try_for_each(|socket| socket.step_aside())?;
         }
-        Ok(ready)
+        self.public = Group {
+            drops: self.public.kernel_drops(),
+            ..fresh
+        };
+        Ok(true)
     }
 }
 
@@ -129,8 +123,16 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    fn bind(address: SocketAddr, count: usize, options: Options) -> io::Result<Self> {
-        let sockets = (0..count).map(|_| Socket::bind(address, options).map(Arc::new));
+    /// Sockets that take no traffic serve for the replies that backends still send this way.
+    fn public(address: SocketAddr, count: usize, takes_traffic: bool) -> io::Result<Self> {
+        Self::bind(count, || match takes_traffic {
+            true => Socket::bind(address, PUBLIC),
+            false => Socket::bind_to_send(address, PUBLIC),
+        })
+    }
+
+    fn bind(count: usize, bind: impl Fn() -> io::Result<Socket>) -> io::Result<Self> {
+        let sockets = (0..count).map(|_| bind().map(Arc::new));
         Ok(Self {
             sockets: sockets.collect::<io::Result<_>>()?,
             drops: 0,

@@ -5,8 +5,8 @@ mod support;
 use std::collections::HashSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, Barrier};
 use std::{fs, io};
 
 use fastrand::Rng;
@@ -309,5 +309,50 @@ fn a_balancer_that_starts_after_a_backends_direct_return_socket_loses_nothing_to
     for _ in 0..150 {
         fleet.echo(public, &mut rng);
         std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_shared_address_spreads_traffic_over_every_ready_balancer_whatever_was_bound_between() {
+    let shared = |config: &mut Config| config.shared_address = true;
+    let (fleet, mut rng) = (Fleet::start(ANY_PORT, shared), Rng::with_seed(10));
+    let public = fleet.balancer.public_addr();
+    let states = [(); 3].map(|()| TempDir::new().unwrap());
+    // One stays unready throughout, and the others become ready one after the other.
+    let [_unready, second, third] = states.each_ref().map(|state| {
+        let balancer = start(&public.to_string(), state, shared).unwrap();
+        if state.path() != states[0].path() {
+            balancer.reload(support::secrets(), vec![fleet.balancer.tunnel_addr()]);
+            soon("readiness", || balancer.is_ready().then_some(()));
+        }
+        balancer
+    });
+    (0..150).for_each(|_| fleet.echo(public, &mut rng));
+    for balancer in [&fleet.balancer, &second, &third] {
+        assert!(balancer.counters().get("to_backend_packets") > Some(0));
+    }
+}
+
+#[test]
+fn balancers_that_start_together_on_a_shared_address_all_start() {
+    let shared = |config: &mut Config| config.shared_address = true;
+    for _ in 0..300 {
+        let public = UdpSocket::bind("127.0.9.1:0").unwrap().local_addr();
+        let (public, together) = (public.unwrap().to_string(), Barrier::new(8));
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    let state = TempDir::new().unwrap();
+                    together.wait();
+                    // An absent interface ends the start once the sockets are bound.
+                    let error = start(&public, &state, |config| {
+                        shared(config);
+                        config.xdp = Some("absent0".into());
+                    });
+                    let error = error.err().unwrap().to_string();
+                    assert!(error.starts_with("cannot use XDP"), "{error}");
+                });
+            }
+        });
     }
 }

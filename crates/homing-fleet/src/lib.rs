@@ -34,7 +34,7 @@ pub use report::{Report, Role, SecretUse, State, Wait};
 pub use secret::{Fingerprint, SecretError, Secrets};
 pub use shed::Shed;
 pub use stored::StoredError;
-pub use worker::{Presence, Transmit, Worker, WorkerConfig};
+pub use worker::{Presence, Transmit, Worker, WorkerConfig, can_send_from};
 
 /// The largest datagram that a node sends inside the fleet.
 pub const MAX_DATAGRAM: usize = homing_route::tunnel::HEADER_LEN + homing_quic::MAX_DATAGRAM;

@@ -54,8 +54,8 @@ pub(crate) enum Body {
     Response(Response),
     /// The secret that this message is sealed under has been retired.
     Retired,
-    /// In answer to an inquiry: workers that go on sending, though their ports are reported closed.
-    Speaking(Vec<SocketAddr>),
+    /// Workers in doubt, each with the milliseconds that its process has left to be heard again.
+    Speaking(Vec<(SocketAddr, u32)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +91,10 @@ pub(crate) struct Tail {
     pub awaits_a_peer: bool,
     /// The secrets that lost workers' phones may hold IDs from, and for how many seconds more.
     pub secret_holds: Vec<(Fingerprint, u32)>,
+    /// From a worker: no count of the fleet is known to include it.
+    pub is_uncounted: bool,
+    /// From a worker: it is impaired, whatever else its state has to say.
+    pub is_impaired: bool,
 }
 
 /// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.

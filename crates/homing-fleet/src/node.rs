@@ -194,7 +194,7 @@ impl Node {
             condemned: None,
             extras: Extras::default(),
             tail: Some(Tail {
-                roll: self.told.retold(),
+                roll: self.told.retold(now),
                 secret_holds: self.secret_holds.news(now),
                 ..Tail::default()
             }),

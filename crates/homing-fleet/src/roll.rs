@@ -6,7 +6,7 @@
 use homing_quic::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::timing::{BEAT, FRESH};
+use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roll {
@@ -22,6 +22,8 @@ pub(crate) struct Told {
     pub roll: Roll,
     /// It is the present count of a balancer that knows the fleet.
     pub firsthand: bool,
+    /// It is firsthand, or the sender has lately had it firsthand.
+    pub witnessed: bool,
 }
 
 /// What a node has been told. Only a firsthand count can lower it.
@@ -30,17 +32,29 @@ pub(crate) struct Hearsay {
     pub roll: Option<Roll>,
     /// When a firsthand count last bore it out.
     confirmed: Option<Time>,
+    /// When the first firsthand count came, which may have been taken before this node joined.
+    first_confirmed: Option<Time>,
+    /// The roll includes this node.
+    pub is_counted: bool,
+    /// A recent count has been told. Otherwise the fleet may have grown far beyond the roll.
+    pub witnessed: bool,
 }
 
 impl Hearsay {
     pub fn remembered(roll: Option<Roll>) -> Self {
         Self {
             roll,
-            confirmed: None,
+            is_counted: roll.is_some(),
+            ..Self::default()
         }
     }
 
-    pub fn take(&mut self, now: Time, Told { roll, firsthand }: Told) {
+    pub fn take(&mut self, now: Time, told: Told) {
+        let (roll, firsthand) = (told.roll, told.firsthand);
+        self.witnessed |= told.witnessed;
+        if firsthand {
+            self.is_counted |= now - *self.first_confirmed.get_or_insert(now) >= BEAT / 2;
+        }
         let last = self.roll.unwrap_or_default();
         let most = Roll {
             nodes: last.nodes.max(roll.nodes),
@@ -58,8 +72,11 @@ impl Hearsay {
         (self.roll).filter(|_| self.confirmed.is_some_and(|at| now - at <= FRESH))
     }
 
-    pub fn retold(&self) -> Option<Told> {
-        let firsthand = false;
-        self.roll.map(|roll| Told { roll, firsthand })
+    pub fn retold(&self, now: Time) -> Option<Told> {
+        self.roll.map(|roll| Told {
+            roll,
+            firsthand: false,
+            witnessed: self.confirmed.is_some_and(|at| now - at < SILENT_VERDICT),
+        })
     }
 }

@@ -108,12 +108,35 @@ impl Socket {
         Ok(Self { inner, local })
     }
 
+    /// A socket that sends from a shared address, and takes none of its traffic.
+    ///
+    /// From Linux 6.13, a socket that has stepped aside is in no group. The next socket of its family
+    /// would form a second group with it, and take all the traffic of the first. This one therefore
+    /// holds an IPv4 address in IPv6's family. On a wildcard, stepping aside changes its address.
+    pub fn bind_to_send(address: SocketAddr, options: Options) -> io::Result<Self> {
+        let bound = match address.ip() {
+            IpAddr::V4(ip) if !ip.is_unspecified() && has_ipv6() => ip.to_ipv6_mapped().into(),
+            ip => ip,
+        };
+        let mut bind_to = address;
+        bind_to.set_ip(bound);
+        let options = Options {
+            reuse_port: true,
+            ..options
+        };
+        let mut socket = Self::bind(bind_to, options)?;
+        socket.step_aside()?;
+        socket.local.set_ip(address.ip());
+        Ok(socket)
+    }
+
     pub fn local_addr(&self) -> SocketAddr {
         self.local
     }
 
     /// Stops taking datagrams for good: they go to the other sockets that share the address. What
-    /// is already queued can be read, and sending still works.
+    /// is already queued can be read, and sending still works. If others may bind the address
+    /// later, close this socket soon: see [`Socket::bind_to_send`].
     pub fn step_aside(&self) -> io::Result<()> {
         // A connected socket hears only its peer, and this one's peer is a port that says nothing.
         const DISCARD_PORT: u16 = 9;
@@ -199,6 +222,11 @@ impl Socket {
     pub fn set_receive_buffer_bytes(&self, bytes: usize) -> io::Result<()> {
         set_buffer(&self.inner, RECEIVE_BUFFER, bytes)
     }
+}
+
+/// A kernel can be built or booted without it.
+fn has_ipv6() -> bool {
+    socket2::Socket::new(Domain::IPV6, Type::DGRAM, None).is_ok()
 }
 
 /// The option that needs `CAP_NET_ADMIN`, and the one that is capped.

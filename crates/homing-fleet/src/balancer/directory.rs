@@ -57,7 +57,7 @@ impl Directory {
         }
         if member.is_heard() {
             self.ready_workers += u32::from(report.state == State::Ready);
-            self.impaired_workers += u32::from(report.state == State::Impaired);
+            self.impaired_workers += u32::from(member.is_impaired);
         }
     }
 

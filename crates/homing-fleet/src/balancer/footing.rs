@@ -53,14 +53,22 @@ impl Balancer {
         }
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
-        // With no word of the fleet's size, phones' IDs are the only sign of nodes beyond a cut.
-        let (heard, known) = self.votes(now, !knew_fleet && told.is_none());
+        // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
+        let witnessed = self.node.told.witnessed;
+        let (heard, known) = self.votes(now, !knew_fleet && !witnessed);
         let count = Roll {
             nodes: ((known + VOTE / 2) / VOTE) as u32,
             balancers: self.peers.iter().count() as u32 + 1,
         };
-        let floor = told.filter(|_| !knew_fleet).unwrap_or_default();
-        let all = known.max(VOTE * u64::from(floor.nodes));
+        // Nodes that have joined since the count stand in for none that it included.
+        let floor = told.filter(|_| !knew_fleet).map_or(0, |told| {
+            let new_balancers = count.balancers.saturating_sub(told.balancers);
+            let members = self.members.by_address.values();
+            let new_workers = members.filter_map(|it| it.report.filter(|_| it.is_uncounted));
+            VOTE * (u64::from(told.nodes) + u64::from(new_balancers))
+                + new_workers.map(share).sum::<u64>()
+        });
+        let all = known.max(floor);
         let is_sure =
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
         let informed = self.state() != State::Starting && heard > VOTE;
@@ -82,9 +90,10 @@ impl Balancer {
         footing.leads = most || half && self.peers.hears_lowest(now);
         // After a verdict's time, the nodes that it has never heard have lost their votes.
         let knows_fleet = knew_fleet
-            || told
-                .is_some_and(|told| count.nodes >= told.nodes && count.balancers >= told.balancers)
-            || whole && hears_a_worker && firsthand.is_none()
+            || witnessed
+                && known + VOTE / 2 >= floor
+                && told.is_some_and(|told| count.balancers >= told.balancers)
+            || (whole || most && self.config.new_fleet) && hears_a_worker && firsthand.is_none()
             || (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
         footing.count = knows_fleet.then_some(count);
         footing.reached = footing.reached_next;
@@ -97,19 +106,18 @@ impl Balancer {
     }
 
     /// The size of the fleet, as this balancer tells it.
-    pub(super) fn roll(&self) -> Option<Told> {
-        let firsthand = true;
-        let own = self.footing.count.map(|roll| Told { roll, firsthand });
-        own.or(self.node.told.retold())
+    pub(super) fn roll(&self, now: Time) -> Option<Told> {
+        let own = self.footing.count.map(|roll| Told {
+            roll,
+            firsthand: true,
+            witnessed: true,
+        });
+        own.or(self.node.told.retold(now))
     }
 
     /// The votes of the nodes that it hears, itself included, and of all that it knows. Workers known
     /// only from phones' IDs seldom count, since replaying old IDs must not undo a majority.
     fn votes(&self, now: Time, strangers_count: bool) -> (u64, u64) {
-        let share = |report: Report| match report.role {
-            Role::Worker { workers, .. } => VOTE / u64::from(workers.max(1)),
-            Role::Balancer { .. } => VOTE,
-        };
         let members = self.members.by_address.values();
         let members =
             members.filter(|it| it.report.is_some() || strangers_count && it.doubt.is_some());
@@ -122,5 +130,12 @@ impl Balancer {
             all += vote;
         }
         (heard, all)
+    }
+}
+
+fn share(report: Report) -> u64 {
+    match report.role {
+        Role::Worker { workers, .. } => VOTE / u64::from(workers.max(1)),
+        Role::Balancer { .. } => VOTE,
     }
 }

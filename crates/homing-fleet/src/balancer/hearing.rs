@@ -120,7 +120,12 @@ impl Balancer {
         let member = self.members.by_address.entry(worker).or_default();
         let (run_before, echoed_before) = (member.contact.stamp.run, member.contact.reached);
         let is_fresh = self.node.admit(now, sender, message, &mut member.contact);
-        member.note_voice(now, message);
+        if member.note_voice(now, message) && member.port_closed().is_some() {
+            // Another balancer's wait may end before it next asks.
+            let speaking = self.speaking(now, sender);
+            self.tell_peers(now, &Body::Speaking(speaking.into_iter().collect()));
+        }
+        let member = self.members.by_address.entry(worker).or_default();
         if !is_fresh {
             // This may be a replay, so it casts no new doubt on a worker that has been heard.
             if member.contact.heard.is_none() || member.is_deaf(now) {
@@ -197,7 +202,9 @@ impl Balancer {
             return self.beat_worker(now, worker, |beat| beat.condemned = Some(incarnation));
         }
         let before = member.take_report(report);
-        self.changed |= member.note != beat.extras.note;
+        let is_impaired = tail.is_impaired || report.state == State::Impaired;
+        self.changed |= member.note != beat.extras.note || member.is_impaired != is_impaired;
+        (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
         member.note.clone_from(&beat.extras.note);
         self.changed |=
             before.is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
@@ -226,7 +233,7 @@ impl Balancer {
         let publics = self.config.publics.iter().take(MAX_PUBLICS);
         beat.extras.publics = Some(publics.copied().collect());
         beat.tail = Some(Tail {
-            roll: self.roll(),
+            roll: self.roll(now),
             out_of_touch: self.footing.fit_since.is_none(),
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()

@@ -7,6 +7,7 @@ use homing_quic::Time;
 use homing_route::Owner;
 use rand_chacha::rand_core::RngCore;
 
+use super::footing::PAUSE;
 use super::members::Doubt;
 use super::{Balancer, TICK};
 use crate::Cause;
@@ -79,15 +80,9 @@ impl Balancer {
 
     pub(super) fn testify(&mut self, now: Time, asker: SocketAddr, suspects: &[Suspect]) {
         let suspects = suspects.iter().take(PAGE);
-        let speaks = |worker: &SocketAddr| {
-            let worker = self.config.range.compress(*worker);
-            (worker.and_then(|it| self.members.by_address.get(&it)))
-                .is_some_and(|member| member.speaks_by > now + NEXT_BEAT)
-        };
-        let speaking: Vec<_> = suspects
-            .clone()
-            .map(|it| it.worker)
-            .filter(speaks)
+        let speaking = suspects.clone();
+        let speaking: Vec<_> = speaking
+            .filter_map(|it| self.speaking(now, it.worker))
             .collect();
         let findings = suspects.filter_map(|it| self.finding(now, it)).collect();
         if let Some(peer) = self.peers.get(asker) {
@@ -99,13 +94,23 @@ impl Balancer {
         }
     }
 
-    /// A witness that was `asked` then hears these workers, though their ports are reported closed.
-    pub(super) fn spare(&mut self, asked: Time, workers: &[SocketAddr]) {
-        let range = &self.config.range;
-        for worker in workers.iter().filter_map(|it| range.compress(*it)) {
-            if let Some(member) = self.members.by_address.get_mut(&worker) {
-                // No longer than this, so that it is never passed on as firsthand.
-                member.speaks_by = member.speaks_by.max(asked + NEXT_BEAT);
+    /// How long a report of this worker's closed port must still wait, if at all.
+    pub(super) fn speaking(&self, now: Time, worker: SocketAddr) -> Option<(SocketAddr, u32)> {
+        let member = (self.members.by_address).get(&self.config.range.compress(worker)?)?;
+        // What lay in the socket during a pause may be the last words of a dead process.
+        let is_awake = now - self.last_tick <= PAUSE && now - self.footing.woke >= UNHEARD;
+        let left = member.speaks_by - now;
+        (left > NEXT_BEAT || is_awake && !left.is_zero()).then(|| (worker, whole_millis(left)))
+    }
+
+    /// Waits for these workers as long as a witness does, since it may hear what this balancer cannot.
+    /// The wait runs from when the witness was `asked`, so passing it to and fro never lengthens it.
+    pub(super) fn spare(&mut self, asked: Time, workers: &[(SocketAddr, u32)]) {
+        for &(worker, millis) in workers {
+            let worker = self.config.range.compress(worker);
+            if let Some(member) = worker.and_then(|it| self.members.by_address.get_mut(&it)) {
+                let left = Duration::from_millis(millis.into()).min(UNHEARD);
+                member.speaks_by = member.speaks_by.max(asked + left);
             }
         }
     }

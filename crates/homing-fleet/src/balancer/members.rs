@@ -34,6 +34,9 @@ pub(super) struct Member {
     /// `None` before its first heartbeat, and after its death.
     pub report: Option<Report>,
     pub note: Option<Note>,
+    pub is_impaired: bool,
+    /// It may have joined since the fleet was last counted.
+    pub is_uncounted: bool,
     /// The incarnations that its process has reported, the present one last. A process may keep
     /// sessions from one to the next, so they all end with it.
     pub incarnations: VecDeque<u32>,
@@ -100,7 +103,8 @@ impl Member {
     }
 
     /// A firewall that rejects packets looks like a dead process, but it may let heartbeats out.
-    pub fn note_voice(&mut self, now: Time, message: &Message) {
+    /// False if the message is an old one.
+    pub fn note_voice(&mut self, now: Time, message: &Message) -> bool {
         let (run, serial) = (message.stamp.run, message.serial);
         let is_new = self.voice.is_none_or(|last| match last.0 == run {
             true => serial > last.1,
@@ -113,6 +117,7 @@ impl Member {
             self.voice = Some((run, serial));
             self.speaks_by = self.speaks_by.max(now + wait);
         }
+        is_new
     }
 
     /// It and this balancer hear each other.

@@ -352,7 +352,7 @@ impl Balancer {
         for address in self.peers.addresses() {
             self.beat_peer(now, address, self.state() == State::Starting);
         }
-        let roll = self.roll().map(|told| told.roll);
+        let roll = self.roll(now).map(|told| told.roll);
         self.node.store(now, self.peers.proven(), roll);
     }
 }

@@ -286,8 +286,8 @@ impl Worker {
         for link in self.links.indexes() {
             self.beat_one(now, link);
         }
-        self.node
-            .store(now, self.links.proven(), self.node.told.roll);
+        let roll = self.node.told.roll.filter(|_| self.node.told.is_counted);
+        self.node.store(now, self.links.proven(), roll);
         // Workers that start together drift apart, so that their heartbeats do not come in bursts.
         let gap = if self.state() == State::Starting {
             EAGER_BEAT
@@ -318,6 +318,8 @@ impl Worker {
         let tail = beat.tail.get_or_insert_default();
         tail.named = Some(self.listener.issuer().owner().worker);
         tail.formers = self.formers();
+        tail.is_uncounted = !self.node.told.is_counted;
+        tail.is_impaired = self.state().is_serving() && self.control.impairment.is_on();
         let link = self.links.get_mut(link);
         let (address, echo) = (link.address, link.contact.stamp);
         self.node.send(now, address, echo, Body::Beat(beat.into()));

@@ -46,8 +46,8 @@ pub struct WorkerConfig {
     pub backend: u32,
     /// How many workers that process has. A backend has one vote however many there are.
     pub workers: u16,
-    /// Reply straight from the public address, and not through a balancer.
-    pub direct_return: bool,
+    /// The public addresses to reply straight from. Replies from any other go through a balancer.
+    pub direct_return: Vec<SocketAddr>,
     /// A resumed session skips client authentication, so tickets open only on workers that have
     /// the same value here. Give the certificates that clients are checked against, if any.
     pub ticket_context: Vec<u8>,
@@ -62,7 +62,7 @@ impl WorkerConfig {
             seeds,
             backend: 0,
             workers: 1,
-            direct_return: false,
+            direct_return: Vec::new(),
             ticket_context: Vec::new(),
         }
     }
@@ -252,11 +252,8 @@ impl Worker {
         if let Some(transmit) = self.poll_fleet_transmit(buffer) {
             return Some(transmit);
         }
-        let headroom = if self.config.direct_return {
-            0
-        } else {
-            HEADER_LEN
-        };
+        let direct = &self.config.direct_return;
+        let headroom = if direct.is_empty() { HEADER_LEN } else { 0 };
         let packet = &mut buffer[headroom..];
         let (route, len) = if let Some(reset) = self.resets.pop_front() {
             packet[..reset.len].copy_from_slice(&reset.bytes[..reset.len]);
@@ -266,12 +263,15 @@ impl Worker {
             (transmit.route, transmit.len)
         };
         let (balancer, public) = self.links.way_out(route);
-        if self.config.direct_return {
+        if direct.iter().any(|bound| can_send_from(*bound, public)) {
             return Some(Transmit {
                 to: route.remote,
                 len,
                 source: Some(public),
             });
+        }
+        if headroom == 0 {
+            buffer.copy_within(..len, HEADER_LEN);
         }
         let header = Header {
             kind: Kind::ToPhone,
@@ -392,6 +392,12 @@ impl Worker {
         self.node.set_state(State::Draining);
         self.beat_all(now);
     }
+}
+
+/// Whether a socket on `bound` can send from `public`. `[::]` covers IPv4 too.
+pub fn can_send_from(bound: SocketAddr, public: SocketAddr) -> bool {
+    let covers = bound.ip().is_unspecified() && (bound.is_ipv6() || public.is_ipv4());
+    bound.port() == public.port() && (covers || bound.ip() == public.ip())
 }
 
 fn with_tickets(mut server: ServerConfig, ticketer: &Arc<Ticketer>) -> ServerConfig {

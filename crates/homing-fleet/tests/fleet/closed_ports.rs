@@ -220,3 +220,24 @@ fn a_balancer_that_misses_a_rejecting_workers_heartbeats_takes_anothers_word_for
     rig.run(secs(7));
     assert!(rig.deaths().is_empty());
 }
+
+#[test]
+fn a_balancer_that_hears_nothing_of_a_rejecting_worker_from_the_first_condemns_nobody() {
+    for (phase, is_new) in (0..10).flat_map(|phase| [(phase, false), (phase, true)]) {
+        let mut rig = Rig::busy(2, 3, 18);
+        let phone = rig.phones_of(0)[0];
+        rig.run(ms(2000 + 50 * phase));
+        rig.refuse = Box::new(|sent| sent.to == worker(0));
+        let asker = if is_new { 2 } else { 1 };
+        rig.lose = Box::new(move |sent| (sent.from, sent.to) == (worker(0), balancer(asker)));
+        if is_new {
+            rig.start_balancer(asker, Disk::Empty);
+        }
+        for _ in 0..70 {
+            let phone = &rig.phones[phone];
+            rig.arrive(asker, phone.address(0), &phone.last_sent.clone());
+            rig.run(ms(100));
+        }
+        assert!(rig.deaths().is_empty(), "phase {phase}, new {is_new}");
+    }
+}

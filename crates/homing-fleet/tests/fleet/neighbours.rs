@@ -139,3 +139,19 @@ fn an_impaired_backend_closes_a_busy_stock_clients_session_after_a_grace() {
         assert_eq!(phone.session.is_established(), phone.owner != Some(0));
     }
 }
+
+#[test]
+fn a_full_backend_is_still_known_to_be_impaired() {
+    let mut rig = Rig::busy(2, 3, 12);
+    let full = homing_quic::ServerConfig {
+        max_sessions: 1,
+        ..rig.tls.server.clone()
+    };
+    rig.workers[0].core.set_server_config(full);
+    for impaired in [true, false] {
+        rig.workers[0].core.set_impaired(rig.now, impaired);
+        rig.run(secs(2));
+        assert_eq!(rig.workers[0].core.state(), State::Full);
+        assert_eq!(rig.workers[1].core.is_any_impaired(rig.now), impaired);
+    }
+}

@@ -351,3 +351,60 @@ fn a_balancer_that_restarts_on_the_large_side_of_a_cut_still_finds_the_dead() {
         assert_eq!(rig.deaths(), [worker(0)].into());
     }
 }
+
+#[test]
+fn nodes_that_are_added_on_the_small_side_of_a_cut_make_no_majority_of_the_old_count() {
+    for adds_a_balancer in [false, true] {
+        let mut rig = Rig::busy(2, 3, 18);
+        rig.run(secs(2));
+        let phone = [rig.phones_of(0)[0]];
+        rig.cut_off([balancer(1), balancer(2), worker(2), worker(3)]);
+        rig.run(secs(2));
+        rig.start_balancer(1, Disk::Kept);
+        match adds_a_balancer {
+            true => rig.start_balancer(2, Disk::Empty),
+            false => rig.start_worker(3, Disk::Empty),
+        }
+        offer_ids(&mut rig, 1, &phone, 20);
+        assert!(!rig.deaths().contains(&worker(0)), "{adds_a_balancer}");
+    }
+}
+
+#[test]
+fn a_zone_that_was_down_while_the_fleet_grew_condemns_nobody_by_its_old_count() {
+    let mut rig = Rig::new(2, 1);
+    rig.run(secs(2));
+    (rig.balancers[1].life, rig.workers[0].life) = (Life::Killed, Life::Killed);
+    (1..6).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(15));
+    rig.connect(20);
+    rig.cut_off([balancer(1), worker(0)]);
+    rig.start_balancer(1, Disk::Kept);
+    rig.start_worker(0, Disk::Kept);
+    rig.run(secs(2));
+    offer_ids(&mut rig, 1, &Vec::from_iter(0..20), 20);
+    assert_eq!(rig.deaths(), [worker(0)].into());
+}
+
+#[test]
+fn old_ids_cost_restarted_balancers_no_majority_though_a_seed_has_never_run() {
+    let mut rig = Rig::new(0, 0);
+    rig.cut_off([balancer(1)]);
+    (0..3).for_each(|index| rig.start_balancer(index, Disk::Empty));
+    rig.balancers[1].life = Life::Vanished;
+    (0..6).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(2));
+    rig.connect(36);
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    (6..9).for_each(|index| rig.start_worker(index, Disk::Empty));
+    (0..6).for_each(|index| rig.workers[index].life = Life::Killed);
+    rig.run(secs(3));
+    (0..6).for_each(|index| rig.workers[index].life = Life::Vanished);
+    for index in [0, 2] {
+        rig.start_balancer(index, Disk::Kept);
+        rig.run(secs(1));
+    }
+    rig.events.clear();
+    offer_ids(&mut rig, 0, &Vec::from_iter(0..36), 14);
+    assert_eq!(rig.deaths(), (0..6).map(worker).collect());
+}

@@ -36,7 +36,7 @@ pub struct FleetConfig {
     /// Where the key epoch and the known balancers are kept. It may be lost at any time.
     pub state_dir: Option<PathBuf>,
     /// The public addresses, to reply straight from them. This machine must own them too, as on a
-    /// loopback interface. If empty, replies go through the balancers.
+    /// loopback interface. Replies from any other address go through the balancers.
     pub direct_return: Vec<SocketAddr>,
     /// How long sessions get to leave when an operator asks for a drain.
     pub drain_grace: Duration,
@@ -132,7 +132,7 @@ impl ServerBuilder {
                 address: sockets.local_addr(),
                 backend: u32::from_le_bytes([a, b, c, d]),
                 workers: fleet.workers.get(),
-                direct_return: !fleet.direct_return.is_empty(),
+                direct_return: fleet.direct_return.clone(),
                 ..fleet.worker.clone()
             };
             let stored = fleet.state_dir.as_deref();

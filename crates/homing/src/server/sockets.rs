@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use homing_fleet::MAX_DATAGRAM;
+use homing_fleet::{MAX_DATAGRAM, can_send_from};
 use homing_udp::{Envelope, Options, SendBatch, Socket};
 
 use super::StartError;
@@ -38,13 +38,8 @@ impl Sockets {
         };
         let main = Socket::bind(address, options);
         let main = main.map_err(|error| StartError::Bind(address, error))?;
-        let shared = Options {
-            reuse_port: true,
-            ..Options::default()
-        };
         let direct = direct_return.iter().map(|&public| {
-            let socket = Socket::bind(public, shared);
-            let socket = socket.and_then(|socket| socket.step_aside().map(|()| socket));
+            let socket = Socket::bind_to_send(public, Options::default());
             let socket = socket.map_err(|error| StartError::Bind(public, error))?;
             Ok((socket, SendBatch::new()))
         });
@@ -76,9 +71,7 @@ impl Sockets {
 
     /// Queues what was written to `space`, to leave from a public address.
     pub fn commit_direct(&mut self, source: SocketAddr, to: SocketAddr, len: usize) {
-        let serves = |bound: SocketAddr| {
-            bound == source || (bound.ip().is_unspecified() && bound.port() == source.port())
-        };
+        let serves = |bound| can_send_from(bound, source);
         let mut direct = self.direct.iter_mut();
         let Some((_, batch)) = direct.find(|(socket, _)| serves(socket.local_addr())) else {
             return self.unsendable += 1;

@@ -113,3 +113,17 @@ async fn a_damaged_state_file_is_rebuilt() {
     })
     .await
 }
+
+#[tokio::test]
+async fn replies_from_an_address_without_direct_return_go_through_the_balancer() {
+    bounded(async {
+        let mut fleet = fleet();
+        let public = fleet.balancer.public_addr();
+        fleet.backend.direct_return = vec![([127, 0, 9, 2], public.port()).into()];
+        let _server = join(&fleet).await;
+        let client = client(public);
+        let mut stream = client.session().await.unwrap().open_bi().await.unwrap();
+        assert_echoes(&mut stream, 500_000).await;
+    })
+    .await
+}
