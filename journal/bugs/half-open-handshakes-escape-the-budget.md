@@ -9,7 +9,12 @@ A handshake is charged for its buffers and logs, with 10 KiB and twice the peer'
 Charging alone would let the handshakes of a rush evict each other before any had finished. So a worker admits only as many as fit in three quarters of the strangers' part, and asks
 for a Retry from half of that. So few places would be cheap to hold, so a proven client that finds none displaces handshakes that are 2 s old, or some of the address that holds most.
 
+The independent test of that fix found two ways in which honest handshakes then lost their places. On paths slower than 2 s they displaced each other, so a handshake also gets
+two round trips, as its Retry timed them. And long hellos overfilled the part, whose oldest members were then evicted, so handshakes that are larger than a place go first.
+`handshakes_over_slow_paths_are_not_displaced_before_they_could_finish` and `long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older` show those.
+
 `handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/ledger.rs` show it.
 
 The cost is that a worker runs 153 handshakes at once for each 32 MiB, where it ran 4,096 with any budget. By arithmetic that is 500 a second over a round trip of 300 ms.
-It also takes about 50 addresses for each 32 MiB to hold them all, where the threat model said 1,000. Neither figure was measured.
+It also takes about 50 addresses for each 32 MiB to hold them all, where the threat model said 1,000. Neither of those figures was measured.
+The independent test had 900 phones dial one worker of 32 MiB together, from one address, over a round trip of 2.3 s. After 45 s, 745 of them had a receipt, and 0.2.0 had served all.

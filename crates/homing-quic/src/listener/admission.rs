@@ -24,7 +24,7 @@ const MAX_REPLIES: usize = 1024;
 const HANDSHAKE_PACKETS: u32 = 14;
 /// This many handshakes from unproven addresses at once are taken for a flood.
 const FLOOD: usize = 128;
-/// A handshake that has lasted this long gives its place to a proven client that finds none.
+/// A handshake that has lasted this long, and two round trips more, gives its place to a proven client that finds none.
 const STALE: Duration = Duration::from_secs(2);
 /// How often handshakes are displaced, at most.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,8 +70,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             &datagram[header.token.clone()],
         );
         let origin = route.remote.into();
-        if matches!(token, Token::Valid(_)) && !self.has_place_for(origin) {
-            self.make_place_for(now, origin);
+        let proven = match token {
+            Token::Valid(_, rtt) => Some(rtt),
+            _ => None,
+        };
+        if let Some(rtt) = proven.filter(|_| !self.has_place_for(origin)) {
+            self.make_place_for(now, origin, rtt);
         }
         let sessions = self.sessions.held(origin) + self.proven_handshakes.held(origin);
         // Addresses that may be forged get half of the handshakes that the memory budget affords.
@@ -105,9 +109,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             _ => None,
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
-            let is_proven = matches!(token, Token::Valid(_));
             return lobby
-                .enter(now, route, ecn, is_proven, datagram)
+                .enter(now, route, ecn, proven.is_some(), datagram)
                 .map(|()| None);
         }
         let keys = initial_keys(&header.destination, Side::Server);
@@ -127,7 +130,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let mut source = self.directory.for_session(key, None);
         let serial = source.reserve().ok_or(DropReason::NotAccepting)?;
         let (original, retry) = match token {
-            Token::Valid(original) => (original, Some(header.destination)),
+            Token::Valid(original, _) => (original, Some(header.destination)),
             _ => (header.destination, None),
         };
         let mut secret = [0; 16];
@@ -171,7 +174,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             None => self.unproven += 1,
         }
         self.slots
-            .insert(Slot::new(now, session, serial, name, retry.is_some()));
+            .insert(Slot::new(now, session, serial, name, proven));
         Ok(Some(key))
     }
 
@@ -186,9 +189,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     /// An address that has spent only its share displaces its own stale handshakes. In a full table
-    /// it displaces any, or failing those a few of the address that holds most.
+    /// it displaces any, or failing those a few of the address that holds most. The newcomer's
+    /// `rtt` stands for those that were never timed.
     #[cold]
-    fn make_place_for(&mut self, now: Time, origin: Origin) {
+    fn make_place_for(&mut self, now: Time, origin: Origin, rtt: Duration) {
         if now < self.ledger.handshakes_searched + SEARCH_INTERVAL {
             return;
         }
@@ -197,9 +201,14 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let mut keys: Vec<u32> = self.handshakes.values().copied().collect();
         let slot = |key: &u32| &self.slots[*key as usize];
         keys.sort_unstable_by_key(|key| (slot(key).started, *key));
-        let stale = keys
-            .iter()
-            .take_while(|key| slot(key).started + STALE < now);
+        let rtt = |key: &u32| {
+            slot(key)
+                .handshake
+                .as_ref()
+                .and_then(|it| it.1)
+                .unwrap_or(rtt)
+        };
+        let stale = (keys.iter()).filter(|key| slot(key).started + STALE + 2 * rtt(key) < now);
         let stale = stale.filter(|key| is_full || slot(key).origin == origin);
         let mut losers: Vec<u32> = stale.copied().collect();
         if is_full && losers.is_empty() {

@@ -238,7 +238,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 let held = weights.get(&account).copied().unwrap_or(bytes);
                 // A newcomer that is about to say who it is has held little, and only briefly.
                 let burden = bytes as u128 * u128::from(now.micros_since(slot.started) + 1000);
-                suspects.push((Reverse((held, burden)), key as u32, account, limit));
+                // Ordinary handshakes are admitted only as they fit, so longer ones are the cause.
+                let excess = (slot.handshake.as_ref())
+                    .map_or(0, |_| bytes.saturating_sub(HANDSHAKE_BYTES + SESSION_BYTES));
+                suspects.push((Reverse((held, excess, burden)), key as u32, account, limit));
             }
         }
         suspects.sort_unstable_by_key(|&(rank, key, ..)| (rank, key));

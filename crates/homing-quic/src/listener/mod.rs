@@ -106,8 +106,8 @@ struct Slot {
     session: Connection,
     /// `None` once the session has drained and left the directory.
     first_block: Option<Serial>,
-    /// While the handshake lasts, with whether a Retry has proven its address.
-    handshake: Option<Box<(HandshakeName, bool)>>,
+    /// While the handshake lasts, with the round trip of the Retry that has proven its address.
+    handshake: Option<Box<(HandshakeName, Option<Duration>)>>,
     /// Where the session was opened from. It counts there wherever it moves.
     origin: Origin,
     started: Time,
@@ -125,7 +125,7 @@ impl Slot {
         session: Connection,
         first_block: Serial,
         name: HandshakeName,
-        proven: bool,
+        proven: Option<Duration>,
     ) -> Self {
         Self {
             session,
@@ -548,7 +548,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     fn end_handshake(&mut self, key: u32) {
         if let Some((name, proven)) = self.slots[key as usize].handshake.take().as_deref() {
             self.handshakes.remove(name);
-            if *proven {
+            if proven.is_some() {
                 self.proven_handshakes.remove(name.1.into(), 1);
             } else {
                 self.unproven -= 1;

@@ -2,6 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use rustls::quic::Keys;
@@ -75,8 +76,8 @@ pub(super) enum Token {
     /// There is none, or it is another server's.
     Absent,
     Invalid,
-    /// With the destination of the client's first Initial packet.
-    Valid(ConnectionId),
+    /// With the destination of the client's first Initial packet, and the round trip since the Retry.
+    Valid(ConnectionId, Duration),
 }
 
 /// Makes and checks Retry tokens (RFC 9000 §8.1.2). A Retry's ID names this worker, so the token
@@ -108,14 +109,14 @@ impl RetryKey {
             return Token::Absent;
         };
         let mut reader = Reader(token);
-        let original = (|| {
+        let valid = (|| {
             let issued = Time::from_micros(u64::from_be_bytes(reader.array()?) ^ self.mask(id));
             let original = ConnectionId::new(reader.byte_prefixed()?)?;
             verify_slices_are_equal(reader.rest(), &self.tag(issued, client, &original, id))
                 .ok()?;
-            (now <= issued.after(TOKEN_LIFETIME)).then_some(original)
+            (now <= issued.after(TOKEN_LIFETIME)).then(|| Token::Valid(original, now - issued))
         })();
-        original.map_or(Token::Invalid, Token::Valid)
+        valid.unwrap_or(Token::Invalid)
     }
 
     fn mask(&self, id: &[u8]) -> u64 {

@@ -83,32 +83,45 @@ fn wordy_client(filler: usize) -> ClientConfig {
 fn half_open(crowd: &mut Crowd, ip: [u8; 4], filler: usize, percent: usize) {
     let phone = crowd.dial(&wordy_client(filler));
     crowd.cut_off.insert(phone);
-    let (mut buffer, mut sent) = ([0; MAX_DATAGRAM], 0);
-    let (now, most) = (crowd.now, (filler + 1200) * percent / 100);
+    let mut left = match percent {
+        100 => usize::MAX,
+        _ => (filler + 1200) * percent / 100,
+    };
     loop {
-        while (percent == 100 || sent < most)
-            && let Some(Transmit { len, .. }) =
-                crowd.phones[phone].0.poll_transmit(now, &mut buffer)
-        {
-            sent += len;
-            crowd.hear(ip, phone, &mut buffer[..len]);
-        }
-        let mut is_retried = false;
-        while let Some(Transmit { route, len }) = crowd.listener.poll_transmit(now, &mut buffer) {
-            if buffer[0] & 0xf0 == 0xf0 && usize::from(route.remote.port()) == phone {
-                let route = Route {
-                    remote: PUBLIC,
-                    local: 0,
-                };
-                let session = &mut crowd.phones[phone].0;
-                is_retried |=
-                    (session.receive(now, route, Ecn::NotEct, &mut buffer[..len])).is_ok();
-            }
-        }
-        if !is_retried {
+        left = left.saturating_sub(send_first_flight(crowd, ip, phone, left));
+        if !take_retry(crowd, phone) {
             return;
         }
     }
+}
+
+/// Sends what the phone has, until `most` bytes have gone, and says how many did.
+fn send_first_flight(crowd: &mut Crowd, ip: [u8; 4], phone: usize, most: usize) -> usize {
+    let (mut buffer, mut sent) = ([0; MAX_DATAGRAM], 0);
+    while sent < most
+        && let Some(Transmit { len, .. }) =
+            crowd.phones[phone].0.poll_transmit(crowd.now, &mut buffer)
+    {
+        sent += len;
+        crowd.hear(ip, phone, &mut buffer[..len]);
+    }
+    sent
+}
+
+/// Drops all that the listener sends, but for a Retry to this phone.
+fn take_retry(crowd: &mut Crowd, phone: usize) -> bool {
+    let (now, mut buffer, mut is_retried) = (crowd.now, [0; MAX_DATAGRAM], false);
+    while let Some(Transmit { route, len }) = crowd.listener.poll_transmit(now, &mut buffer) {
+        if buffer[0] & 0xf0 == 0xf0 && usize::from(route.remote.port()) == phone {
+            let route = Route {
+                remote: PUBLIC,
+                local: 0,
+            };
+            let session = &mut crowd.phones[phone].0;
+            is_retried |= (session.receive(now, route, Ecn::NotEct, &mut buffer[..len])).is_ok();
+        }
+    }
+    is_retried
 }
 
 #[test]
@@ -394,4 +407,47 @@ fn a_gateways_client_gives_way_as_one_holder_and_never_makes_memory_short() {
     );
     greedy.extend((0..20).map(|_| hold(&mut crowd, b"bob", MEMORY / 32)));
     assert!(crowd.is_open(modest) && !crowd.is_open(greedy[0]));
+}
+
+#[test]
+fn handshakes_over_slow_paths_are_not_displaced_before_they_could_finish() {
+    let mut crowd = Crowd::new();
+    // Each Retry takes 2.3 s to come back, and so will each server's flight.
+    let rush = |crowd: &mut Crowd, hosts: std::ops::Range<u8>| {
+        let phones = Vec::from_iter(hosts.map(|host| (host, crowd.dial(&wordy_client(0)))));
+        for _ in 0..2 {
+            for &(host, phone) in &phones {
+                crowd.cut_off.insert(phone);
+                send_first_flight(crowd, [10, 0, 1, host], phone, usize::MAX);
+                take_retry(crowd, phone);
+            }
+            wait(crowd, 2300);
+        }
+    };
+    rush(&mut crowd, 0..200);
+    let before = crowd.stats().evictions;
+    let late = crowd.dial(&wordy_client(0));
+    crowd.cut_off.insert(late);
+    for _ in 0..2 {
+        send_first_flight(&mut crowd, [10, 0, 2, 1], late, usize::MAX);
+        take_retry(&mut crowd, late);
+    }
+    assert_eq!(before, 0);
+    // Only those whose round trip was never timed have made way for the quick newcomer.
+    assert!(crowd.listener.stats().handshakes_in_progress > 30);
+}
+
+#[test]
+fn long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older() {
+    let mut crowd = Crowd::new();
+    let phone = crowd.dial(&wordy_client(0));
+    crowd.cut_off.insert(phone);
+    send_first_flight(&mut crowd, [10, 0, 0, 1], phone, usize::MAX);
+    let first_id = crowd.listener.handshakes_mut().next().unwrap().first_id();
+    wait(&mut crowd, 1000);
+    (0..60).for_each(|host| half_open(&mut crowd, [10, 0, 1, host], 26_000, 100));
+    crowd.run(1);
+    assert!(crowd.stats().evictions > 0);
+    let mut handshakes = crowd.listener.handshakes_mut();
+    assert!(handshakes.any(|it| it.first_id() == first_id && it.close_reason().is_none()));
 }
