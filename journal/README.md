@@ -1,7 +1,7 @@
 # The design journal
 
 Each entry records a decision: the problem, the options with their numbers, and what failed. Entries describe the code of their day.
-[The manual](../README.md#manual) describes the present.
+[The manual](../README.md#manual) describes the present. [Each bug](bugs/README.md) has an entry of its own.
 
 ## The transport
 
@@ -27,6 +27,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-slow-plain-verdict](a-slow-plain-verdict.md) | The slower verdict that replaced it |
 | [one-verdict](one-verdict.md) | One wait for silence, packets that wait for a verdict, and fleets that have lost their disks |
 | [second-fleets](second-fleets.md) | Nodes with a retired secret, or on the small side of a partition |
+| [size-of-the-fleet](size-of-the-fleet.md) | Why every node remembers how large the fleet is |
+| [replacing-the-secret](replacing-the-secret.md) | A change of secret that only goes forward |
 | [waking-from-a-pause](waking-from-a-pause.md) | What a paused worker does with its backlog |
 | [planned-stops](planned-stops.md) | Drains, and rotations in a hurry |
 | [flood-at-one-id](flood-at-one-id.md) | The guard against replays of one session |
@@ -58,7 +60,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [courier-state-machines](courier-state-machines.md) | The courier without I/O |
 | [work-across-sessions](work-across-sessions.md) | Carrying pings, updates and photos from one session to the next |
 | [a-photo-that-is-never-stored](a-photo-that-is-never-stored.md) | Refused photos, and updates that could be read twice |
+| [one-driver-for-each-courier](one-driver-for-each-courier.md) | Whose photos a phone's folder holds |
 | [dispatch](dispatch.md) | Finding a driver over NATS |
+| [order-of-revocations](order-of-revocations.md) | Keeping the last confirmed revocation in force |
+| [updates-without-a-sequence](updates-without-a-sequence.md) | Numbering updates with no clock |
 
 ## The photo store
 
@@ -67,6 +72,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [whose-trouble](whose-trouble.md) | When a backend sends its phones away, and what a slow store is given |
 | [proving-a-shared-store](proving-a-shared-store.md) | How a backend knows that its store is the fleet's |
 | [one-photo-without-create-if-absent](one-photo-without-create-if-absent.md) | One photo for each delivery, on Garage |
+| [ballots-for-claims](ballots-for-claims.md) | Finishing the choice for writers that died |
 | [writing-to-a-folder](writing-to-a-folder.md) | Why our own code writes to folders |
 
 ## Speed
