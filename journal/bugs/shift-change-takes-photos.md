@@ -15,4 +15,4 @@ each courier](../one-driver-for-each-courier.md).
 and `a_driver_who_is_named_can_queue_photos_without_a_token`. `a_folder_of_the_last_release_opens_whole` passes on release 0.2.0
 too, which shows that its files have that release's format.
 
-**Cost.** In a new folder, `enqueue` waits for a token unless the app names its driver.
+**Cost.** In a new folder, `enqueue` needs a token unless the app names its driver.

@@ -104,7 +104,8 @@ impl Courier {
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.
     /// It throws `Storage` while the provider gives another driver's tokens. If the courier was not
-    /// told its `driver`, it first waits for the provider's answer, and in a new folder for a token.
+    /// told its `driver`, it first waits for the provider's answer, and throws if that is no token
+    /// and the folder has never had one.
     pub async fn queue_photo(&self, delivery: String, photo: Vec<u8>) -> Result<(), HomingError> {
         let delivery: Name = delivery.parse().map_err(HomingError::invalid)?;
         self.link.run(self.client.enqueue(delivery, photo)).await

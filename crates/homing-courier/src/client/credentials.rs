@@ -17,6 +17,9 @@ use crate::{Fault, Name, token};
 /// A source that has not answered by then has failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A later run could not tell whose such a photo is: see journal/one-driver-for-each-courier.md.
+const NO_DRIVER: &str = "the photo was not saved, because this folder has never had a token: name \
+                         the driver when opening the courier, or try again once there is a token";
 
 type Fetch = Pin<Box<dyn Future<Output = Option<String>> + Send>>;
 
@@ -115,9 +118,14 @@ impl Credentials {
         }
     }
 
-    /// Whose a photo is that is queued now, or `None` while that is not known.
+    /// Whose a photo is that is queued now, or `None` while the source is about to say.
     pub fn photographer(&self) -> Option<Result<Name, ClientError>> {
-        let driver = self.driver.as_ref().filter(|_| !self.awaits_source)?;
+        if self.awaits_source {
+            return None;
+        }
+        let Some(driver) = &self.driver else {
+            return Some(Err(ClientError::Queue(NO_DRIVER.into())));
+        };
         let checked = check_driver(driver, self.stranger.as_ref().unwrap_or(driver));
         Some((checked.map(|()| driver.clone())).map_err(ClientError::queue))
     }

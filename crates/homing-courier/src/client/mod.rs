@@ -137,10 +137,11 @@ impl CourierClient {
     /// or a lasting refusal, by this client or by the next one that is given the folder.
     ///
     /// Unless a token or [`Self::for_driver`] has named the driver, it first waits for the token
-    /// source's answer. In a folder that is nobody's yet, it waits until there is a token.
+    /// source's answer, for up to 30 s.
     ///
     /// # Errors
-    /// If the disk fails, or the source gives another driver's tokens.
+    /// If the disk fails, the source gives another driver's tokens, or there is no token and the
+    /// folder is nobody's yet.
     pub async fn enqueue(
         &self,
         delivery: Name,

@@ -56,18 +56,55 @@ async fn a_new_folder_takes_a_photo_only_once_it_is_somebodys() {
     let (folder, login) = (tempfile::tempdir().unwrap(), watch::Sender::new(None));
     let options = logged_in(&login, folder.path());
     let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
-    let mut queued = std::pin::pin!(courier.enqueue(1.into(), vec![1]));
-    assert!(
-        timeout(Duration::from_millis(500), &mut queued)
-            .await
-            .is_err()
-    );
+    assert_refuses_nobodys_photo(&courier, folder.path()).await;
     login.send_replace(Some(token(u64::MAX)));
-    soon(queued).await.unwrap();
+    soon(courier.enqueue(1.into(), vec![1])).await.unwrap();
     assert_eq!(
         std::fs::read(folder.path().join("v1/driver")).unwrap(),
         b"ann"
     );
+}
+
+#[tokio::test]
+async fn a_client_without_a_source_refuses_photos_until_it_is_given_a_token() {
+    let (depot, _server) = Depot::start(config()).await;
+    for first in [None, Some("malformed".to_owned())] {
+        let folder = tempfile::tempdir().unwrap();
+        let options = ClientOptions {
+            token: first,
+            token_source: None,
+            folder: Some(folder.path().to_owned()),
+        };
+        let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
+        assert_refuses_nobodys_photo(&courier, folder.path()).await;
+        courier.set_token(&token(1)).await.unwrap();
+        soon(courier.enqueue(1.into(), vec![1])).await.unwrap();
+    }
+}
+
+async fn assert_refuses_nobodys_photo(courier: &CourierClient, folder: &Path) {
+    let error = soon(courier.enqueue(1.into(), vec![1])).await.unwrap_err();
+    assert!(matches!(&error, ClientError::Queue(why) if why.contains("name the driver")));
+    let photos = std::fs::read_dir(folder.join("v1/photos")).unwrap();
+    assert_eq!(photos.count(), 0);
+}
+
+#[tokio::test]
+async fn a_client_that_names_no_driver_queues_without_a_token_once_its_folder_has_had_one() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let runs = [Some(token(1)), None, Some(token(u64::MAX))];
+    for (delivery, answer) in (0..).zip(runs) {
+        let login = watch::Sender::new(answer);
+        let options = logged_in(&login, folder.path());
+        let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
+        soon(courier.enqueue(delivery.into(), vec![7]))
+            .await
+            .unwrap();
+        if delivery == 2 {
+            until(|| (0..3).all(|it| depot.stored(it) == Some(vec![7]))).await;
+        }
+    }
 }
 
 #[tokio::test]
