@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use homing::quic::Inflow;
 use homing::{RecvStream, SendStream, Session, StreamId};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -24,9 +25,14 @@ pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
 /// How long a socket may take nothing of what it is owed, once the peer has gone.
 const STALL: Duration = Duration::from_secs(180);
-/// A socket that has taken everything may not have read it, and a close would fail its next write.
-/// So it has a second to close by itself, and the time to read at this rate, up to [`STALL`].
+/// The same for one that goes on writing to a broken end, once all that it is owed is queued.
+const WRITER_STALL: Duration = Duration::from_secs(5);
+/// A service that has taken everything may not have read it, and a close would fail its next write.
+/// So if its client left in good order, it has a second to close by itself, and the time that a
+/// reader at this rate would still need, up to [`STALL`].
 const SLOW_BYTES_PER_SECOND: u64 = 32 * 1024;
+/// The pause between two looks at a socket's queue doubles from the one to the other.
+const FIRST_CHECK: Duration = Duration::from_millis(2);
 const PROGRESS_CHECK: Duration = Duration::from_millis(250);
 /// After each chunk that nobody wants, so that an endless feed cannot take a whole core.
 const DISCARD_PAUSE: Duration = Duration::from_millis(1);
@@ -40,6 +46,15 @@ pub enum StreamCode {
     Broken = 2,
 }
 
+/// Who is at the far end of the socket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    /// Its client may leave after an upload, and want no answer.
+    Service,
+    /// Its gateway stops listening only when something has failed.
+    Application,
+}
+
 /// Until a relay ends well, closing the socket resets it. So even when this process is killed, a
 /// cut-off transfer does not end in a FIN.
 pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
@@ -51,6 +66,7 @@ pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
 /// `tcp` must have been through [`prepare`]. Chunks that have to wait are counted on `tab`.
 pub(crate) async fn relay(
     tcp: TcpStream,
+    owner: Owner,
     send: SendStream,
     recv: RecvStream,
     tab: Option<Tab>,
@@ -62,6 +78,9 @@ pub(crate) async fn relay(
         tab,
         written: AtomicU64::new(0),
         is_written: AtomicBool::new(false),
+        read_by: Mutex::new(Instant::now()),
+        must_fail: AtomicBool::new(owner == Owner::Application),
+        last_discard: Mutex::new(None),
     };
     socket.carry(send, recv).await?;
     SockRef::from(&socket.tcp).set_linger(None)?;
@@ -97,6 +116,11 @@ struct Socket {
     written: AtomicU64,
     /// Nothing more will be written.
     is_written: AtomicBool,
+    /// When a slow reader would have read what was written.
+    read_by: Mutex<Instant>,
+    /// If nobody listens, that is a failure, and the owner's writes must fail too.
+    must_fail: AtomicBool,
+    last_discard: Mutex<Option<Instant>>,
 }
 
 #[derive(PartialEq)]
@@ -116,6 +140,9 @@ impl Socket {
         };
         let outbound = async {
             if self.read_into(send).await? == End::Unwanted {
+                if send.stopped().await == Ok(Some(StreamCode::Broken as u64)) {
+                    self.must_fail.store(true, Relaxed);
+                }
                 unwanted.notify_one();
                 // Its owner may not read what it is owed until it has written.
                 self.discard().await?;
@@ -170,6 +197,9 @@ impl Socket {
             self.tcp.writable().await?;
             let length = unless_blocked(self.tcp.try_write(bytes))?.unwrap_or(0);
             self.written.fetch_add(length as u64, Relaxed);
+            let (now, mut read_by) = (Instant::now(), self.read_by.lock());
+            *read_by = (*read_by).max(now) + time_to_read(length as u64);
+            *read_by = (*read_by).min(now + STALL);
             bytes = &bytes[length..];
         }
         Ok(())
@@ -198,8 +228,10 @@ impl Socket {
         loop {
             self.tcp.readable().await?;
             let read = self.tcp.try_read_buf(&mut Vec::with_capacity(CHUNK_BYTES));
-            if unless_blocked(read)? == Some(0) {
-                return Ok(());
+            match unless_blocked(read)? {
+                Some(0) => return Ok(()),
+                Some(_) => *self.last_discard.lock() = Some(Instant::now()),
+                None => {}
             }
             Box::pin(sleep(DISCARD_PAUSE)).await;
         }
@@ -213,18 +245,33 @@ impl Socket {
         (error.filter(|error| error.kind() != ErrorKind::BrokenPipe)).map_or(Ok(()), Err)
     }
 
-    /// Bounds the life of a socket that nobody listens to. `Ok` if it has taken all that it is owed.
+    /// Bounds the life of a socket that nobody listens to. `Ok` if it may be closed in good order.
     async fn see_off(&self, session: &Session, id: StreamId) -> io::Result<()> {
         let (mut progress, mut since) = (None, Instant::now());
+        let (mut reading, mut pause) = (Duration::ZERO, FIRST_CHECK);
         loop {
             let (written, queued) = (self.written.load(Relaxed), self.queued()?);
             if progress.replace((written, queued)) != Some((written, queued)) {
                 since = Instant::now();
             }
-            if queued == 0 && self.is_written.load(Relaxed) {
-                let reading = Duration::from_secs(1 + written / SLOW_BYTES_PER_SECOND);
-                sleep(reading.min(STALL)).await;
-                return Ok(());
+            let backlog = *self.read_by.lock() - Instant::now();
+            reading = reading.max(backlog).max(time_to_read(queued as u64));
+            if self.is_written.load(Relaxed) {
+                let last_discard = *self.last_discard.lock();
+                match (self.must_fail.load(Relaxed), last_discard) {
+                    (true, Some(last)) if queued == 0 || last >= since + WRITER_STALL => {
+                        return Err(io::Error::new(
+                            ErrorKind::BrokenPipe,
+                            "the far end has gone",
+                        ));
+                    }
+                    (true, None) if queued == 0 => return Ok(()),
+                    (false, _) if queued == 0 => {
+                        sleep(STALL.min(Duration::from_secs(1) + reading)).await;
+                        return Ok(());
+                    }
+                    _ => {}
+                }
             }
             if since.elapsed() >= STALL {
                 // A peer that is still sending can give up for itself.
@@ -233,7 +280,8 @@ impl Socket {
                 }
                 since = Instant::now();
             }
-            sleep(PROGRESS_CHECK).await;
+            sleep(pause).await;
+            pause = PROGRESS_CHECK.min(pause * 2);
         }
     }
 
@@ -246,6 +294,10 @@ impl Socket {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+fn time_to_read(bytes: u64) -> Duration {
+    Duration::from_micros(bytes * 1_000_000 / SLOW_BYTES_PER_SECOND)
 }
 
 fn unless_blocked(outcome: io::Result<usize>) -> io::Result<Option<usize>> {

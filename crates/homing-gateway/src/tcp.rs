@@ -9,7 +9,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use crate::Service;
-use crate::relay::{self, StreamCode};
+use crate::relay::{self, Owner, StreamCode};
 use crate::service::CONNECT_TIMEOUT;
 use crate::tab::Tab;
 
@@ -56,7 +56,7 @@ impl TcpGateway {
         let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(send.session()).await {
             Ok(tcp) => {
-                if let Err(error) = relay::relay(tcp, send, recv, Some(tab)).await {
+                if let Err(error) = relay::relay(tcp, Owner::Service, send, recv, Some(tab)).await {
                     tracing::debug!(%error, "a forwarded connection broke");
                 }
             }

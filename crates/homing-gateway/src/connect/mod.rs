@@ -97,5 +97,5 @@ async fn carry(client: Client, tcp: TcpStream) -> io::Result<()> {
     };
     // An empty write announces the stream, for services that speak first.
     _ = session.with_connection(|connection| connection.write(send.id(), &[]));
-    relay::relay(tcp, send, recv, None).await
+    relay::relay(tcp, relay::Owner::Application, send, recv, None).await
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use homing::{Client, StreamError};
 use homing_gateway::{Service, StreamCode, TCP_ALPN, TcpGateway};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::clock::StillClock;
 use crate::rig::{Rig, contents, flood, soon};
 
 pub async fn start() -> Rig {
@@ -90,6 +91,87 @@ async fn a_writer_learns_that_the_other_end_has_gone() {
         soon(async { while writer.write_all(&[0; 4096]).await.is_ok() {} }).await;
     })
     .await;
+}
+
+/// A slow reader would need three minutes for this.
+const LONG_TRANSFER: usize = 6_000_000;
+
+async fn transfer(from: &mut (impl AsyncWrite + Unpin), to: &mut TcpStream) {
+    let (sent, mut got) = (contents(LONG_TRANSFER), vec![0; LONG_TRANSFER]);
+    let both = async { tokio::try_join!(from.write_all(&sent), to.read_exact(&mut got)) };
+    soon(both).await.unwrap();
+}
+
+async fn assert_writes_fail(writer: &mut TcpStream) {
+    soon(async {
+        while writer.write_all(b"line\n").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_writer_learns_that_the_other_end_has_gone_however_much_it_has_received() {
+    both_ways(async |mut writer, mut leaver| {
+        transfer(&mut leaver, &mut writer).await;
+        drop(leaver);
+        assert_writes_fail(&mut writer).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_writer_that_never_reads_learns_that_the_other_end_has_gone() {
+    both_ways(async |mut writer, mut leaver| {
+        // It is more than the writer's socket takes, and less than the relay's.
+        SockRef::from(&writer).set_recv_buffer_size(4096).unwrap();
+        leaver.write_all(&contents(200_000)).await.unwrap();
+        drop(leaver);
+        // A line that came while the leaver's socket was still sending would be a plain reset.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert_writes_fail(&mut writer).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_application_that_has_its_whole_answer_learns_that_the_session_has_ended() {
+    let rig = start().await;
+    let [mut app, mut service] = pair(&rig, connect(&rig).await).await;
+    transfer(&mut service, &mut app).await;
+    service.shutdown().await.unwrap();
+    assert_eq!(read_all(&mut app).await, Ok(Vec::new()));
+    rig.server.drain(Duration::ZERO);
+    assert_writes_fail(&mut app).await;
+}
+
+#[tokio::test]
+async fn a_service_is_given_no_time_to_read_what_came_long_before_its_client_left() {
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(TcpGateway::new(service).serve(session));
+        async {}
+    };
+    let rig = Rig::start(TCP_ALPN, serve).await;
+    let client = Client::new(rig.config.clone()).unwrap();
+    let (mut send, _recv) = client.session().await.unwrap().open_bi().await.unwrap();
+    send.write_u8(1).await.unwrap();
+    let mut service = rig.accept().await;
+    soon(service.read_u8()).await.unwrap();
+    transfer(&mut send, &mut service).await;
+    clock.advance(Duration::from_secs(200)).await;
+    send.finish().unwrap();
+    assert_eq!(read_all(&mut service).await, Ok(Vec::new()));
+    send.session().close(0, "");
+    let ticking = async {
+        loop {
+            clock.advance(Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! { () = assert_writes_fail(&mut service) => {}, () = ticking => {} }
 }
 
 #[tokio::test]
