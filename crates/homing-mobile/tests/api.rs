@@ -251,6 +251,17 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
     );
 }
 
+#[tokio::test]
+async fn an_app_that_names_no_driver_and_has_no_token_is_told_that_its_photo_was_not_saved() {
+    let ((_server, settings), folder) = (start_server(), tempfile::tempdir().unwrap());
+    let folder = folder.path().to_str().unwrap().into();
+    let courier = Courier::new(settings, folder, Arc::<NoToken>::default(), None, None).unwrap();
+    let queued = courier.queue_photo("parcel".into(), vec![1; 1000]);
+    let queued = tokio::time::timeout(Duration::from_secs(30), queued).await;
+    assert!(matches!(queued, Ok(Err(HomingError::Storage { .. }))));
+    assert_eq!(courier.queued_photos(), Ok(Vec::new()));
+}
+
 /// The pauses after 20 failures would add up to a quarter of an hour.
 #[tokio::test]
 async fn a_provider_that_throws_is_called_again_on_waking_and_on_a_new_network() {
