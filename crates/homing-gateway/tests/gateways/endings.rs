@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use h3::error::Code;
 use homing::Client;
-use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
+use homing_gateway::{HTTP3_ALPN, HttpGateway};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,7 +17,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
 use crate::rig::{Rig, contents, flood, soon};
 use crate::tcp;
@@ -141,13 +140,7 @@ async fn an_upload_that_is_cut_off_resets_a_service_that_does_not_read() {
 
 #[tokio::test]
 async fn a_service_that_never_reads_a_whole_upload_is_let_go_once_its_client_has_gone() {
-    let clock = StillClock::start();
-    let runtime = clock.runtime.clone();
-    let serve = move |service, session| {
-        runtime.spawn(TcpGateway::new(service).serve(session));
-        async {}
-    };
-    let rig = Rig::start(TCP_ALPN, serve).await;
+    let (rig, clock) = tcp::start_on_a_still_clock().await;
     // The upload is more than the service's socket takes, and less than a stream's window.
     let listener = SockRef::from(rig.service.as_ref().unwrap());
     listener.set_recv_buffer_size(4096).unwrap();

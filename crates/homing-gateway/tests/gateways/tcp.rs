@@ -20,6 +20,16 @@ pub async fn start() -> Rig {
     .await
 }
 
+pub async fn start_on_a_still_clock() -> (Rig, StillClock) {
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(TcpGateway::new(service).serve(session));
+        async {}
+    };
+    (Rig::start(TCP_ALPN, serve).await, clock)
+}
+
 async fn connect(rig: &Rig) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
@@ -148,13 +158,7 @@ async fn an_application_that_has_its_whole_answer_learns_that_the_session_has_en
 
 #[tokio::test]
 async fn a_service_is_given_no_time_to_read_what_came_long_before_its_client_left() {
-    let clock = StillClock::start();
-    let runtime = clock.runtime.clone();
-    let serve = move |service, session| {
-        runtime.spawn(TcpGateway::new(service).serve(session));
-        async {}
-    };
-    let rig = Rig::start(TCP_ALPN, serve).await;
+    let (rig, clock) = start_on_a_still_clock().await;
     let client = Client::new(rig.config.clone()).unwrap();
     let (mut send, _recv) = client.session().await.unwrap().open_bi().await.unwrap();
     send.write_u8(1).await.unwrap();
