@@ -32,16 +32,16 @@ async def ask(
     return {"result": "unknown"}
 
 
-def app_kills() -> int:
-    """The story adds a byte to this file whenever the app has died."""
-    file = Path("app_kills")
-    return file.stat().st_size if file.exists() else 0
+def last_kill() -> int:
+    """The story touches this file whenever the app has died."""
+    file = Path("app_killed")
+    return file.stat().st_mtime_ns if file.exists() else 0
 
 
 async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
     """Retries under one sequence, as the manual says to."""
     text, headers = f"{phone.number}/{sequence}", {"Homing-Sequence": str(sequence)}
-    doubts, kills = 0, app_kills()
+    doubts, kill = 0, last_kill()
     while doubts < DOUBTS:
         since = time.time()
         note("pushing", phone=phone.number, text=text)
@@ -56,7 +56,7 @@ async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
             return
         at_once = "sequence" in answer and time.time() - since < 1
         doubted = phone.app == "library" and result == "unknown" and at_once
-        doubts = doubts + 1 if doubted and app_kills() > kills else 0
+        doubts = doubts + 1 if doubted and last_kill() != kill else 0
         await asyncio.sleep(0.5)
 
 

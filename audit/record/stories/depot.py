@@ -47,8 +47,7 @@ class Depot:
         since = time.time()
         self.app.process.kill()
         await asyncio.to_thread(self.app.process.wait)
-        with Path("app_kills").open("a") as kills:
-            kills.write(".")
+        Path("app_killed").touch()
         self.app = Recorder("library_phone")
         note("app_killed", since=since)
 
