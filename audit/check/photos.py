@@ -3,7 +3,10 @@
 import hashlib
 import re
 from collections import defaultdict
+from itertools import pairwise, zip_longest
+from math import inf
 from types import SimpleNamespace as Event
+from typing import NamedTuple
 
 from ..record.plan import photo_key
 from .record import Record
@@ -11,6 +14,7 @@ from .verdict import Verdict
 
 STORE = "fleet/photos/v1/photos"
 CONFLICT = "code 18"
+LOOK_S = 0.02  # from a writer's look at a name to its rename
 SYNC = re.compile(r"(\S+) f(?:data)?sync\(\d+<.*/(fleet/photos/.*)>\) += 0 .*<(\S+)>")
 RENAME = re.compile(
     r'(\S+) (?:rename|link)\w*\(.*/(fleet/photos/\S+)",.*/(fleet/photos/\S+)".*\) += 0'
@@ -21,10 +25,23 @@ def stored_name(event: Event) -> str:
     return f"fleet/photos/{photo_key(event.driver, event.delivery)}"
 
 
-def renames(record: Record) -> list[tuple[float, str, str]]:
-    """The time, the source and the target of each, in order."""
-    matches = filter(None, map(RENAME.match, record.syscalls))
-    return sorted((float(match[1]), match[2], match[3]) for match in matches)
+class Rename(NamedTuple):
+    t: float
+    source: str
+    confirmed: (
+        float  # when its writer, two calls later, went on to sync the store's folder
+    )
+
+
+def renames(record: Record) -> dict[str, list[Rename]]:
+    """How each photo got its name, in order."""
+    found: dict[str, list[Rename]] = defaultdict(list)
+    for line, later in zip_longest(record.syscalls, record.syscalls[2:], fillvalue=""):
+        if (match := RENAME.match(line)) and match[3].startswith(STORE):
+            sync = SYNC.match(later)
+            confirmed = float(sync[1]) if sync and sync[2] == STORE else inf
+            found[match[3]].append(Rename(float(match[1]), match[2], confirmed))
+    return {name: sorted(all) for name, all in found.items()}
 
 
 def receipts(record: Record, verdict: Verdict) -> None:
@@ -46,17 +63,15 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     sent = {file.read_bytes() for file in record.folder.glob("sent/*")}
     for name, photo in record.stored.items():
         verdict.require(photo in sent, f"{name} is no photo that was sent")
-    receipted = {stored_name(event): event.t for event in record["receipt"][::-1]}
-    written: dict[str, list[str]] = defaultdict(list)
-    for t, source, name in renames(record):
-        if name.startswith(STORE):
-            # Only a name that may not be on the disk is written again, so never after a receipt.
-            verdict.require(
-                not written[name]
-                or (source not in written[name] and t < receipted.get(name, 0.0)),
-                "a stored photo was replaced",
-            )
-            written[name].append(source)
+    for name, writes in renames(record).items():
+        # Only a name that was not confirmed when the next writer looked is written again.
+        verdict.require(
+            all(
+                earlier.source != later.source and later.t < earlier.confirmed + LOOK_S
+                for earlier, later in pairwise(writes)
+            ),
+            f"{name} was replaced",
+        )
     for event in record["refused"]:
         conflict = event.file.endswith("-other") and event.error == CONFLICT
         verdict.require(conflict, f"{event.file} was refused: {event.error}")
@@ -65,17 +80,21 @@ def stored_once(record: Record, verdict: Verdict) -> None:
 def synced_before_receipt(record: Record, verdict: Verdict) -> None:
     """Courier: the photo is synced, then renamed, then both its folders are synced, before a receipt"""
     syncs: dict[str, list[tuple[float, float]]] = defaultdict(list)
-    last = {name: (t, source) for t, source, name in renames(record)}
     for line in record.syscalls:
         if match := SYNC.match(line):
             syncs[match[2]].append((float(match[1]), float(match[1]) + float(match[3])))
-    for event in record["receipt"]:
-        name = stored_name(event)
-        renamed, source = last.get(name, (0.0, ""))
+    named = renames(record)
+    for name, writes in named.items():
         verdict.require(
-            any(end <= renamed for _, end in syncs[source]),
+            all(any(end <= it.t for _, end in syncs[it.source]) for it in writes),
             f"{name} was renamed unsynced",
         )
+    for event in record["receipt"]:
+        name = stored_name(event)
+        # A write that was finished counts, or else the latest. A racing one may be under way.
+        earlier = [it for it in named.get(name, []) if it.t < event.t]
+        finished = [it for it in earlier if it.confirmed < event.t]
+        renamed = max((it.t for it in finished or earlier), default=inf)
         for folder in (name.rpartition("/")[0], STORE):
             synced = any(
                 renamed < start and end < event.t for start, end in syncs[folder]
