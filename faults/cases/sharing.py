@@ -22,7 +22,7 @@ def shares(fleet: Fleet, ip: str = "127.0.0.1") -> list[float]:
     for _ in range(300):
         with socket.socket(family, socket.SOCK_DGRAM) as probe:
             probe.sendto(b"counted", (ip, 4433))
-    time.sleep(0.3)
+    until(lambda: sum(counts()) >= sum(before) + 300, 10)
     return [new - old for old, new in zip(before, counts(), strict=True)]
 
 
