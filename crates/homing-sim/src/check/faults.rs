@@ -149,21 +149,30 @@ impl FaultLog {
                 Fault::CutFromConfig => self.out_of_reach(backend, span, until, true),
                 Fault::Degraded => false,
             })
-            || self.outnumbered(backend, from, until)
+            || self.outnumbered(from, until)
     }
 
-    /// Whether a balancer was apart in this time, and the nodes that ran unharmed beside this backend
-    /// were no majority with a balancer in it. The backend is then the one that is cut off.
-    fn outnumbered(&self, backend: u32, from: Duration, until: Duration) -> bool {
-        let balancers = || (0..self.size.map_or(0, |size| size.0)).map(Node::Balancer);
-        let mut spans = balancers().flat_map(|node| self.during(node, from, until));
+    /// Whether a balancer was apart in this time, and the nodes that were out for as long left the
+    /// rest no majority with a balancer in it. The rest are then the ones that are cut off.
+    fn outnumbered(&self, from: Duration, until: Duration) -> bool {
+        let Some((balancers, backends)) = self.size else {
+            return false;
+        };
+        let nodes = || (0..balancers).map(Node::Balancer);
+        let mut spans = nodes().flat_map(|node| self.during(node, from, until));
         spans.any(|span| {
             let (from, until) = (span.from, span.until.min(until));
+            let is_long = |it: &Span| {
+                let overlap = it.until.min(until).saturating_sub(it.from.max(from));
+                it.fault != Fault::Degraded && overlap > SILENCE_SURVIVED
+            };
+            let is_out = |node: &Node| self.during(*node, from, until).any(is_long);
+            let out = nodes()
+                .chain((0..backends).map(Node::Backend))
+                .filter(is_out);
             span.fault == Fault::Apart
-                && until.saturating_sub(from) > SILENCE_SURVIVED
-                && (!self.most_ran(from, until)
-                    || self.hit(Node::Backend(backend), from, until)
-                    || balancers().all(|node| self.hit(node, from, until)))
+                && is_long(span)
+                && (2 * out.count() as u32 >= balancers + backends || nodes().all(|it| is_out(&it)))
         })
     }
 

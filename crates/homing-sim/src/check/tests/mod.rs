@@ -699,3 +699,30 @@ fn p3_excuses_only_the_side_of_a_partition_that_is_no_majority() {
     assert_eq!(broken(&[balancer, other]), []);
     assert_eq!(broken(&[balancer, OWNER]), []);
 }
+
+#[test]
+fn p3_excuses_no_brief_fault_beside_a_balancer_that_is_apart() {
+    let others = [0, 1, 2].map(Node::Backend);
+    let cases: [(&[Node], _); 4] = [
+        (&[OWNER], Fault::Paused),
+        (&[OWNER], Fault::Degraded),
+        (&[Node::Balancer(1)], Fault::Dead),
+        (&others, Fault::Paused),
+    ];
+    for (nodes, fault) in cases {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        run.begin(Node::Balancer(0), Fault::Apart);
+        run.wait(1000);
+        for &node in nodes {
+            run.begin(node, fault);
+        }
+        run.wait(50);
+        for &node in nodes {
+            run.judge.fault_ended(run.now, node, fault);
+        }
+        run.wait(12_000);
+        run.judge.session_ended(run.now, PHONE, Ending::Reset);
+        assert_eq!(run.broken(), [Promise::P3], "{nodes:?}");
+    }
+}
