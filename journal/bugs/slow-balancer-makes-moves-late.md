@@ -11,4 +11,4 @@ for full, and a session that returned from an outage waited for a turn, though i
 **Fix.** One slow lane is left out whenever all the others are clear. The cost is that with two or three balancers, as with more, a queue of over 100 ms at
 only one of them holds no work back.
 
-**Test.** `one_slow_lane_and_single_slow_answers_hold_nothing_back` has two to four lanes, and `faults/run slow-balancer-makes-moves-late` plays the scenario at 401 seeds.
+**Test.** `one_slow_lane_of_two_or_three_is_no_queue_unless_the_others_have_one` shows the rule, and `faults/run slow-balancer-makes-moves-late` plays the scenario at 401 seeds.

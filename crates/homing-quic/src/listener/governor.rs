@@ -289,6 +289,18 @@ mod tests {
     }
 
     #[test]
+    fn one_slow_lane_of_two_or_three_is_no_queue_unless_the_others_have_one() {
+        for (lanes, others) in [(2, 0), (3, 0), (2, 30), (3, 30)] {
+            let mut governor = Governor::new();
+            for lane in 0..lanes {
+                let delay = MS * if lane == 0 { 150 } else { others };
+                governor.on_delay(Time::ZERO + FRESH, lane, delay);
+            }
+            assert_eq!(governor.queue() > 40 * MS, others > 0, "{lanes} lanes");
+        }
+    }
+
+    #[test]
     fn one_slow_lane_and_single_slow_answers_hold_nothing_back() {
         let slow_lane = |_, lane| 150 * MS * u32::from(lane == 0);
         for lanes in 2..=4 {
