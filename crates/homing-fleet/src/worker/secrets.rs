@@ -4,7 +4,7 @@ use homing_quic::Time;
 
 use super::Worker;
 use crate::timing::SILENT_VERDICT;
-use crate::{Fingerprint, State};
+use crate::{Fingerprint, SecretUse, State};
 
 /// What a worker has concluded from the secrets of the balancers that it hears.
 #[derive(Default)]
@@ -38,8 +38,8 @@ impl Worker {
         let uses_new = if keys.uses_new {
             (standing.unheld_since).is_none_or(|since| now - since < SILENT_VERDICT)
         } else {
-            let has_moved = heard().map(|it| it.secrets).any(|it| {
-                it.needed().any(|secret| secret == new) || it.holds(new) && !it.holds(old)
+            let has_moved = known.iter().any(|link| {
+                (link.report).is_some_and(|it| shows_a_move(it.secrets, link.is_older, old, new))
             });
             let is_awaited = known.iter().any(|link| link.awaits_a_peer);
             has_moved || holders > 0 && holders == known.len() && !is_awaited
@@ -51,5 +51,31 @@ impl Worker {
     pub(super) fn secrets_of_ids(&self) -> impl Iterator<Item = Fingerprint> {
         let keys = (self.listener.issuer()).keys_in_use(self.listener.oldest_generation());
         keys.map(|(_, secret)| secret)
+    }
+}
+
+/// Whether a balancer's secrets show that some worker has moved to `new`. One of release 0.2 needs the
+/// new secret as soon as its workers hold it.
+fn shows_a_move(secrets: SecretUse, is_older: bool, old: Fingerprint, new: Fingerprint) -> bool {
+    !is_older && secrets.needed().any(|it| it == new) || secrets.holds(new) && !secrets.holds(old)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Secrets;
+
+    #[test]
+    fn an_older_balancers_need_of_the_new_secret_moves_no_worker() {
+        let [old, new] = [7, 8].map(|byte| Secrets::new([byte; 32]).old.fingerprint);
+        let secrets = SecretUse {
+            old,
+            new: Some(new),
+            uses_new: true,
+            needs_old: true,
+            needs_new: true,
+        };
+        assert!(shows_a_move(secrets, false, old, new));
+        assert!(!shows_a_move(secrets, true, old, new));
     }
 }

@@ -240,6 +240,7 @@ fn a_balancer_that_comes_back_with_the_old_file_stands_aside_and_moves_no_worker
 #[test]
 fn workers_go_back_if_every_balancer_comes_back_with_the_old_file() {
     let mut rig = moved(2, 2);
+    rig.phones[0].dark = true;
     rig.secrets = secrets();
     (0..2).for_each(|index| rig.start_balancer(index, Disk::Kept));
     rig.run(secs(10));
@@ -248,6 +249,28 @@ fn workers_go_back_if_every_balancer_comes_back_with_the_old_file() {
     assert_eq!(workers_use_new(&rig), [false; 2]);
     assert!(rig.balancers.iter().all(|it| it.core.is_ready()));
     rig.connect(1);
+
+    set_secrets_everywhere(&mut rig, &both());
+    rig.run(secs(3));
+    assert_eq!(workers_use_new(&rig), [true; 2]);
+    rig.phones[0].dark = false;
+    rig.assert_flowing();
+}
+
+#[test]
+fn a_balancer_that_slept_through_the_move_kills_nothing_on_waking() {
+    let mut rig = Rig::busy(2, 3, 8);
+    rig.balancers[1].life = Life::Paused;
+    rig.balancers[0].core.set_secrets(rig.now, both());
+    (rig.workers.iter_mut()).for_each(|it| it.core.set_secrets(rig.now, both()));
+    rig.until(secs(620), "the workers move", |rig| {
+        workers_use_new(rig) == [true; 3]
+    });
+    rig.run(secs(3));
+    rig.balancers[1].life = Life::Running;
+    rig.run(secs(20));
+    assert_eq!(rig.balancers[1].core.state(), State::LacksSecret);
+    assert!(rig.deaths().is_empty());
     rig.assert_flowing();
 }
 

@@ -35,6 +35,8 @@ pub(super) struct Link {
     pub report: Option<Report>,
     /// It knows of another balancer that may lack the new secret.
     pub awaits_a_peer: bool,
+    /// It is of release 0.2 or earlier.
+    pub is_older: bool,
     /// When the first heartbeat that is still unanswered was sent.
     pub asked: Option<Time>,
     /// The public addresses that it calls its own. One that names none is taken to have all.
@@ -72,6 +74,7 @@ impl Links {
             contact: Contact::default(),
             report: None,
             awaits_a_peer: false,
+            is_older: false,
             asked: None,
             declared: None,
             publics: PublicSet::EMPTY,
@@ -215,6 +218,7 @@ impl Links {
             .flatten()
             .for_each(|it| link.publics.insert(*it));
         (link.report, link.asked, link.declared) = (Some(report), None, declared);
+        link.is_older = beat.tail.is_none();
         link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
         let usable = !matches!(
             report.state,
