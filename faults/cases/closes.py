@@ -162,6 +162,7 @@ def scaled_down_fleet_never_judges(control: bool) -> None:
     phones = dial(fleet, 1, 40, idle=180)
     wait_served(phones)
     expect_closes(kept[1:2], kept[:1], phones)
+    expect_rotation(fleet)
 
 
 @case()

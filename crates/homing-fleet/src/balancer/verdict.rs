@@ -180,9 +180,13 @@ impl Member {
             } else {
                 Cause::Silence
             };
-            let watched = move |since: Time| Some(now - since.max(footing.judging_since?));
+            let watched = move |incarnation: &u32, since: Time| {
+                let minding =
+                    (footing.minding_since).filter(|_| self.incarnations.contains(incarnation));
+                Some(now - since.max(footing.judging_since.or(minding)?))
+            };
             (doubt.silent_since.iter())
-                .filter(move |(_, since)| closed || watched(**since) >= Some(SILENT_VERDICT))
+                .filter(move |(it, since)| closed || watched(it, **since) >= Some(SILENT_VERDICT))
                 .map(move |(incarnation, _)| (*incarnation, cause))
         })
     }

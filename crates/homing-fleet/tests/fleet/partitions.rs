@@ -408,3 +408,22 @@ fn old_ids_cost_restarted_balancers_no_majority_though_a_seed_has_never_run() {
     offer_ids(&mut rig, 0, &Vec::from_iter(0..36), 14);
     assert_eq!(rig.deaths(), (0..6).map(worker).collect());
 }
+
+#[test]
+fn a_fleet_that_starts_again_with_few_nodes_finds_its_own_dead_and_condemns_no_others() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::busy(2, 8, 48);
+        rig.run(secs(2));
+        let phone = [rig.phones_of(7)[0]];
+        rig.cut_off([balancer(0), worker(0), worker(1), worker(2)]);
+        rig.start_balancer(0, disk);
+        (0..3).for_each(|index| rig.start_worker(index, disk));
+        offer_ids(&mut rig, 0, &phone, 20);
+        rig.events.clear();
+        rig.workers[0].life = Life::Vanished;
+        offer_ids(&mut rig, 0, &phone, 14);
+        assert_eq!(rig.deaths(), [worker(0)].into(), "{disk:?}");
+        rig.heal();
+        rig.assert_flowing_except(&[0, 1, 2]);
+    }
+}
