@@ -58,6 +58,12 @@ store lacked. And the greatest silent note was chosen by standing, which hid a f
 Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only by a heartbeat,
 unless every receipt asks every backend. And a photo and its step are two requests, since S3 has none that writes one key on the condition of another.
 
+**Why a backend with no memory waits beside a silent one.** Take two histories. In the first, a machine is lost, and a new backend starts on the fleet's store.
+In the second, that machine is only cut off and goes on giving receipts, and the new backend starts on a snapshot that was taken just after the last heartbeat.
+The backend has the same disk, hears the same notes and reads the same objects in both, for as long as the partition lasts, so no waiting time tells them apart.
+A receipt in the second can be a delivery's second. So it must refuse in both, until the balancers' verdict, a witness or an operator tells it which history is true.
+A backend that remembers the location is different, since it goes wrong only if the operator's address leads to two stores at once.
+
 **Two more wrong guesses.** A step's request was first given up after 3 s and made again, in case it was lost. On a throttled bucket every try then timed out, and
 `slow.py` stored 2 photos where release 0.2 stored 62. Earlier tries go on beside later ones, and two runs stored 76 and 99. And the audit mounted a clone between a photo's
 check and its step, so the real store lacked that step and the fleet stopped. A folder's step is taken through a handle that is opened before the folder is checked.

@@ -1,7 +1,7 @@
 //! A store that is an S3 bucket: how to reach it, and how it settles a race for one delivery.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, io};
 
 use object_store::aws::AmazonS3Builder;
@@ -95,12 +95,16 @@ impl Races {
         }
     }
 
-    /// Reads the label. A bucket without one is not a store.
-    pub(crate) async fn of(objects: &Objects) -> io::Result<Self> {
-        let label = objects.get(LABEL).await?.ok_or(io::ErrorKind::NotFound)?;
+    /// Reads the label, and when it was written. A bucket without one is not a store.
+    pub(crate) async fn of(objects: &Objects) -> io::Result<(Self, SystemTime)> {
+        let (label, written) = objects
+            .get_dated(LABEL)
+            .await?
+            .ok_or(io::ErrorKind::NotFound)?;
         [Self::CreateIfAbsent, Self::Claims]
             .into_iter()
             .find(|races| label == races.label())
+            .map(|races| (races, written))
             .ok_or_else(|| {
                 let fault = format!("{LABEL} is not a bucket's: run `homing photos create`");
                 io::Error::new(io::ErrorKind::InvalidData, fault)

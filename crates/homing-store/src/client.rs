@@ -23,6 +23,11 @@ const SMALL_BYTES: usize = 1 << 20;
 /// A large request's progress is seen in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
+tokio::task_local! {
+    /// Is told whenever the service answers a request of the work that it is set for, unless to put it off.
+    pub(crate) static PROGRESS: Arc<Notify>;
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Clients {
     small: Client,
@@ -97,10 +102,15 @@ impl HttpConnector for Clients {
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        match request.body().content_length() {
-            ..=SMALL_BYTES => self.small.call(request).await,
-            _ => self.send_large(request).await,
+        let response = match request.body().content_length() {
+            ..=SMALL_BYTES => self.small.call(request).await?,
+            _ => self.send_large(request).await?,
+        };
+        let status = response.status();
+        if !status.is_server_error() && status != http::StatusCode::TOO_MANY_REQUESTS {
+            _ = PROGRESS.try_with(|it| it.notify_one());
         }
+        Ok(response)
     }
 }
 

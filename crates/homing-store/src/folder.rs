@@ -86,13 +86,15 @@ impl Folder {
         Ok(fs::metadata(self.root.join(PHOTOS))?.ino())
     }
 
-    /// Whether this is the folder that was created, and not a copy. A store with no label gets one.
-    pub fn is_original(&self) -> io::Result<bool> {
+    /// Whether this is the folder that was created, and not a copy. One with no label gets one if
+    /// it `may_be_new` to the fleet, and is otherwise a copy whose label has yet to arrive.
+    pub fn is_original(&self, may_be_new: bool) -> io::Result<bool> {
         let inode = self.inode()?;
         match fs::read(self.root.join(LABEL)) {
             Ok(label) => Ok(label == label_for(inode).as_bytes()),
-            Err(error) if error.kind() == ErrorKind::NotFound => self.label(inode).map(|()| true),
-            Err(error) => Err(error),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            Err(_) if may_be_new => self.label(inode).map(|()| true),
+            Err(_) => Ok(false),
         }
     }
 

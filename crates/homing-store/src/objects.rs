@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -43,6 +44,15 @@ impl Objects {
         Ok(self.open(key).await?.map(|object| object.meta.into()))
     }
 
+    /// An object's bytes, and when it was written.
+    pub async fn get_dated(&self, key: &str) -> io::Result<Option<(Bytes, SystemTime)>> {
+        let Some(object) = self.open(key).await? else {
+            return Ok(None);
+        };
+        let written = object.meta.last_modified.into();
+        Ok(Some((object.bytes().await?, written)))
+    }
+
     pub async fn exists(&self, key: &str) -> io::Result<bool> {
         Ok(self.head(key).await?.is_some())
     }
@@ -79,10 +89,7 @@ impl Storage for Objects {
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
-        match self.open(key).await? {
-            Some(object) => Ok(Some(object.bytes().await?)),
-            None => Ok(None),
-        }
+        Ok(self.get_dated(key).await?.map(|it| it.0))
     }
 
     async fn holds(&self, key: &str, bytes: &PutPayload) -> io::Result<Option<bool>> {
@@ -172,6 +179,30 @@ mod tests {
         assert_eq!(objects.get("NoSuchKey").await.unwrap(), None);
         objects.get("NoSuchBucket").await.unwrap_err();
         objects.exists("AProxysPage").await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn each_answer_is_progress_unless_it_puts_the_request_off() {
+        use futures_util::FutureExt;
+        let objects = service(|request| {
+            reply(
+                request.split(['/', ' ']).nth(3).unwrap().parse().unwrap(),
+                0,
+                "",
+            )
+        });
+        for (status, is_progress) in [
+            ("200", true),
+            ("404", true),
+            ("412", true),
+            ("429", false),
+            ("503", false),
+        ] {
+            let progress = Arc::new(tokio::sync::Notify::new());
+            let put = objects.put_once(status, PutPayload::new());
+            _ = crate::client::PROGRESS.scope(progress.clone(), put).await;
+            assert_eq!(progress.notified().now_or_never().is_some(), is_progress);
+        }
     }
 
     #[tokio::test]

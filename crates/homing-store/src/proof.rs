@@ -17,6 +17,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 
 use crate::claims::Storage;
 use crate::shelf::{Identity, Shelf};
@@ -34,6 +35,10 @@ const FOUNDING: Duration = Duration::from_millis(1200);
 const POST_EVERY: Duration = Duration::from_secs(60);
 /// How often some backend of a fleet that gives receipts posts one.
 const BUSY_POST_EVERY: Duration = Duration::from_secs(2);
+/// A backend that may not found stands aside after this long, by when a starting one has heard the fleet.
+const BARRED: Duration = Duration::from_secs(3);
+/// How far a backend's steps can run ahead of the last one that it posted.
+const UNPOSTED: u64 = 2 * POST_EVERY.as_micros() as u64;
 /// A mark stays for this long after its note has given way to another.
 const MARK_LINGERS: Duration = Duration::from_secs(10);
 
@@ -67,6 +72,8 @@ pub(crate) struct Proof {
     /// That acceptance appeared while this backend waited, and no step has gone missing since.
     is_accepted: bool,
     founding_since: Option<Instant>,
+    /// Since when only a witness or an operator could prove it.
+    barred_since: Option<Instant>,
     posted: Option<Instant>,
     /// When this backend last posted a step, or heard of a later one.
     news: Option<Instant>,
@@ -76,6 +83,11 @@ impl Proof {
     /// What a backend says until it has read its memory, so that no other takes itself to be alone.
     pub fn first_note() -> Vec<u8> {
         Note::new(Standing::Founder, None).bytes()
+    }
+
+    /// What it says if it cannot read its memory, so that no other waits for its mark.
+    pub fn note_without_memory() -> Vec<u8> {
+        Note::new(Standing::Doubted, None).bytes()
     }
 
     pub async fn load(state_dir: Option<&Path>, shelf: &Shelf, trail: &Trail) -> io::Result<Self> {
@@ -101,6 +113,7 @@ impl Proof {
             acceptance: None,
             is_accepted: false,
             founding_since: None,
+            barred_since: None,
             posted: None,
             news: None,
         }
@@ -194,6 +207,8 @@ impl Proof {
             (_, Some(peers)) if peers.has_greatest => self.may_found(site, &others).await?,
             _ => Err(Doubt::NoFleet),
         };
+        let is_barred = matches!(verdict, Err(Doubt::NoWitness | Doubt::NoFleet));
+        self.barred_since = is_barred.then(|| self.barred_since.unwrap_or(now));
         let is_founding = matches!(verdict, Ok(()) | Err(Doubt::Founding | Doubt::Split));
         self.founding_since = is_founding.then(|| self.founding_since.unwrap_or(now));
         if !is_witnessed && self.founding_since.is_some_and(|at| now - at < FOUNDING) {
@@ -228,13 +243,16 @@ impl Proof {
     /// unless the proven backends have another. Then it tells what may speak against theirs.
     async fn stand(&mut self, site: Site<'_>, others: &Others, now: Instant) -> io::Result<()> {
         let (own, lacking) = (site.trail.last(), self.lacking.clone());
-        let standing = match site.is_copy || lacking.is_some() {
+        let is_barred = self.barred_since.is_some_and(|at| now - at >= BARRED);
+        let standing = match site.is_copy || is_barred || lacking.is_some() {
             true => Standing::Doubted,
             false => Standing::Founder,
         };
         let proven = others.heard.iter().filter(|it| it.is_proven());
         let step = match proven.filter_map(Note::step).max_by_key(|it| it.number) {
-            Some(theirs) if lacking.is_some() && theirs.is_lacking(site.shelf).await? => {
+            Some(theirs)
+                if lacking.is_some() && theirs.is_lacking(site.shelf, site.identity).await? =>
+            {
                 own.or(lacking)
             }
             _ => lacking.or(own),
@@ -265,7 +283,7 @@ impl Proof {
     /// Sees that the store holds this backend's mark, and whether an operator has accepted that store.
     async fn keep_mark(
         &mut self,
-        Site { shelf, trail, .. }: Site<'_>,
+        site @ Site { shelf, trail, .. }: Site<'_>,
         others: &Others,
         look: bool,
         now: Instant,
@@ -284,9 +302,15 @@ impl Proof {
             return self.write_mark(shelf).await;
         }
         if self.acceptance.is_some_and(|it| it < acceptance.number) {
-            let known = self.steps(trail, others).map(|it| it.number).max();
-            if let Some(number) = known.filter(|&it| it > acceptance.excuses) {
-                Acceptance::extend(shelf, number).await?;
+            let mut excuses = acceptance.excuses;
+            for step in self.steps(trail, others) {
+                // A backend that is away may have gone on from a lost step. A step that the store
+                // holds may follow the acceptance, so nothing after it is excused.
+                let is_lost = step.is_lacking(shelf, site.identity).await?;
+                excuses = excuses.max(step.number.saturating_add(UNPOSTED * u64::from(is_lost)));
+            }
+            if excuses > acceptance.excuses {
+                Acceptance::extend(shelf, excuses).await?;
             }
             self.is_accepted = true;
         }
@@ -304,22 +328,27 @@ impl Proof {
     /// A store that `is_in_use` by a proven backend needs no step that may have been swept away.
     async fn lacks_a_step(
         &mut self,
-        Site { shelf, trail, .. }: Site<'_>,
+        site @ Site { shelf, trail, .. }: Site<'_>,
         others: &Others,
         is_in_use: bool,
     ) -> io::Result<bool> {
         // Of a large fleet's proven backends, the latest speaks for all, since all check its step.
         let of_proven = Vec::from_iter(others.with(Standing::Proven).filter_map(Note::step));
         let latest = of_proven.iter().map(|it| it.number).max();
+        let mut due = Vec::new();
         for step in self.steps(trail, others) {
             trail.stay_above(step.number);
             let is_passed_over = Some(step.number) < latest
                 && of_proven.contains(&step)
                 && Some(&step) != self.heard.as_ref();
-            if self.found.contains(&step) || is_in_use && (is_passed_over || step.may_be_swept()) {
-                continue;
+            let is_spared = is_in_use && (is_passed_over || step.may_be_swept());
+            if !is_spared && !self.found.contains(&step) && !due.contains(&step) {
+                due.push(step);
             }
-            if step.is_lacking(shelf).await? {
+        }
+        let lacks = try_join_all(due.iter().map(|it| it.is_lacking(shelf, site.identity))).await?;
+        for (step, is_lacking) in due.into_iter().zip(lacks) {
+            if is_lacking {
                 trail.close();
                 if Some(&step) != trail.last().as_ref() && Some(&step) != self.heard.as_ref() {
                     self.remember(step.clone()).await;
@@ -343,8 +372,10 @@ impl Proof {
         if (others.silent.is_some() || others.all().any(Note::is_proven)) && !self.is_at_home {
             return Ok(Err(Doubt::NoWitness));
         }
-        for founder in others.with(Standing::Founder) {
-            if !site.shelf.objects.exists(&founder.mark()).await? {
+        let marks = Vec::from_iter(others.with(Standing::Founder).map(Note::mark));
+        let found = try_join_all(marks.iter().map(|it| site.shelf.objects.exists(it))).await?;
+        for (founder, is_here) in others.with(Standing::Founder).zip(found) {
+            if !is_here {
                 return Ok(Err(Doubt::Split));
             }
             if founder.goes_before(&self.note) {
@@ -363,7 +394,7 @@ impl Proof {
         now: Instant,
     ) -> io::Result<bool> {
         trail.stay_above(Acceptance::of(shelf).await?.excuses);
-        let first = trail.prepare(shelf).await?;
+        let first = trail.prepare(shelf, site.identity).await?;
         self.found.clear();
         self.founding_since = None;
         let proof = if is_witnessed {
@@ -371,13 +402,12 @@ impl Proof {
         } else {
             self.note.mark()
         };
-        if self.lacks_a_step(site, others, is_witnessed).await?
-            || !shelf.objects.exists(&proof).await?
-        {
-            return Ok(false);
-        }
-        shelf.confirm(site.identity).await?;
-        if !shelf.objects.exists(&first.key()).await? {
+        let (lacks, has_proof, ()) = tokio::try_join!(
+            self.lacks_a_step(site, others, is_witnessed),
+            shelf.objects.exists(&proof),
+            shelf.confirm(site.identity),
+        )?;
+        if lacks || !has_proof || !shelf.objects.exists(&first.key()).await? {
             return Ok(false);
         }
         trail.open(shelf, site.identity, first).await;
@@ -389,16 +419,24 @@ impl Proof {
     async fn witness(&mut self, site: Site<'_>, others: &Others, look: bool) -> io::Result<bool> {
         let (Site { shelf, trail, .. }, mut has_stranger) = (site, false);
         let doubted = others.with(Standing::Doubted).filter(|_| look);
+        let mut due = Vec::new();
         for peer in others.with(Standing::Founder).chain(doubted) {
-            if self.witnessed.contains(&peer.name) {
-                continue;
+            if !self.witnessed.contains(&peer.name) && !due.contains(&peer) {
+                due.push(peer);
             }
-            if !shelf.objects.exists(&peer.mark()).await? {
-                has_stranger |= peer.standing == Standing::Founder;
-            } else if trail.leads_to(shelf).await? {
+        }
+        let visits = due.iter().map(|peer| async move {
+            let is_here = shelf.objects.exists(&peer.mark()).await?;
+            let signs = is_here && trail.leads_to(shelf).await?;
+            if signs {
                 shelf.sign(site.identity, peer.witness()).await?;
-                self.witnessed.insert(peer.name.clone());
             }
+            io::Result::Ok((is_here, signs))
+        });
+        let visits = try_join_all(Vec::from_iter(visits)).await?;
+        for (peer, (is_here, has_signed)) in due.into_iter().zip(visits) {
+            has_stranger |= !is_here && peer.standing == Standing::Founder;
+            self.witnessed.extend(has_signed.then(|| peer.name.clone()));
         }
         Ok(has_stranger)
     }

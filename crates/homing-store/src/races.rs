@@ -19,7 +19,7 @@ const THOROUGH_ROUNDS: usize = 8;
 impl Races {
     /// Labels a bucket after a trial of its service. A label of claims stays, since they always work.
     pub(crate) async fn settle(objects: &Objects) -> io::Result<()> {
-        let is_labelled = match Self::of(objects).await {
+        let is_labelled = match Self::of(objects).await.map(|it| it.0) {
             Ok(Self::Claims) => return Ok(()),
             Ok(Self::CreateIfAbsent) => true,
             Err(error) if error.kind() == ErrorKind::NotFound => false,
@@ -135,7 +135,7 @@ mod tests {
 
     async fn settled(objects: &Objects) -> Races {
         Races::settle(objects).await.unwrap();
-        Races::of(objects).await.unwrap()
+        Races::of(objects).await.unwrap().0
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ pub(crate) use crate::objects::Objects;
 use crate::registry::Registry;
 use crate::spool::Spool;
 use crate::threads::blocking;
+use crate::trail::origin::Origin;
 use crate::{StoreError, layout};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,10 +49,17 @@ pub(crate) struct Shelf {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Identity {
     Folder { device: u64, inode: u64 },
-    Bucket(Races),
+    Bucket(Races, Origin),
 }
 
 impl Identity {
+    pub fn origin(self) -> Option<Origin> {
+        match self {
+            Self::Bucket(_, origin) => Some(origin),
+            Self::Folder { .. } => None,
+        }
+    }
+
     pub fn expect(self, found: Self) -> io::Result<()> {
         let replaced = || io::Error::other("another store has taken this one's place");
         (found == self).then_some(()).ok_or_else(replaced)
@@ -90,7 +98,8 @@ impl Shelf {
     pub async fn identify(&self) -> io::Result<Identity> {
         let found = match self.folder.clone() {
             Some(folder) => blocking(move || folder.identity()).await,
-            None => Races::of(&self.objects).await.map(Identity::Bucket),
+            None => (Races::of(&self.objects).await)
+                .map(|(races, at)| Identity::Bucket(races, Origin::labelled_at(at))),
         };
         found.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => io::Error::new(
@@ -170,7 +179,7 @@ impl Shelf {
         pieces: Vec<Bytes>,
     ) -> Result<(), StoreError> {
         let key = layout::key(&names.0, &names.1);
-        let Identity::Bucket(races) = identity else {
+        let Identity::Bucket(races, _) = identity else {
             let commit = move |folder| match Draft::append(draft, folder, key, pieces)? {
                 Draft::InFolder(draft) => draft.commit(),
                 Draft::Spooled(_) => unreachable!("only a bucket's photos are spooled"),

@@ -110,7 +110,7 @@ impl PhotoStore {
     /// How a bucket in use settles races. A folder has only one way.
     pub fn races(&self) -> Option<Races> {
         match *self.0.health.verdict.borrow() {
-            Ok(Identity::Bucket(races)) => Some(races),
+            Ok(Identity::Bucket(races, _)) => Some(races),
             _ => None,
         }
     }
@@ -118,7 +118,7 @@ impl PhotoStore {
     /// Fails if the store is a copy of a folder, which no operator has accepted.
     pub async fn check_copy(&self) -> io::Result<()> {
         let folder = self.0.shelf.folder.clone();
-        let is_original = blocking(move || folder.map_or(Ok(true), |it| it.is_original()));
+        let is_original = blocking(move || folder.map_or(Ok(true), |it| it.is_original(true)));
         let copy = || io::Error::other(Doubt::Copy);
         is_original.await?.then_some(()).ok_or_else(copy)
     }
@@ -218,7 +218,8 @@ impl PhotoStore {
             let read = self.run(async move |it| {
                 let names = it.0.shelf.objects.names(&parent).await?;
                 let replaced = || io::Error::other("another store has taken this one's place");
-                (!step.is_lacking(&it.0.shelf).await?)
+                let identity = it.0.shelf.identify().await?;
+                (!step.is_lacking(&it.0.shelf, identity).await?)
                     .then_some(names)
                     .ok_or_else(replaced)
             });

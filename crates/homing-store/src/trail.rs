@@ -4,6 +4,7 @@
 //! has everything that this backend has answered for, and no earlier state of the store has it.
 
 pub(crate) mod memory;
+pub(crate) mod origin;
 pub(crate) mod step;
 
 use std::fs::File;
@@ -22,6 +23,7 @@ use crate::layout;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use memory::Memory;
+use origin::Origin;
 use step::Step;
 
 /// Every answer waits for a step, so its request is made again this often, in case it was lost.
@@ -110,10 +112,10 @@ impl Trail {
 
     /// Writes the first step of a new trail, which counts for nothing until it is [opened](Self::open).
     /// No two processes share a trail, even if they start from one image of a disk.
-    pub async fn prepare(&self, shelf: &Shelf) -> io::Result<Step> {
+    pub async fn prepare(&self, shelf: &Shelf, identity: Identity) -> io::Result<Step> {
         let first = Step {
             number: self.next_number(),
-            trail: layout::fresh_name(),
+            trail: (identity.origin()).map_or_else(layout::fresh_name, Origin::fresh_trail),
         };
         shelf.write(&first.key(), Bytes::new()).await?;
         Ok(first)

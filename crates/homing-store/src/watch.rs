@@ -2,13 +2,16 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::client::PROGRESS;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, CHECKS};
 use crate::pace::{Condition, SLOW};
@@ -25,7 +28,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// How often a store that nobody suspects is written to.
 const WRITE_EVERY: Duration = Duration::from_secs(300);
-/// A store is stalled if a check takes this long and no photo is stored meanwhile.
+/// A store is stalled if a check gets no further for this long and no photo is stored meanwhile.
 const STALL: Duration = Duration::from_secs(4);
 const PROBE_BYTES: usize = 16;
 /// No check is as much work as this many trials.
@@ -186,8 +189,9 @@ impl Checker {
         } else if self.is_suspect {
             shelf.sweep().await?;
         }
+        let may_be_new = trail.last().is_none();
         self.is_copy = match shelf.folder.clone().filter(|_| self.is_copy) {
-            Some(folder) => !blocking(move || folder.is_original()).await?,
+            Some(folder) => !blocking(move || folder.is_original(may_be_new)).await?,
             None => false,
         };
         Ok(*self.identity.insert(identity))
@@ -198,7 +202,7 @@ impl Checker {
         let key = format!("{}/probe", self.directory);
         shelf.sweep().await?;
         trial::write_and_read(shelf, &key, PROBE_BYTES).await?;
-        if let Identity::Bucket(races) = identity {
+        if let Identity::Bucket(races, _) = identity {
             let outcome = races.check(&shelf.objects, self.has_failed_races).await;
             let is_fault = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
             self.has_failed_races |= outcome.as_ref().is_err_and(is_fault);
@@ -229,16 +233,32 @@ struct Reporter<F> {
 }
 
 impl<F: Fleet> Reporter<F> {
-    /// A backend that cannot read what it remembers waits until it can.
+    /// A backend that cannot read what it remembers waits until it can, and holds no other up.
     async fn recall(&mut self, state_dir: Option<PathBuf>) -> Option<Proof> {
+        let aside = Proof::note_without_memory();
         while !self.fleet.is_gone() {
-            let Inner { shelf, trail, .. } = &*self.store.0;
-            match Proof::load(state_dir.as_deref(), shelf, trail).await {
+            let store = self.store.clone();
+            let Inner { shelf, trail, .. } = &*store.0;
+            let mut load = pin!(Proof::load(state_dir.as_deref(), shelf, trail));
+            let loaded = match timeout(STALL, &mut load).await {
+                Ok(loaded) => loaded,
+                Err(_) => {
+                    self.announce(aside.clone());
+                    self.publish(Err(
+                        Cause::Stalled.because("the state directory does not answer")
+                    ));
+                    load.await
+                }
+            };
+            match loaded {
                 Ok(proof) => {
                     self.announce(proof.note(trail, true));
                     return Some(proof);
                 }
-                Err(error) => self.publish(Err(error.into())),
+                Err(error) => {
+                    self.announce(aside.clone());
+                    self.publish(Err(error.into()));
+                }
             }
             sleep(LOOK_EVERY).await;
         }
@@ -250,9 +270,10 @@ impl<F: Fleet> Reporter<F> {
         let (store, fleet) = (self.store.clone(), Arc::clone(&self.fleet));
         let ailing = checker.proof.note(&store.0.trail, false);
         let key = format!("{}/second-trial", checker.directory);
+        let progress = Arc::new(Notify::new());
         let verdict = tokio::select! {
-            verdict = checker.check(&store.0, &*fleet) => Some(verdict),
-            () = self.until_check_is_lost(ailing, &key) => None,
+            verdict = PROGRESS.scope(progress.clone(), checker.check(&store.0, &*fleet)) => Some(verdict),
+            () = self.until_check_is_lost(ailing, &key, &progress) => None,
         };
         let Some(verdict) = verdict else {
             checker.start_over();
@@ -271,12 +292,12 @@ impl<F: Fleet> Reporter<F> {
 
     /// Reports a stall. It returns if a bucket answers a new request so quickly that the check's must
     /// have been lost. A folder's check is never abandoned, or those of a stalled disk would pile up.
-    async fn until_check_is_lost(&mut self, ailing: Vec<u8>, key: &str) {
+    async fn until_check_is_lost(&mut self, ailing: Vec<u8>, key: &str, progress: &Notify) {
         let (store, began) = (self.store.clone(), Instant::now());
         loop {
             let stored = store.stats().stored;
-            sleep(STALL).await;
-            if store.stats().stored == stored {
+            let is_quiet = timeout(STALL, progress.notified()).await.is_err();
+            if is_quiet && store.stats().stored == stored {
                 break;
             }
         }

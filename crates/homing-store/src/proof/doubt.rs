@@ -5,8 +5,9 @@ use crate::trail::step::Step;
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Doubt {
     #[error(
-        "the store is an older state of the fleet's, or another: it lacks photos that were confirmed up to {}. \
-         Give this backend the right store, or accept this one with `homing photos create`",
+        "the store is an older state of the fleet's, or another: it lacks photos that were confirmed up to {}, \
+         or is a copy that may not be whole. Give this backend the right store, \
+         or accept this one with `homing photos create`",
         humantime::format_rfc3339_seconds(.0.time())
     )]
     Lacks(Step),

@@ -4,6 +4,7 @@
 //! Two things leave no evidence, and are not done here: the loss of every backend's memory at once,
 //! and a copy from the last seconds that is put behind the address of a proven backend's store.
 
+mod folders;
 mod world;
 
 use super::*;
@@ -126,6 +127,24 @@ impl Story {
         self.recover("a storm").await;
     }
 
+    /// The store fails, and all that it held is copied into a new bucket at its address.
+    async fn rescue(&mut self) {
+        (self.world.machines.iter_mut()).for_each(|it| it.bucket = None);
+        self.world.run(3 * SECOND).await;
+        let bucket = self.store.half_copy().await;
+        for index in 0..self.size() {
+            self.world.machines[index].bucket = Some(bucket.clone());
+            if self.world.random.bool() {
+                self.world.start(index, self.location, &bucket).await;
+            }
+        }
+        self.world.run(20 * SECOND).await;
+        assert_eq!(self.world.giving_receipts(), [0; 0]);
+        self.world.accept(&bucket, now()).await;
+        (self.store, self.wrong) = (bucket, vec![Bucket::default()]);
+        self.recover("a rescue").await;
+    }
+
     /// The store goes back, or the fleet is given another, and later the operator accepts it.
     async fn replace_store(&mut self) {
         let (bucket, restarts) = (self.any_wrong().copy(), self.world.random.bool());
@@ -166,6 +185,8 @@ async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {
                 kind => story.storm(kind < 3).await,
             }
         }
+        story.age().await;
+        story.rescue().await;
     }
 }
 
@@ -229,6 +250,51 @@ async fn beside_a_silent_backend_only_one_that_remembers_the_store_takes_it_unai
         world.run(5 * SECOND).await;
         assert_eq!(world.giving_receipts(), [1]);
     }
+}
+
+#[tokio::test]
+async fn a_backend_that_may_not_found_does_not_hold_up_one_that_may() {
+    for (seed, moved) in (0..8).zip([1, 2].into_iter().cycle()) {
+        let Story {
+            mut world, store, ..
+        } = Story::new(seed, 3).await;
+        (world.machines[0].side, world.machines[0].bucket) = (1, None);
+        for index in [1, 2] {
+            world
+                .start(index, HOME + usize::from(index == moved), &store)
+                .await;
+        }
+        world.run(30 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [1, 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_backend_that_was_away_during_a_restore_stops_nobody_though_steps_are_ahead_of_the_clock()
+{
+    for seed in 0..24 {
+        let mut story = Story::new(seed, 3).await;
+        let (backup, away) = (story.store.copy(), seed as usize % 3);
+        story.world.set_clock_ahead(0, DAY);
+        story.world.run(70 * SECOND + seed).await;
+        story.world.kill(away);
+        (story.world.machines.iter_mut()).for_each(|it| it.bucket = Some(backup.clone()));
+        story.world.run(15 * SECOND).await;
+        story.world.accept(&backup, now()).await;
+        story.world.run(10 * SECOND).await;
+        story.world.start(away, HOME, &backup).await;
+        story.recover("a backend's return").await;
+    }
+}
+
+#[tokio::test]
+async fn a_running_fleet_goes_on_when_its_bucket_is_labelled_anew() {
+    let mut story = Story::new(1, 3).await;
+    let objects = story.store.shelf().objects;
+    objects.delete(crate::layout::LABEL).await.unwrap();
+    story.world.accept(&story.store, now() - DAY).await;
+    story.world.run(5 * SECOND).await;
+    story.recover("a new label").await;
 }
 
 #[tokio::test]

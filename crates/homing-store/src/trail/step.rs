@@ -12,12 +12,15 @@ use futures_util::TryStreamExt;
 use crate::claims::Storage;
 use crate::layout::CHECKS;
 use crate::objects::Objects;
-use crate::shelf::Shelf;
+use crate::shelf::{Identity, Shelf};
+use crate::trail::origin::Origin;
 
 /// The name under which acceptances are kept.
 const OPERATOR: &str = "operator";
 /// Ends the name of what a backend adds to an acceptance.
 const EXTENSION: &str = ".extended";
+/// Ends the name of an [`Origin`] that an operator has accepted.
+const ORIGIN: &str = ".origin";
 /// A live backend rewrites its marks, so one this old is a dead backend's.
 const MARKS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 const STEPS_LAST: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -66,9 +69,15 @@ impl Step {
         Ok(())
     }
 
-    pub async fn is_lacking(&self, shelf: &Shelf) -> io::Result<bool> {
-        let is_held = shelf.objects.exists(&self.key()).await?
-            || self.fellows(&shelf.objects).await?.into_iter().max() >= Some(self.number);
+    /// What was copied into another bucket counts only once an operator has accepted that bucket.
+    pub async fn is_lacking(&self, shelf: &Shelf, identity: Identity) -> io::Result<bool> {
+        let counts = match (Origin::of_trail(&self.trail), identity.origin()) {
+            (Some(its), Some(here)) if its != here => shelf.objects.exists(&key_of(here)).await?,
+            _ => true,
+        };
+        let is_held = counts
+            && (shelf.objects.exists(&self.key()).await?
+                || self.fellows(&shelf.objects).await?.into_iter().max() >= Some(self.number));
         Ok(!is_held && self.number > Acceptance::of(shelf).await?.excuses)
     }
 }
@@ -108,6 +117,9 @@ impl Acceptance {
 
     /// Tells every backend that this is the fleet's store as of `now`, whatever it remembers.
     pub async fn give(shelf: &Shelf, now: u64) -> io::Result<()> {
+        if let Some(origin) = shelf.identify().await?.origin() {
+            shelf.objects.put_new(&key_of(origin), Bytes::new()).await?;
+        }
         let number = now.max(Self::of(shelf).await?.number.saturating_add(1));
         (shelf.write(&format!("{CHECKS}/{OPERATOR}/{number}"), Bytes::new())).await
     }
@@ -119,11 +131,15 @@ impl Acceptance {
     }
 }
 
+fn key_of(accepted: Origin) -> String {
+    format!("{CHECKS}/{OPERATOR}/{}{ORIGIN}", accepted.0)
+}
+
 pub(crate) fn now() -> u64 {
     micros(SystemTime::now())
 }
 
-fn micros(time: SystemTime) -> u64 {
+pub(super) fn micros(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH)
         .unwrap_or_default()
         .as_micros() as u64
@@ -150,7 +166,7 @@ fn parse_key(key: &str) -> Option<Step> {
         .strip_prefix('/')?
         .split_once('/')?;
     Some(Step {
-        number: name.trim_end_matches(EXTENSION).parse().ok()?,
+        number: name.split('.').next()?.parse().ok()?,
         trail: trail.into(),
     })
 }

@@ -11,14 +11,27 @@ use parking_lot::Mutex;
 
 use crate::{count, new_store, send, until};
 
-struct Alone(Weak<AtomicBool>, Arc<Mutex<Option<Condition>>>);
+struct Alone(
+    Weak<AtomicBool>,
+    Arc<Mutex<Option<Condition>>>,
+    Arc<Mutex<Notes>>,
+);
+
+#[derive(Default)]
+struct Notes {
+    own: Vec<u8>,
+    heard: Vec<Vec<u8>>,
+}
 
 impl Fleet for Alone {
-    fn set_note(&self, _: &[u8]) {}
+    fn set_note(&self, note: &[u8]) {
+        self.2.lock().own = note.into();
+    }
 
     fn peers(&self) -> Option<Peers> {
         Some(Peers {
             has_greatest: true,
+            notes: self.2.lock().heard.clone(),
             ..Peers::default()
         })
     }
@@ -45,6 +58,7 @@ struct Backend {
     store: PhotoStore,
     is_impaired: Arc<AtomicBool>,
     condition: Arc<Mutex<Option<Condition>>>,
+    notes: Arc<Mutex<Notes>>,
 }
 
 impl Backend {
@@ -53,14 +67,27 @@ impl Backend {
     }
 
     fn start_with(root: &Path, state: Option<&Path>) -> Self {
+        Self::start_beside(root, state, Vec::new())
+    }
+
+    fn start_beside(root: &Path, state: Option<&Path>, heard: Vec<Vec<u8>>) -> Self {
         let store = PhotoStore::new(Location::Folder(root.into())).unwrap();
+        let notes = Arc::new(Mutex::new(Notes {
+            heard,
+            ..Notes::default()
+        }));
         let (is_impaired, condition) = (Arc::default(), Arc::default());
-        let fleet = Alone(Arc::downgrade(&is_impaired), Arc::clone(&condition));
+        let fleet = Alone(
+            Arc::downgrade(&is_impaired),
+            Arc::clone(&condition),
+            notes.clone(),
+        );
         store.watch(fleet, state.map(Into::into));
         Self {
             store,
             is_impaired,
             condition,
+            notes,
         }
     }
 
@@ -247,6 +274,46 @@ async fn a_backend_that_cannot_read_what_it_remembers_waits_until_it_can() {
     let backend = Backend::start_with(root.path(), Some(state.path()));
     backend.becomes(Some(Cause::Failed)).await;
     fs::remove_dir(&note).unwrap();
+    backend.becomes(None).await;
+}
+
+#[tokio::test]
+async fn a_backend_that_cannot_read_what_it_remembers_holds_no_other_up() {
+    for cause in [Cause::Failed, Cause::Stalled] {
+        let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+        let note = state.path().join("photo-store");
+        run(
+            if cause == Cause::Failed {
+                "mkdir"
+            } else {
+                "mkfifo"
+            },
+            &[&note],
+        );
+        let backend = Backend::start_with(root.path(), Some(state.path()));
+        backend.becomes(Some(cause)).await;
+        let heard = vec![backend.notes.lock().own.clone()];
+        Backend::start_beside(root.path(), None, heard)
+            .becomes(None)
+            .await;
+        // Ends the read of the pipe.
+        _ = fs::write(&note, "");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_whose_label_has_yet_to_arrive_is_no_store() {
+    let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+    let (start, copy) = (
+        |root| Backend::start_with(root, Some(state.path())),
+        tempfile::tempdir().unwrap(),
+    );
+    start(root.path()).becomes(None).await;
+    copy_in_use(root.path(), copy.path());
+    fs::remove_file(copy.path().join("v1/label")).unwrap();
+    let backend = start(copy.path());
+    backend.becomes(Some(Cause::Unproven)).await;
+    create(copy.path()).await;
     backend.becomes(None).await;
 }
 

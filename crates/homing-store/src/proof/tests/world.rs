@@ -7,7 +7,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use super::super::*;
-use crate::layout::{self, LABEL};
+use crate::claims::Storage;
+use crate::layout;
 use crate::objects::Objects;
 use crate::service::Service;
 use crate::trail::step;
@@ -15,7 +16,6 @@ use crate::{Location, Races};
 
 pub const SECOND: u64 = 5;
 const TICK: Duration = Duration::from_millis(1000 / SECOND);
-const IDENTITY: Identity = Identity::Bucket(Races::CreateIfAbsent);
 
 thread_local! {
     static CLOCK: Cell<u64> = Cell::new(step::now());
@@ -45,6 +45,22 @@ impl Bucket {
         }))
     }
 
+    /// A new bucket into which a tool has copied all but the photos so far.
+    pub async fn half_copy(&self) -> Self {
+        let (from, to) = (self.shelf().objects, Self::default());
+        let mut listing = from.under("v1");
+        while let Some(object) = futures_util::TryStreamExt::try_next(&mut listing)
+            .await
+            .unwrap()
+        {
+            if !object.key.starts_with(layout::PHOTOS) {
+                let bytes = from.get(&object.key).await.unwrap().unwrap();
+                to.shelf().write(&object.key, bytes).await.unwrap();
+            }
+        }
+        to
+    }
+
     pub fn shelf(&self) -> Shelf {
         let mut shelf = Shelf::new(Location::Folder("/bucket".into())).unwrap();
         (shelf.folder, shelf.objects) = (None, Objects(self.0.clone(), self.0.clone(), None));
@@ -69,6 +85,7 @@ struct Process {
     trail: Trail,
     peers: Option<Peers>,
     next_look: u64,
+    identity: Option<Identity>,
     works: bool,
     gives_receipts: bool,
 }
@@ -135,6 +152,7 @@ impl World {
             trail,
             peers: None,
             next_look: 0,
+            identity: None,
             works: true,
             gives_receipts: false,
         });
@@ -251,12 +269,19 @@ impl World {
         if look {
             it.next_look = self.tick + 2 * SECOND;
         }
-        let verdict = match &machine.bucket {
-            Some(bucket) if !look || bucket.has(LABEL).await => {
+        let identity = match &machine.bucket {
+            Some(bucket) if look => bucket.shelf().identify().await.ok(),
+            _ => it.identity,
+        };
+        let verdict = match (&machine.bucket, identity) {
+            (Some(bucket), Some(identity)) => {
+                if it.identity.replace(identity) != Some(identity) {
+                    it.trail.close();
+                }
                 let site = Site {
                     shelf: &bucket.shelf(),
                     trail: &it.trail,
-                    identity: IDENTITY,
+                    identity,
                     is_copy: false,
                 };
                 it.proof
@@ -277,7 +302,7 @@ impl World {
             return;
         };
         let (shelf, names) = (bucket.shelf(), (index.to_string(), self.tick.to_string()));
-        let write = shelf.commit(IDENTITY, &names, None, Vec::new());
+        let write = shelf.commit(process.identity.unwrap(), &names, None, Vec::new());
         if process.trail.answer(&shelf, write).await.is_ok() {
             machine.save();
             // Each receipt before the last was in the bucket that gave the last.

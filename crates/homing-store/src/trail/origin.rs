@@ -1,0 +1,33 @@
+//! What tells a bucket from a copy of it: the time at which its label was written, which copying
+//! changes. A copy is filled in any order, so a step that it holds says nothing of its photos.
+//!
+//! A trail's name begins with the origin of its bucket, so the origin travels with every step.
+
+use std::time::SystemTime;
+
+use crate::layout;
+
+/// Begins the name of a trail in a bucket. Those of a folder and of release 0.2 are wholly random.
+const PREFIX: &str = "b0c4e";
+const DIGITS: usize = 7;
+/// The greatest prime that fits in those digits.
+const MODULUS: u64 = 0xfff_ffc7;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin(pub u64);
+
+impl Origin {
+    pub fn labelled_at(time: SystemTime) -> Self {
+        Self(super::step::micros(time) % MODULUS)
+    }
+
+    pub fn of_trail(name: &str) -> Option<Self> {
+        let digits = name.strip_prefix(PREFIX)?.get(..DIGITS)?;
+        u64::from_str_radix(digits, 16).ok().map(Self)
+    }
+
+    pub fn fresh_trail(self) -> String {
+        let start = format!("{PREFIX}{:0DIGITS$x}", self.0);
+        format!("{start}{}", &layout::fresh_name()[start.len()..])
+    }
+}
