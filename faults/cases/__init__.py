@@ -1,11 +1,21 @@
 """Importing a module registers its cases."""
 
-from faults.cases import closes, paths, readiness, sharing, simulated, store, streams
+from faults.cases import (
+    closes,
+    dispatch,
+    paths,
+    readiness,
+    sharing,
+    simulated,
+    store,
+    streams,
+)
 from faults.rig.case import CASES
 
 __all__ = [
     "CASES",
     "closes",
+    "dispatch",
     "paths",
     "readiness",
     "sharing",

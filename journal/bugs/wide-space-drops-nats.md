@@ -6,4 +6,4 @@ The independent test of dispatch sent a request with a header to a name with an 
 Unicode space, fails to parse it, and reconnects. That request and others on their way get no answer. Pings and photo events [are sent again](events-lost-in-a-nats-cut.md).
 
 The fix is `split_ascii_whitespace` in that library, which parses the line before Homing sees it. We have not forked it. A dispatcher that escapes names as the manual says never meets this.
-`a_request_with_a_wide_space_in_its_subject_is_answered` shows it, and is expected to fail.
+`faults/run wide-space-drops-nats` shows it.

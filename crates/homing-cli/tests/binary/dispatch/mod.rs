@@ -11,7 +11,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use async_nats::{Request, RequestErrorKind};
+use async_nats::Request;
 use futures_util::future::join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -260,23 +260,4 @@ async fn a_burst_of_updates_without_a_sequence_is_shown_as_it_was_answered() {
         () = show => panic!("the phone has stopped"),
     }
     assert!(!read.is_empty() && read.is_subset(&shown));
-}
-
-/// An open bug in async-nats: see `journal/bugs/wide-space-drops-nats.md`.
-#[tokio::test]
-#[ignore = "needs nats-server"]
-#[should_panic(expected = "the request got no answer")]
-async fn a_request_with_a_wide_space_in_its_subject_is_answered() {
-    let nats = Nats::start(1, &[]).await;
-    let _fleet = fleet(&nats, 1).await;
-    let dispatcher = Dispatcher::connect(&nats).await;
-    let mut headers = async_nats::HeaderMap::new();
-    headers.insert("Homing-Sequence", "1");
-    let subject = "homing.update.山田\u{3000}太郎";
-    let answer = (dispatcher.0).request_with_headers(subject, headers, "".into());
-    let is_lost = |error: async_nats::RequestError| error.kind() == RequestErrorKind::TimedOut;
-    assert!(
-        !answer.await.is_err_and(is_lost),
-        "the request got no answer"
-    );
 }

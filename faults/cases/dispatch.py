@@ -1,0 +1,83 @@
+"""Requests and events between a backend and NATS."""
+
+import asyncio
+import contextlib
+
+import nats
+from nats.aio.client import Client
+
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.network import drop
+from faults.rig.process import HOMING, Probe, Process
+
+# Backends reach the server at an address of their own, so that they alone can be cut off.
+BACKENDS_WAY = "127.0.2.1"
+
+
+async def start() -> tuple[Fleet, Client]:
+    """Gives a fleet of one backend, and a dispatcher's connection."""
+    server = Process("nats", "nats-server")
+    need(until(lambda: "Server is ready" in server.log(), 30), "NATS did not start")
+    setting = f'dispatch.nats="nats://{BACKENDS_WAY}:4222"'
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING, [setting])
+    backend = fleet.backends[0]
+    is_joined = until(lambda: backend.metric("homing_dispatch_connected "), 30)
+    need(is_joined, "the backend did not join NATS")
+    return fleet, await nats.connect("nats://127.0.0.1:4222")
+
+
+@case()
+def wide_space_drops_nats(control: bool) -> None:
+    """A request with a header names a driver with an unescaped U+3000. The control's name has no space."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        subject = (
+            "homing.update.山田太郎" if control else "homing.update.山田\u3000太郎"
+        )
+        try:
+            await dispatcher.request(
+                subject, b"route", 10, headers={"Homing-Sequence": "1"}
+            )
+        except nats.errors.TimeoutError:
+            need("lost NATS" in fleet.backends[0].process.log(), "there is no answer")
+        expect(
+            "lost NATS" not in fleet.backends[0].process.log(),
+            "the backend drops its link to NATS",
+        )
+
+    asyncio.run(story())
+
+
+@case()
+def confirmed_ping_dies_with_a_node(control: bool) -> None:
+    """A backend confirms a ping while it is cut from NATS, and is killed. In the control it lives."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        backend, app = (
+            fleet.backends[0],
+            Probe("courier", PUBLIC, fleet.ca, fleet.token()),
+        )
+        pings = await dispatcher.subscribe("homing.ping.ann")
+        await dispatcher.flush()
+        app.do("ping")
+        first = await pings.next_msg(30)
+        # The backend's packets are refused, so that its kernel sends nothing once it is dead.
+        mend = drop(
+            f"ip daddr {BACKENDS_WAY} meta l4proto tcp", "reject with tcp reset"
+        )
+        app.do("ping")
+        if not control:
+            backend.process.kill()
+            backend.start()
+        mend()
+        ping = first
+        with contextlib.suppress(nats.errors.TimeoutError):
+            # The first may be published again.
+            while ping.headers == first.headers:
+                ping = await pings.next_msg(30)
+        expect(ping.headers != first.headers, "a confirmed ping is never published")
+
+    asyncio.run(story())
