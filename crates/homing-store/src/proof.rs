@@ -56,8 +56,9 @@ pub(crate) struct Site<'a> {
 pub(crate) struct Proof {
     note: Note,
     is_marked: bool,
-    /// Earlier notes whose marks are still in the store, and when each gave way.
-    former: VecDeque<(Instant, Note)>,
+    /// Earlier notes whose marks are still in the store, and the first look after each gave way.
+    /// On a slow store the others hear of that long after the check that decided it began.
+    former: VecDeque<(Option<Instant>, Note)>,
     /// Its last step was taken at the location that it has now.
     is_at_home: bool,
     /// Another backend's step: one that the store lacks, or else the latest that was heard of.
@@ -190,14 +191,14 @@ impl Proof {
             }
             self.found.clear();
             self.is_accepted = false;
-            self.announce(Note::new(Standing::Founder, trail.last().as_ref()), now);
+            self.announce(Note::new(Standing::Founder, trail.last().as_ref()));
         }
 
         trail.close();
         if let (Some(step), Standing::Doubted, false) = (&self.lacking, self.note.standing, look) {
             return Ok(Err(Doubt::Lacks(step.clone())));
         }
-        self.keep_mark(site, &others, look, now).await?;
+        self.keep_mark(site, &others, look).await?;
         let is_witnessed = shelf.objects.exists(&self.note.witness()).await?;
         self.lacks_a_step(site, &others, is_witnessed).await?;
         let mut verdict = match (&self.lacking, peers) {
@@ -220,7 +221,7 @@ impl Proof {
         if verdict.is_err() {
             self.stand(site, &others, now).await?;
             // An acceptance that comes from now on is one that this backend has seen appear.
-            self.keep_mark(site, &others, false, now).await?;
+            self.keep_mark(site, &others, false).await?;
         }
         Ok(verdict)
     }
@@ -258,17 +259,17 @@ impl Proof {
             _ => lacking.or(own),
         };
         if (standing, &step) != (self.note.standing, &self.note.step()) {
-            self.announce(Note::new(standing, step.as_ref()), now);
+            self.announce(Note::new(standing, step.as_ref()));
         }
         Ok(())
     }
 
-    fn announce(&mut self, note: Note, now: Instant) {
+    fn announce(&mut self, note: Note) {
         // The next mark may go into another store, whose acceptance would seem to be new.
         self.acceptance = None;
         let former = std::mem::replace(&mut self.note, note);
         if std::mem::take(&mut self.is_marked) {
-            self.former.push_back((now, former));
+            self.former.push_back((None, former));
         }
     }
 
@@ -286,7 +287,6 @@ impl Proof {
         site @ Site { shelf, trail, .. }: Site<'_>,
         others: &Others,
         look: bool,
-        now: Instant,
     ) -> io::Result<()> {
         self.write_mark(shelf).await?;
         if !look && self.acceptance.is_some() {
@@ -295,10 +295,7 @@ impl Proof {
         let acceptance = Acceptance::of(shelf).await?;
         if !shelf.objects.exists(&self.note.mark()).await? {
             (self.is_accepted, self.founding_since) = (false, None);
-            self.announce(
-                Note::new(self.note.standing, self.note.step().as_ref()),
-                now,
-            );
+            self.announce(Note::new(self.note.standing, self.note.step().as_ref()));
             return self.write_mark(shelf).await;
         }
         if self.acceptance.is_some_and(|it| it < acceptance.number) {
@@ -452,10 +449,12 @@ impl Proof {
 
     async fn post(&mut self, Site { shelf, trail, .. }: Site<'_>, now: Instant) -> io::Result<()> {
         trail.stay_above(Acceptance::of(shelf).await?.excuses);
-        let note = Note::new(Standing::Proven, Some(&trail.post(shelf).await?));
+        let posted = trail.post(shelf).await?;
+        let note = Note::new(Standing::Proven, Some(&posted));
         // A backend of an earlier release stops if it cannot find the marks of the proven ones.
-        shelf.write(&note.mark(), Bytes::new()).await?;
-        self.announce(note, now);
+        let keys = [posted.key(), note.mark()];
+        try_join_all(keys.iter().map(|key| shelf.write(key, Bytes::new()))).await?;
+        self.announce(note);
         (self.is_marked, self.posted, self.news) = (true, Some(now), Some(now));
         Ok(())
     }
@@ -464,7 +463,10 @@ impl Proof {
     /// What a failure leaves goes with the marks of dead backends.
     fn tidy(&mut self, shelf: &Shelf, now: Instant) {
         let mut old = Vec::new();
-        while let Some((_, note)) = self.former.pop_front_if(|it| now - it.0 >= MARK_LINGERS) {
+        (self.former.iter_mut()).for_each(|it| _ = it.0.get_or_insert(now));
+        let is_old =
+            |it: &mut (Option<Instant>, _)| it.0.is_some_and(|at| now - at >= MARK_LINGERS);
+        while let Some((_, note)) = self.former.pop_front_if(is_old) {
             old.push(note);
         }
         if old.is_empty() {

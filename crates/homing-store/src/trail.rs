@@ -200,16 +200,13 @@ impl Trail {
         is_unbroken.then_some(()).ok_or_else(broken)
     }
 
-    /// Takes a step, and leaves beside it one that stays, for other backends to find. A listing
-    /// could miss the step that moves.
+    /// Takes a step, and names one to be written beside it, which stays for other backends to find.
+    /// A listing could miss the step that moves.
     pub async fn post(&self, shelf: &Shelf) -> io::Result<Step> {
         let mut turn = self.turn.lock().await;
         let step = self.take_step(shelf, &mut turn.memory, true).await?;
         self.state.lock().has_answered = false;
-        drop(turn);
-        let posted = step.numbered(step.number - 1);
-        shelf.write(&posted.key(), Bytes::new()).await?;
-        Ok(posted)
+        Ok(step.numbered(step.number - 1))
     }
 
     async fn take_step(

@@ -164,13 +164,17 @@ impl Checker {
                     let took = trial::run(shelf, &format!("{}/trial", self.directory)).await?;
                     health.pace.lock().count(took < SLOW);
                 }
-                (self.looked, self.is_suspect) = (Some(Instant::now()), false);
+                self.is_suspect = false;
                 identity
             }
         };
         let site = self.site(store, identity);
         let verdict = (self.proof).advance(site, peers.as_ref(), is_due, Instant::now());
         let verdict = verdict.await?;
+        if is_due {
+            // Counted from the end, or on a slow store every check would be a look.
+            self.looked = Some(Instant::now());
+        }
         if matches!(verdict, Err(Doubt::Unwitnessed)) && self.proof.has_found_the_latest_step() {
             health.has_seemed_right.store(true, Relaxed);
         }
@@ -201,14 +205,19 @@ impl Checker {
     async fn test(&mut self, shelf: &Shelf, identity: Identity) -> io::Result<()> {
         let key = format!("{}/probe", self.directory);
         shelf.sweep().await?;
-        trial::write_and_read(shelf, &key, PROBE_BYTES).await?;
-        if let Identity::Bucket(races, _) = identity {
-            let outcome = races.check(&shelf.objects, self.has_failed_races).await;
-            let is_fault = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
-            self.has_failed_races |= outcome.as_ref().is_err_and(is_fault);
-            outcome?;
-            self.has_failed_races = false;
-        }
+        let (probed, raced) =
+            tokio::join!(trial::write_and_read(shelf, &key, PROBE_BYTES), async {
+                match identity {
+                    Identity::Bucket(races, _) => {
+                        races.check(&shelf.objects, self.has_failed_races).await
+                    }
+                    Identity::Folder { .. } => Ok(()),
+                }
+            });
+        let is_fault = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
+        self.has_failed_races |= raced.as_ref().is_err_and(is_fault);
+        probed.and(raced)?;
+        self.has_failed_races = false;
         // Every backend does this, so each does it seldom.
         if fastrand::u16(..300) == 0 && self.written.is_some() {
             RUNTIME.spawn(step::forget_the_dead(shelf.objects.clone(), key));
