@@ -16,8 +16,6 @@ use crate::outbox::{Lane, Weigh};
 use crate::subject::{Prefix, escape};
 
 const TIME: HeaderName = HeaderName::from_static("Homing-Time-Ms");
-/// The most that is on its way to NATS at once.
-const BATCH_BYTES: usize = 512 << 10;
 
 pub struct Events {
     pub backend: BackendId,
@@ -84,11 +82,11 @@ impl Kept {
     }
 
     /// Takes out the oldest. Call [`Self::settle`] before the next.
-    pub fn lend(&mut self, with_events: bool) -> Vec<Record> {
+    pub fn lend(&mut self, with_events: bool, allowed_bytes: usize) -> Vec<Record> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let events = with_events.then_some(&mut self.events);
         for lane in events.into_iter().chain([&mut self.pings]) {
-            while bytes < BATCH_BYTES
+            while bytes < allowed_bytes
                 && let Some(record) = lane.pop()
             {
                 bytes += record.weight();
@@ -194,6 +192,7 @@ pub fn unix_micros() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::allowance::MOST_BYTES;
 
     fn record(kind: Kind, body: &[u8]) -> Record {
         let driver = "ann";
@@ -214,7 +213,7 @@ mod tests {
         (0..=255).for_each(|number| kept.pings.put(ping(&[number; 65_536])));
         assert!(kept.pings.bytes <= 16 << 20);
         assert_eq!((kept.events.dropped, kept.pings.dropped), (0, 257));
-        let batch = kept.lend(true);
+        let batch = kept.lend(true, MOST_BYTES);
         assert_eq!(batch[0].event().body, b"photo");
         assert_eq!(batch[1].event().body[0], 1);
     }
@@ -233,11 +232,11 @@ mod tests {
         kept.events.put(record(Kind::Photo { number: 1 }, b"photo"));
         kept.pings.put(ping(b"1"));
         kept.pings.put(ping(b"2"));
-        let batch = kept.lend(true);
+        let batch = kept.lend(true, MOST_BYTES);
         kept.pings.put(ping(b"3"));
         assert_eq!(kept.len(), 5);
         kept.settle(batch);
-        let again = kept.lend(true);
+        let again = kept.lend(true, MOST_BYTES);
         let bodies = Vec::from_iter(again.iter().map(|it| it.event().body));
         assert_eq!(bodies, [&b"photo"[..], b"1", b"2", b"3"]);
         assert_eq!(kept.events.dropped, 1);

@@ -5,6 +5,7 @@
 //! so NATS holds a few subscriptions for each backend and none for a driver.
 
 mod agent;
+mod allowance;
 mod backlog;
 mod events;
 mod heirs;

@@ -11,13 +11,17 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::agent::PAGE;
+use crate::allowance::Allowance;
 use crate::events::session;
+use crate::outbox::Weigh;
 use crate::service::Shared;
 
 /// Batches begin at least this far apart, which bounds what their echoes cost NATS.
 const PACE: Duration = Duration::from_millis(10);
 /// How often a wait looks at the connection.
 const LOOK: Duration = Duration::from_millis(50);
+/// An echo that is this late is followed by another, which shows whether it was lost.
+const ECHO_AGAIN: Duration = Duration::from_secs(1);
 
 pub async fn letters(client: Client, shared: Arc<Shared>) {
     loop {
@@ -36,6 +40,7 @@ pub async fn letters(client: Client, shared: Arc<Shared>) {
 pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
     let events = &shared.events;
     let mut echo = Echo::new(client.clone(), Arc::clone(&shared)).await;
+    let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     loop {
         while events.kept.lock().len() == 0 {
             events.filled.notified().await;
@@ -58,13 +63,18 @@ pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
-        let mut batch = events.kept.lock().lend(has_events);
+        if std::mem::replace(&mut measured_on, connection) != connection {
+            allowance = Allowance::default();
+        }
+        let mut batch = events.kept.lock().lend(has_events, allowance.bytes);
+        let lent = Instant::now();
         for record in &batch {
             let (subject, headers, body) = events.message(record);
             report(client.publish_with_headers(subject, headers, body).await);
         }
         if echo.returns_on(connection).await {
-            batch.clear();
+            let bytes = batch.drain(..).map(|it| it.weight()).sum();
+            allowance.carried(bytes, lent.elapsed());
         }
         events.kept.lock().settle(batch);
         sleep_until(began + PACE).await;
@@ -94,22 +104,28 @@ impl Echo {
         }
     }
 
-    /// Whether the server has all that was written to this connection. It is false only once
-    /// another connection has taken its place.
+    /// Whether the server has all that was written to this connection. It is false once another
+    /// connection has taken its place, or a later echo has come back in place of the first. Whatever
+    /// lost that one, such as a wrong permission, may have lost what went before it.
     async fn returns_on(&mut self, connection: u64) -> bool {
-        self.sent += 1;
-        let number = self.sent.to_string();
-        let sent = (self.client).publish(self.subject.clone(), number.clone().into());
-        report(sent.await);
+        let (first, mut send_at) = (self.sent + 1, Instant::now());
         loop {
+            if Instant::now() >= send_at && (self.sent < first || self.shared.is_connected()) {
+                self.sent += 1;
+                let number = self.sent.to_string().into();
+                report(self.client.publish(self.subject.clone(), number).await);
+                send_at = Instant::now() + ECHO_AGAIN;
+            }
             let heard = timeout(LOOK, self.returns.next()).await;
             if self.shared.connections() != connection {
                 return false;
             }
             if let Ok(message) = heard
-                && message.expect("the client is held").payload == number
+                && let Ok(text) = str::from_utf8(&message.expect("the client is held").payload)
+                && let Ok(number) = text.parse::<u64>()
+                && number >= first
             {
-                return true;
+                return number == first;
             }
         }
     }

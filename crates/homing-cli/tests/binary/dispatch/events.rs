@@ -158,3 +158,34 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     let dropped = "homing_dispatch_dropped_total{kind=\"event\"}";
     assert_eq!(backend.metric(dropped).await, 0.0);
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn events_that_nats_refused_for_a_while_are_published_once_it_takes_them() {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    let deny = |subjects: &str| {
+        let user =
+            format!("{{user: u, password: u, permissions: {{publish: {{deny: [{subjects:?}]}}}}}}");
+        let text = format!("no_auth_user: u\nauthorization {{users: [{user}]}}\n");
+        std::fs::write(&settings, text).unwrap();
+    };
+    deny("other");
+    let nats = Nats::start(1, &["-c", settings.path().to_str().unwrap()]).await;
+    let fleet = fleet(&nats, 1).await;
+    let mut pings = Dispatcher::connect(&nats)
+        .await
+        .follow("homing.ping.*")
+        .await;
+    let phone = Phone::of(&fleet, "ann").await;
+    deny("homing.>");
+    nats.signal(0, Signal::SIGHUP);
+    until("a refused echo", async || {
+        phone.courier.ping_confirmed(b"during").await.unwrap();
+        fleet.log().contains("homing.fleet.echo")
+    })
+    .await;
+    deny("other");
+    nats.signal(0, Signal::SIGHUP);
+    phone.courier.ping_confirmed(b"after").await.unwrap();
+    while next(&mut pings).await.payload != "after" {}
+}
