@@ -67,10 +67,13 @@ impl CourierSlot {
         let _ = self.server.set(Arc::downgrade(server));
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
-            // The few that have NATS are the best there is, unless others have it too.
+            // The few that have NATS are the best there is, unless a larger part has it too.
             let fleet = standing.clone();
             standing.follow_dispatch(move || {
-                dispatch.is_connected() || dispatch.reaches_nats() && !fleet.others_have_dispatch()
+                let is_connected = dispatch.is_connected();
+                let is_minority = !is_connected && dispatch.reaches_nats();
+                fleet.set_dispatch_minority(is_minority);
+                is_connected || is_minority && !fleet.others_have_dispatch()
             });
         }
     }

@@ -14,14 +14,16 @@ use comparison::Comparison;
 
 const SERVICES: [&str; 2] = ["the photo store", "dispatch"];
 const DISPATCH: usize = 1;
+/// The bit of a backend whose link to dispatch joins it to fewer than half of the backends.
+const MINORITY: usize = 2;
 
 type IsConnected = Box<dyn Fn() -> bool + Send + Sync>;
 
 /// The one writer of a server's note and of its switches for trouble. [`crate::PhotoStore::watch`]
 /// makes it.
 ///
-/// The note is one byte, with a bit for each service that the backend vouches for, and then the
-/// store's note, by which the balancers rank it.
+/// The note is one byte, with a bit for each service that the backend vouches for and one for
+/// [`Self::set_dispatch_minority`], and then the store's note, by which the balancers rank it.
 #[derive(Clone)]
 pub struct Standing {
     server: Weak<Server>,
@@ -35,6 +37,7 @@ struct Facts {
     store_note: Vec<u8>,
     store_fails: bool,
     vouches: u8,
+    is_minority: bool,
     /// A service that fails for this backend and works for the others.
     left_out_of: Option<&'static str>,
 }
@@ -54,10 +57,17 @@ impl Standing {
         self.has_dispatch.get_or_init(|| Box::new(is_connected));
     }
 
-    /// Whether any other backend that this one hears of vouches for its link to dispatch.
+    /// Says whether the link to dispatch joins this backend to fewer than half of the backends.
+    pub fn set_dispatch_minority(&self, is_minority: bool) {
+        self.change(|facts| facts.is_minority = is_minority);
+    }
+
+    /// Whether any other backend that this one hears of vouches for its link to dispatch, and is not
+    /// of a minority. The members of a minority must not give way to each other.
     pub fn others_have_dispatch(&self) -> bool {
         let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
-        neighbours.is_some_and(|it| it.notes.iter().any(|note| vouches_for(note, DISPATCH)))
+        let has_it = |note: &Note| has_bit(note, DISPATCH) && !has_bit(note, MINORITY);
+        neighbours.is_some_and(|it| it.notes.iter().any(has_it))
     }
 
     fn change(&self, change: impl FnOnce(&mut Facts)) {
@@ -68,17 +78,16 @@ impl Standing {
             tracing::warn!("other backends can use {service}; sending phones to them");
         }
         if let Some(server) = self.server.upgrade().filter(|_| *facts != before) {
-            server.set_note(Note::new(
-                &[&[facts.vouches], &facts.store_note[..]].concat(),
-            ));
+            let bits = facts.vouches | u8::from(facts.is_minority) << MINORITY;
+            server.set_note(Note::new(&[&[bits], &facts.store_note[..]].concat()));
             server.set_impaired(facts.store_fails || facts.left_out_of.is_some());
             server.set_emptying(facts.left_out_of.is_some());
         }
     }
 }
 
-fn vouches_for(note: &Note, service: usize) -> bool {
-    note.first().is_some_and(|bits| bits >> service & 1 == 1)
+fn has_bit(note: &Note, bit: usize) -> bool {
+    note.first().is_some_and(|bits| bits >> bit & 1 == 1)
 }
 
 impl Fleet for Standing {
@@ -122,7 +131,7 @@ impl Fleet for Standing {
         let mut comparisons = self.comparisons.lock();
         for (service, own) in [store, dispatch].into_iter().enumerate() {
             let comparison = &mut comparisons[service];
-            let vouch = |note: &Note| vouches_for(note, service);
+            let vouch = |note: &Note| has_bit(note, service);
             comparison.look(
                 own,
                 neighbours.as_ref().map(|it| it.notes.iter().map(vouch)),

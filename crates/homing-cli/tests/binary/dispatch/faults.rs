@@ -260,23 +260,38 @@ async fn an_absent_driver_is_offline_while_one_worker_of_a_backend_waits_to_drai
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn two_backends_without_nats_send_their_phones_to_the_third() {
+    those_without_nats_stand_aside_for(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn three_backends_without_nats_send_their_phones_to_the_other_two() {
+    those_without_nats_stand_aside_for(2).await;
+}
+
+/// One more than `few` backends lose NATS.
+async fn those_without_nats_stand_aside_for(few: usize) {
     let nats = Nats::start(1, &[]).await;
-    let mut fleet = fleet(&nats, 3).await;
+    let mut fleet = fleet(&nats, 2 * few + 1).await;
     let mute = std::net::TcpListener::bind(any_port()).unwrap();
     let setting = format!("--set=dispatch.nats=nats://{}", mute.local_addr().unwrap());
     let mut cut_off = fleet.nodes(Role::Backend);
-    let third = cut_off.pop().unwrap();
+    let others = cut_off.split_off(few + 1);
     for backend in &cut_off {
         fleet.kill(backend).await;
     }
-    // They return only once it has stopped hearing them.
-    let is_alone = async || third.metric("homing_dispatch_backends").await == 1.0;
-    until("the third to be alone", is_alone).await;
+    // They return only once the others have stopped hearing them.
+    for other in &others {
+        let is_alone = async || other.metric("homing_dispatch_backends").await == few as f64;
+        until("the others to be alone", is_alone).await;
+    }
     for backend in &mut cut_off {
         backend.argv.push(setting.clone());
         backend.pid = fleet.spawn(backend);
     }
-    let have_left = async || fleet.log().matches("sending phones to them").count() >= 2;
-    until("both to stand aside", have_left).await;
-    assert!(third.is_ready().await);
+    let have_left = async || fleet.log().matches("sending phones to them").count() > few;
+    until("all to stand aside", have_left).await;
+    for other in &others {
+        assert!(other.is_ready().await);
+    }
 }
