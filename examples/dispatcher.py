@@ -11,18 +11,28 @@ import nats
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
+TRIES = 4
+
 
 async def give_route(client: Client, name: str) -> None:
-    """Every try has the same sequence, so the phone reads the route at most once."""
-    subject, route = f"homing.update.{name}", f"route for {unquote(name)}".encode()
+    """An update can stay `unknown` for good, so the route then goes under a higher sequence."""
+    while not (result := await push(client, name, f"route for {unquote(name)}")):
+        print("route", unquote(name), "unknown", flush=True)
+    print("route", unquote(name), result, flush=True)
+
+
+async def push(client: Client, name: str, text: str) -> str | None:
+    """Every try has the same sequence, so the phone reads this update at most once."""
+    subject = f"homing.update.{name}"
     headers = {"Homing-Sequence": str(time.time_ns() // 1000)}
-    while True:
+    for tries in range(TRIES):
         with contextlib.suppress(nats.errors.Error):  # No answer means "unknown".
-            answer = await client.request(subject, route, 2, headers=headers)
-            result = json.loads(answer.data)["result"]
+            answer = await client.request(subject, text.encode(), 2, headers=headers)
+            result: str = json.loads(answer.data)["result"]
             if result not in ("unknown", "backed-up"):
-                return print("route", unquote(name), result, flush=True)
-        await asyncio.sleep(1)
+                return result
+        await asyncio.sleep(2**tries)
+    return None
 
 
 async def main(urls: str = "nats://127.0.0.1:4222") -> None:
