@@ -32,15 +32,20 @@ pub struct Link {
     awaited_bytes: usize,
     /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
     /// for the same answer, so that an impatient dispatcher adds nothing to a slow phone's queue.
-    unanswered: HashMap<(String, u64, u64), (Since, Outcome)>,
+    unanswered: HashMap<Key, (Since, Outcome)>,
+    /// The updates that were given up on a session whose phone may yet show them.
+    stranded: HashMap<Key, Since>,
+    /// Each ends when its phone answers, or its session ends.
+    strandings: FuturesUnordered<BoxFuture<'static, Key>>,
 }
 
+type Key = (String, u64, u64);
 type Outcome = futures_util::future::Shared<PendingUpdate>;
 
 /// An update, the session that it went on, and what came of it.
 type Try = (Push, Option<Visit>, Verdict);
 
-fn key(push: &Push) -> (String, u64, u64) {
+fn key(push: &Push) -> Key {
     (push.driver.clone(), push.sender, push.sequence)
 }
 
@@ -53,15 +58,32 @@ impl Link {
             awaited: FuturesUnordered::new(),
             awaited_bytes: 0,
             unanswered: HashMap::new(),
+            stranded: HashMap::new(),
+            strandings: FuturesUnordered::new(),
         }
     }
 
     /// What became of the next update to be settled, or `None` if none is awaited.
     pub async fn settled(&mut self) -> Option<(Push, Verdict)> {
         loop {
-            let (mut push, tried, verdict) = self.awaited.next().await?;
+            let (mut push, tried, verdict) = tokio::select! {
+                biased;
+                Some(key) = self.strandings.next() => {
+                    self.stranded.remove(&key);
+                    continue;
+                }
+                Some(tried) = self.awaited.next() => tried,
+                else => return None,
+            };
             self.awaited_bytes -= push.weight();
-            self.unanswered.remove(&key(&push));
+            let key = key(&push);
+            if let Some((session, outcome)) = self.unanswered.remove(&key)
+                && outcome.peek().is_none()
+                && !self.stranded.contains_key(&key)
+            {
+                self.stranded.insert(key.clone(), session);
+                self.strandings.push(outcome.map(|_| key).boxed());
+            }
             if let (Verdict::Unknown | Verdict::BackedUp, Ok(driver)) =
                 (verdict, push.driver.parse())
             {
@@ -121,6 +143,17 @@ impl Link {
         if self.shared.is_connected() {
             self.shared.outbox.put(letter);
         }
+    }
+
+    /// Whether this try passes over a session that holds an earlier try of the same update.
+    fn passes_over_a_copy(&self, driver: &Name, push: &Push) -> bool {
+        let key = key(push);
+        let awaited = self.unanswered.get(&key).map(|it| &it.0);
+        let mut holders = awaited.into_iter().chain(self.stranded.get(&key));
+        holders.any(|holder| {
+            goes_elsewhere(&self.courier, driver, push)
+                || (self.session(&push.driver)).is_some_and(|it| holder.is_after(it))
+        })
     }
 
     fn send_to_phone(&mut self, driver: &Name, push: &Push) -> Result<Outcome, Verdict> {
@@ -191,11 +224,12 @@ impl Host for Link {
         self.answer_with(reply, verdict, sequence, None);
     }
 
-    fn deliver(&mut self, push: Push) {
+    fn deliver(&mut self, mut push: Push) {
         let Ok(driver) = push.driver.parse() else {
             return self.answer(push.reply.as_deref(), Verdict::Invalid, push.number());
         };
         let (courier, visit) = (self.courier.clone(), self.courier.visit(&driver));
+        push.sent |= !push.unnumbered && self.passes_over_a_copy(&driver, &push);
         // An update that is yet to be numbered found no session a moment ago.
         let sent = match push.unnumbered {
             true => Err(Verdict::Offline),

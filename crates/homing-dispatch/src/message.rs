@@ -59,23 +59,29 @@ pub enum Message {
     },
     /// To a keeper: this driver's phone does not answer here, and may have another session.
     Unanswered(String),
+    /// To a newcomer: the backends that have gone, with the oldest first.
+    Estates(Vec<BackendId>),
 }
 
 impl Message {
-    /// A last byte says whether an update is `unnumbered`. Release 0.2 neither writes nor reads it,
-    /// and takes the time at which such an update came for its sequence.
+    /// An update that is `unnumbered` is followed by its `came_us`. Release 0.2 neither writes nor
+    /// reads that, and takes the provisional sequence.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let mut bytes = postcard::to_allocvec(&(from, self)).expect("a Vec takes any write");
-        if let Self::Route(push) | Self::Deliver(push) = self {
-            bytes.push(push.unnumbered.into());
+        if let Self::Route(push) | Self::Deliver(push) = self
+            && push.unnumbered
+        {
+            bytes.extend(push.came_us.to_le_bytes());
         }
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(BackendId, Self)> {
         let ((from, mut message), rest) = postcard::take_from_bytes(bytes).ok()?;
-        if let Self::Route(push) | Self::Deliver(push) = &mut message {
-            push.unnumbered = rest.first() == Some(&1);
+        if let Self::Route(push) | Self::Deliver(push) = &mut message
+            && let Some(&came_us) = rest.first_chunk()
+        {
+            (push.unnumbered, push.came_us) = (true, u64::from_le_bytes(came_us));
         }
         Some((from, message))
     }
@@ -88,6 +94,24 @@ pub struct Tick {
     /// The fleet's clock, or the sender's wall clock if that is ahead.
     pub clock_us: u64,
     pub catching_up: bool,
+    pub count: Count,
+}
+
+/// What the sender numbers updates by.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Count {
+    pub own: Reading,
+    /// The clocks that updates may have been numbered by. A newcomer may never have heard them.
+    pub used: Vec<Reading>,
+    /// It has picked a sequence lately, and may pick more before its next tick.
+    pub is_numbering: bool,
+}
+
+/// What a wall clock reads, and the reading up to which it is followed at full speed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub time_us: u64,
+    pub limit_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,9 +141,12 @@ pub struct Push {
     pub misses: u8,
     /// It was sent on some session, so the phone may have it.
     pub sent: bool,
-    /// It has no sequence yet. That field holds the time at which it came, by the fleet's clock.
+    /// Its sequence is only provisional.
     #[serde(skip)]
     pub unnumbered: bool,
+    /// When an update that is unnumbered came, by the fleet's clock.
+    #[serde(skip)]
+    pub came_us: u64,
     /// It came straight to this backend, so the keeper may know of other sessions.
     #[serde(skip)]
     pub direct: bool,

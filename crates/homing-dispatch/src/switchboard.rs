@@ -74,7 +74,7 @@ impl<L: Ledger> Switchboard<L> {
             let due = self.started + self.agent.poll(now);
             if now >= inherit_at && leaves_at.is_none() {
                 inherit_at = now + INHERIT;
-                heirs.follow(self.agent.staying(), client, &shared.events.prefix);
+                heirs.follow(&self.agent.gone(), client, &shared.events.prefix);
             }
             if self.agent.begin_reading(now) {
                 self.reading.spawn(read(self.ledger.clone()));

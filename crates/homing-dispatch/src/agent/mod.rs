@@ -7,6 +7,8 @@
 
 mod calls;
 mod clock;
+mod counter;
+mod estates;
 mod footing;
 mod hints;
 mod numbering;
@@ -23,6 +25,8 @@ use homing_courier::Presence;
 
 use self::calls::{Call, Calls};
 use self::clock::Clock;
+use self::counter::Counter;
+use self::estates::Estates;
 use self::footing::Footing;
 use self::hints::Hints;
 use self::numbering::Numbering;
@@ -64,6 +68,8 @@ pub struct Agent<H> {
     revocations: Revocations,
     footing: Footing,
     clock: Clock,
+    counter: Counter,
+    estates: Estates,
     numbering: Numbering,
     readings: Readings,
     leaving: bool,
@@ -88,6 +94,8 @@ impl<H: Host> Agent<H> {
             revocations: Revocations::default(),
             footing: Footing::default(),
             clock: Clock::default(),
+            counter: Counter::default(),
+            estates: Estates::default(),
             numbering: Numbering::default(),
             readings: Readings::default(),
             leaving: false,
@@ -189,6 +197,7 @@ impl<H: Host> Agent<H> {
             Message::Route(push) => self.route(push),
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
+            Message::Estates(gone) => self.estates.learn(&gone),
             Message::Here(drivers) => self.found(from, drivers),
             Message::Gone(driver) => self.hints.forget(&driver, from),
             Message::Call {
@@ -275,8 +284,10 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    pub fn staying(&self) -> BTreeSet<BackendId> {
-        self.roster.staying().collect()
+    /// The backends whose `via` subjects this one should answer.
+    pub fn gone(&mut self) -> Vec<BackendId> {
+        let staying = BTreeSet::from_iter(self.roster.staying().chain([self.id]));
+        self.estates.review(&staying)
     }
 
     fn hold(&mut self, push: Push) {
@@ -328,10 +339,13 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    /// `offline` and `backed-up` promise that this request sent nothing.
+    /// `offline` and `backed-up` promise that this request sent nothing, and `superseded` that no
+    /// phone will show it.
     fn answer(&mut self, push: &Push, verdict: Verdict) {
         let verdict = match verdict {
-            Verdict::Offline | Verdict::BackedUp if push.sent => Verdict::Unknown,
+            Verdict::Offline | Verdict::BackedUp | Verdict::Superseded if push.sent => {
+                Verdict::Unknown
+            }
             other => other,
         };
         let reply = push.reply.as_deref();
@@ -346,6 +360,11 @@ impl<H: Host> Agent<H> {
         if is_new {
             self.send(from, self.tick(now));
             self.send(from, self.heartbeat());
+            let gone = self.gone();
+            self.send(from, Message::Estates(gone));
+        }
+        if heartbeat.leaving {
+            self.estates.left(from);
         }
         let differs = heartbeat.revocations != self.revocations.digest();
         let has_any = heartbeat.caught_up || heartbeat.revocations != 0;
@@ -373,6 +392,7 @@ impl<H: Host> Agent<H> {
         self.broadcast(self.heartbeat());
         self.host.send(None, &self.tick(now));
         self.roster.expire(now);
+        self.counter.expire(now, self.host.unix_micros());
         self.tell_new_keepers();
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;

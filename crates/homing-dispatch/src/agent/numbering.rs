@@ -1,8 +1,8 @@
 //! Gives a sequence to an update that came without one.
 //!
-//! The backend that hands it to the phone picks it, so all of a session's come from one counter. That
-//! follows the fleet's clock, so it goes on rising when the driver moves. An update that has waited
-//! long is refused, since its dispatcher may have given up on it and sent a newer one.
+//! The backend that hands it to the phone picks it, so all of a session's come from one counter. An
+//! update that has waited long is refused, since its dispatcher may have given up on it and sent a
+//! newer one.
 
 use std::time::Duration;
 
@@ -15,7 +15,6 @@ const MAX_WAIT: Duration = Duration::from_millis(450);
 
 #[derive(Default)]
 pub struct Numbering {
-    last: u64,
     /// When the agent was last known to run.
     ran: Duration,
     /// When it woke from a hang, until it has read all that waited for it.
@@ -31,7 +30,8 @@ impl<H: Host> Agent<H> {
                 self.answer(&push, Verdict::Unknown);
                 return None;
             }
-            push.sequence = self.fleet_micros(now);
+            push.came_us = self.fleet_micros(now);
+            push.sequence = self.counter.read(now, self.host.unix_micros());
         }
         Some(push)
     }
@@ -39,12 +39,15 @@ impl<H: Host> Agent<H> {
     /// Takes an update for a driver who may be here.
     pub fn deliver(&mut self, now: Duration, mut push: Push) {
         if push.unnumbered && self.host.session(&push.driver).is_some() {
-            let time_us = self.fleet_micros(now);
-            if time_us.saturating_sub(push.sequence) > MAX_WAIT.as_micros() as u64 {
+            if self.fleet_micros(now).saturating_sub(push.came_us) > MAX_WAIT.as_micros() as u64 {
                 return self.answer(&push, Verdict::Unknown);
             }
-            self.numbering.last = time_us.max(self.numbering.last + 1);
-            (push.sequence, push.unnumbered) = (self.numbering.last, false);
+            let (wall_us, follow) = (self.host.unix_micros(), self.follow());
+            let (sequence, is_news) = self.counter.draw(now, wall_us, follow);
+            if is_news {
+                self.host.send(None, &self.tick(now));
+            }
+            (push.sequence, push.unnumbered) = (sequence, false);
         }
         self.host.deliver(push);
     }
@@ -63,6 +66,11 @@ impl<H: Host> Agent<H> {
         if now > std::mem::replace(&mut self.numbering.ran, now) + MAX_WAIT {
             (self.numbering.woke, self.heartbeat_at) = (Some(now), now);
         }
+    }
+
+    /// For how long another backend's word on its clock holds.
+    pub(super) fn follow(&self) -> Duration {
+        10 * self.heartbeat_interval()
     }
 
     pub(super) fn fleet_micros(&self, now: Duration) -> u64 {

@@ -156,14 +156,23 @@ impl<H: Host> Agent<H> {
             sent: now,
             clock_us: self.fleet_micros(now),
             catching_up: self.footing.is_catching_up(),
+            count: self
+                .counter
+                .report(now, self.host.unix_micros(), self.follow()),
         })
     }
 
     pub(super) fn hear_tick(&mut self, now: Duration, from: BackendId, tick: &Tick) {
-        (self.clock).witness(now, tick.clock_us, self.host.unix_micros());
+        let (wall_us, follow) = (self.host.unix_micros(), self.follow());
+        self.clock.witness(now, tick.clock_us, wall_us);
+        self.counter.hear(now, wall_us, follow, &tick.count);
         if from == self.id {
-            self.footing.hear_echo(tick.sent);
-        } else if tick.catching_up && self.is_caught_up() {
+            return self.footing.hear_echo(tick.sent);
+        }
+        if self.roster.contains(from) {
+            self.estates.shares(from);
+        }
+        if tick.catching_up && self.is_caught_up() {
             let vouch = Message::Vouch {
                 asked: tick.sent,
                 revocations: self.revocations.digest(),

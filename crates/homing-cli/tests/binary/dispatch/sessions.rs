@@ -127,3 +127,24 @@ async fn via_works_after_its_backend_has_drained() {
     until("the drain", async || !holder.is_running()).await;
     is_read_via(&dispatcher, &first, &mut phone).await;
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn an_update_that_the_newest_phone_may_yet_show_is_never_called_superseded() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 1).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut old = Phone::of(&fleet, "ann").await;
+    old.upload("1").await.unwrap();
+    abandon_session(&fleet, "ann").await;
+    tokio::spawn(async move { while old.updates.recv().await.is_some() {} });
+    // Both go to the silent phone first, and the higher is the first to give up on it.
+    let lower = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        dispatcher.push_once("ann", 1, 10).await
+    };
+    let (higher, lower) = tokio::join!(dispatcher.push("ann", 2), lower);
+    assert_eq!(higher, "read");
+    assert_ne!(lower, "superseded");
+    assert_ne!(dispatcher.push_once("ann", 1, 10).await, "superseded");
+}

@@ -1,6 +1,7 @@
 //! Agents on a virtual clock, joined by a network that may lose, delay and cut.
 
 mod answers;
+mod leads;
 mod revoking;
 
 use std::collections::BTreeSet;
@@ -309,14 +310,17 @@ fn a_revocation_is_confirmed_only_when_every_backend_has_it() {
 fn a_new_backend_catches_up_from_another_and_a_lifted_revocation_stays_lifted() {
     let mut fleet = Fleet::new(6, 2);
     assert!(!fleet.agents[1].is_caught_up());
-    let old = fleet.revoke(0, "ann", 99, 1_000_000);
-    fleet.revoke(0, "bob", 77, 1_000_000);
+    // That is too far ahead for the fleet's clock to follow.
+    const AHEAD_US: u64 = 1 << 40;
+    let old = fleet.revoke(0, "ann", 99, AHEAD_US);
+    fleet.revoke(0, "bob", 77, AHEAD_US);
     fleet.run(2);
     assert!(fleet.agents[0].begin_reading(fleet.now));
     fleet.agents[0].load(fleet.now, Some(&[]));
     fleet.run(2);
     // This backend's clock is behind.
     let (lifter, lift) = (&mut fleet.agents[1], ("ann".into(), 0, None));
+    assert!(lifter.clock.read(fleet.now) < AHEAD_US);
     lifter.footing.hear_echo(fleet.now);
     lifter.revoke(fleet.now, lift, None).unwrap();
     fleet.run(1);
@@ -350,4 +354,50 @@ fn a_driver_who_moves_during_a_roll_call_is_not_called_offline() {
     sessions.insert("ann".into(), arrived);
     fleet.run(1);
     assert_eq!(fleet.answers[&reply], Verdict::Read);
+}
+
+#[test]
+fn an_update_that_a_silent_phone_may_yet_show_is_not_called_superseded() {
+    let mut fleet = Fleet::new(8, 1);
+    let push = Push {
+        reply: Some("1".into()),
+        sent: true,
+        ..Push::default()
+    };
+    fleet.agents[0].delivered(push, Verdict::Superseded);
+    fleet.step();
+    assert_eq!(fleet.answers["1"], Verdict::Unknown);
+}
+
+#[test]
+fn a_backend_that_sends_no_ticks_has_no_heir_until_it_says_that_it_leaves() {
+    let mut fleet = Fleet::new(9, 1);
+    let old = BackendId(1);
+    for (leaving, gone) in [(false, vec![]), (true, vec![old])] {
+        let heartbeat = Heartbeat {
+            every_ms: 1000,
+            leaving,
+            revocations: 0,
+            caught_up: true,
+        };
+        fleet.agents[0].receive(fleet.now, old, Message::Heartbeat(heartbeat));
+        fleet.agents[0].gone();
+        fleet.run(6);
+        assert_eq!(fleet.agents[0].gone(), gone);
+    }
+}
+
+#[test]
+fn backends_that_have_gone_have_heirs_after_a_rolling_restart() {
+    let mut fleet = Fleet::new(10, 3);
+    let first = Vec::from_iter(fleet.agents.iter().map(|it| it.id));
+    for _ in 0..3 {
+        fleet.agents.remove(0);
+        fleet.run(6);
+        fleet.start();
+        fleet.run(2);
+    }
+    for agent in &mut fleet.agents {
+        assert_eq!(agent.gone(), first);
+    }
 }

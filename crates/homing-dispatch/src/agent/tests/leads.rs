@@ -1,0 +1,85 @@
+//! The sequences that backends pick while, and after, some clock is ahead.
+
+use super::*;
+
+const EPOCH_US: u64 = 1 << 50;
+const LEAD_US: u64 = 60_000_000;
+
+impl Fleet {
+    fn wall_us(&self) -> u64 {
+        EPOCH_US + self.now.as_micros() as u64
+    }
+
+    /// Runs with every wall clock right, except that of the backend `ahead`.
+    fn run_clocks(&mut self, seconds: u32, ahead: Option<usize>) {
+        for _ in 0..seconds * 100 {
+            let wall_us = self.wall_us();
+            for (index, agent) in self.agents.iter_mut().enumerate() {
+                agent.host.unix_micros = wall_us + LEAD_US * u64::from(ahead == Some(index));
+            }
+            self.step();
+        }
+    }
+
+    fn pick(&mut self, backend: usize) -> u64 {
+        self.connect("ann", backend);
+        let agent = &mut self.agents[backend];
+        let push = Push {
+            driver: "ann".into(),
+            unnumbered: true,
+            came_us: agent.fleet_micros(self.now),
+            ..Push::default()
+        };
+        agent.deliver(self.now, push);
+        agent.host.arriving.pop().unwrap().sequence
+    }
+}
+
+#[test]
+fn a_clock_that_was_ahead_while_nothing_was_numbered_leaves_no_lead() {
+    let mut fleet = Fleet::new(1, 3);
+    fleet.run_clocks(3, Some(2));
+    fleet.agents.pop();
+    fleet.run_clocks(12, None);
+    assert!(fleet.pick(0) <= fleet.wall_us());
+}
+
+#[test]
+fn a_revocation_with_a_high_sequence_gives_updates_no_lead() {
+    let mut fleet = Fleet::new(2, 2);
+    fleet.run_clocks(2, None);
+    fleet.revoke(0, "bob", 99, fleet.wall_us() + LEAD_US);
+    fleet.run_clocks(2, None);
+    assert!(fleet.pick(1) <= fleet.wall_us());
+}
+
+#[test]
+fn sequences_go_on_rising_through_a_rolling_restart_while_a_lead_fades() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.run_clocks(3, Some(0));
+    let mut last = fleet.pick(0);
+    fleet.step();
+    for _ in 0..3 {
+        fleet.agents.remove(0);
+        fleet.start();
+        fleet.run_clocks(15, None);
+        let next = fleet.pick(2);
+        assert!(next > last);
+        last = next;
+    }
+    fleet.run_clocks(60, None);
+    assert!((last..=fleet.wall_us()).contains(&fleet.pick(0)));
+}
+
+/// An open bug: only the phone remembers the lead, and it does not say how far its updates went.
+#[test]
+#[should_panic = "the phone would call it superseded"]
+fn sequences_go_on_rising_when_all_backends_restart_during_a_lead() {
+    let mut fleet = Fleet::new(4, 1);
+    fleet.run_clocks(3, Some(0));
+    let last = fleet.pick(0);
+    fleet.agents.clear();
+    fleet.start();
+    fleet.run_clocks(3, None);
+    assert!(fleet.pick(0) > last, "the phone would call it superseded");
+}
