@@ -42,6 +42,17 @@ impl Nats {
 
     pub async fn start_again(&mut self, server: usize) {
         let [address, cluster] = self.addresses[server];
+        let (cluster, routes) = (format!("nats://{cluster}"), self.urls_of(1));
+        let cluster = [
+            "--cluster_name",
+            "test",
+            "--cluster",
+            &cluster,
+            "--routes",
+            &routes,
+        ];
+        // A server cannot reload its settings if its cluster is on its command line.
+        let has_own_settings = self.options.iter().any(|it| it == "-c");
         let child = Command::new("nats-server")
             .args([
                 "-a",
@@ -49,13 +60,7 @@ impl Nats {
                 "-p",
                 &address.port().to_string(),
             ])
-            .args([
-                "--cluster_name",
-                "test",
-                "--cluster",
-                &format!("nats://{cluster}"),
-            ])
-            .args(["--routes", &self.urls_of(1)])
+            .args(cluster.iter().filter(|_| !has_own_settings))
             .args([
                 "-c",
                 concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
