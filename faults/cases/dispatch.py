@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import json
 
 import nats
 from nats.aio.client import Client
 
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.fleet import PUBLIC, Fleet, drain, wait_ready
 from faults.rig.network import drop
 from faults.rig.process import HOMING, Probe, Process
 
@@ -79,5 +80,42 @@ def confirmed_ping_dies_with_a_node(control: bool) -> None:
             while ping.headers == first.headers:
                 ping = await pings.next_msg(30)
         expect(ping.headers != first.headers, "a confirmed ping is never published")
+
+    asyncio.run(story())
+
+
+@case()
+def clock_lead_outlives_the_fleet(control: bool) -> None:
+    """The only backend numbers an update with its clock ahead, and restarts with it right."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        backend = fleet.backends[0]
+        argv = backend.argv
+
+        async def push(lead: str) -> str:
+            drain(backend)
+            clock = (
+                "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+                f"FAKETIME={lead}",
+            )
+            backend.argv = ["env", *clock, "DONT_FAKE_MONOTONIC=1", *argv]
+            wait_ready(backend.start())
+            app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+            app.do("ping")
+            app.tell("update")
+            for _ in range(30):
+                answer = await dispatcher.request("homing.update.ann", b"route", 10)
+                result: str = json.loads(answer.data)["result"]
+                if result != "unknown":
+                    break
+                await asyncio.sleep(0.5)
+            app.kill()
+            return result
+
+        need(await push("+0" if control else "+600") == "read", "the first is unread")
+        result = await push("+0")
+        expect(result != "superseded", "a new update is superseded")
+        need(result == "read", f"the second is {result}")
 
     asyncio.run(story())

@@ -11,4 +11,4 @@ A lead ends 10 s after its backend if nothing was numbered by it, and otherwise 
 We first tried one slow high-water mark for the fleet. Backends fell back to it at different times, and the seeded test of answers found a false `superseded`. So each reading carries the point at which it slows.
 
 What remains takes a clock that is ahead while updates are numbered, and then a restart of all backends before the time has caught up. Only the phone remembers the lead, and its answer does not say how
-far its updates went. `sequences_go_on_rising_when_all_backends_restart_during_a_lead` is expected to fail.
+far its updates went. The fault case `clock-lead-outlives-the-fleet` shows it.

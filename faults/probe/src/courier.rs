@@ -15,7 +15,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
         token: Some(token.into()),
         token_source: None,
     };
-    let (courier, _updates) = CourierClient::with_options(client.clone(), options)?;
+    let (courier, mut updates) = CourierClient::with_options(client.clone(), options)?;
     obey(async |words| {
         let photo = vec![7; PHOTO_LEN];
         match *words {
@@ -25,6 +25,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
             ["ping"] => courier.ping_confirmed(b"here").await?,
             ["upload", delivery] => courier.upload(delivery.parse()?, photo).await?,
             ["enqueue", delivery] => courier.enqueue(delivery.parse()?, photo).await?,
+            ["update"] => drop(updates.recv().await),
             ["receipt"] => courier.next_outcome().await?.1?,
             _ => panic!("there is no command {words:?}"),
         }

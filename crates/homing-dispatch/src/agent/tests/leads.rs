@@ -70,16 +70,3 @@ fn sequences_go_on_rising_through_a_rolling_restart_while_a_lead_fades() {
     fleet.run_clocks(60, None);
     assert!((last..=fleet.wall_us()).contains(&fleet.pick(0)));
 }
-
-/// An open bug: only the phone remembers the lead, and it does not say how far its updates went.
-#[test]
-#[should_panic = "the phone would call it superseded"]
-fn sequences_go_on_rising_when_all_backends_restart_during_a_lead() {
-    let mut fleet = Fleet::new(4, 1);
-    fleet.run_clocks(3, Some(0));
-    let last = fleet.pick(0);
-    fleet.agents.clear();
-    fleet.start();
-    fleet.run_clocks(3, None);
-    assert!(fleet.pick(0) > last, "the phone would call it superseded");
-}
