@@ -8,7 +8,7 @@ import nats
 from nats.aio.client import Client
 
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, drain, wait_ready
+from faults.rig.fleet import PUBLIC, Fleet, wait_ready
 from faults.rig.network import drop
 from faults.rig.process import HOMING, Probe, Process
 
@@ -94,7 +94,7 @@ def clock_lead_outlives_the_fleet(control: bool) -> None:
         argv = backend.argv
 
         async def push(lead: str) -> str:
-            drain(backend)
+            backend.process.kill()
             clock = (
                 "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
                 f"FAKETIME={lead}",
