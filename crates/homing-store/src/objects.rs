@@ -128,6 +128,7 @@ impl Storage for Objects {
 mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
 
     use super::*;
@@ -167,6 +168,19 @@ mod tests {
         format!(
             "HTTP/1.1 {status} X\r\n{date}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
         )
+    }
+
+    #[tokio::test]
+    async fn a_claim_is_put_once_and_other_objects_again() {
+        static REQUESTS: AtomicUsize = AtomicUsize::new(0);
+        let objects = service(|_| {
+            REQUESTS.fetch_add(1, Relaxed);
+            reply(503, 0, "")
+        });
+        assert!(objects.put_once("claim", PutPayload::new()).await.is_err());
+        assert_eq!(REQUESTS.swap(0, Relaxed), 1);
+        assert!(objects.put("mark", PutPayload::new()).await.is_err());
+        assert!(REQUESTS.load(Relaxed) > 1);
     }
 
     #[tokio::test]
