@@ -250,7 +250,7 @@ impl Socket {
         let (mut progress, mut since) = (None, Instant::now());
         let (mut reading, mut pause) = (Duration::ZERO, FIRST_CHECK);
         loop {
-            let (written, queued) = (self.written.load(Relaxed), self.queued()?);
+            let (written, queued) = (self.written.load(Relaxed), queued(&self.tcp)?);
             if progress.replace((written, queued)) != Some((written, queued)) {
                 since = Instant::now();
             }
@@ -284,15 +284,15 @@ impl Socket {
             pause = PROGRESS_CHECK.min(pause * 2);
         }
     }
+}
 
-    /// What was written and is not yet acknowledged.
-    fn queued(&self) -> io::Result<libc::c_int> {
-        let mut bytes = 0;
-        // SAFETY: The socket is open, and the request writes one `int`.
-        match unsafe { libc::ioctl(self.tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
-            0 => Ok(bytes),
-            _ => Err(io::Error::last_os_error()),
-        }
+/// What was written and is not yet acknowledged.
+pub(crate) fn queued(tcp: &TcpStream) -> io::Result<libc::c_int> {
+    let mut bytes = 0;
+    // SAFETY: The socket is open, and the request writes one `int`.
+    match unsafe { libc::ioctl(tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+        0 => Ok(bytes),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

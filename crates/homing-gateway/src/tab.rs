@@ -5,13 +5,17 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use homing::Session;
-use homing::quic::Account;
+use homing::quic::{Account, Connection};
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
 const STEP_BYTES: usize = 4 << 10;
+
+/// How often a session is asked about its worker's memory, by those who wait for a change.
+const MEMORY_CHECK: Duration = Duration::from_millis(200);
 
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
@@ -74,6 +78,24 @@ impl Tab {
             polled
         })
         .await
+    }
+
+    /// Waits while the worker is nearly full and the session's client holds much of it.
+    pub async fn room(&self) {
+        self.until(|it| !it.should_wait_for_memory() || it.close_reason().is_some())
+            .await;
+    }
+
+    /// Ends once the session has closed and its worker wants back all that is held for it.
+    pub async fn discarded(&self) {
+        self.session().closed().await;
+        self.until(Connection::is_discarded).await;
+    }
+
+    async fn until(&self, is_so: impl Fn(&Connection) -> bool) {
+        while !self.session().with_connection(|it| is_so(it)) {
+            Box::pin(tokio::time::sleep(MEMORY_CHECK)).await;
+        }
     }
 
     fn report(&self, before: usize, after: usize) {

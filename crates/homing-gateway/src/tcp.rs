@@ -56,7 +56,12 @@ impl TcpGateway {
         let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(send.session()).await {
             Ok(tcp) => {
-                if let Err(error) = relay::relay(tcp, Owner::Service, send, recv, Some(tab)).await {
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = relay::relay(tcp, Owner::Service, send, recv, Some(tab.clone())) => outcome,
+                    () = tab.discarded() => Err(io::ErrorKind::OutOfMemory.into()),
+                };
+                if let Err(error) = outcome {
                     tracing::debug!(%error, "a forwarded connection broke");
                 }
             }

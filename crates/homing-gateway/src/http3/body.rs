@@ -80,7 +80,7 @@ impl Upload {
     /// Whether the service, since the last call, has read or has wanted to. That tells a stuck
     /// service from a slow upload.
     pub fn has_progressed(&self) -> bool {
-        self.outlet.progress.swap(false, Relaxed) || self.shared.awaiting_client.load(Relaxed)
+        self.outlet.take_progress() || self.shared.awaiting_client.load(Relaxed)
     }
 
     /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.

@@ -3,8 +3,8 @@
 use std::error::Error as _;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -12,26 +12,21 @@ use http::{Extensions, Uri};
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::client::legacy::Error;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
-use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::outlet::Outlet;
+use super::outlet::{Outlet, Socket};
 use crate::service::CONNECT_TIMEOUT;
 
 /// A phone may be out of coverage for this long, and a service may wait for it before it reads on.
 const PHONE_PATIENCE: Duration = Duration::from_secs(180);
 
-/// The kernel would take megabytes at once, and the service's reading of them would look like a stall.
-const UNSENT_BYTES: u32 = 32 * 1024;
-
 #[derive(Clone)]
 pub(super) struct Connector(HttpConnector);
 
 pub(super) struct Link {
-    tcp: TokioIo<TcpStream>,
+    tcp: Arc<Socket>,
     used: Used,
     carrying: Carrying,
     /// Why a write failed. A response may have come before that, so reading decides the outcome.
@@ -49,6 +44,7 @@ impl Carrying {
         if let Some(Self(carrying)) = extras.get() {
             *carrying.lock() = Some(upload.clone());
         }
+        *upload.socket.lock() = extras.remove::<Weak<Socket>>().unwrap_or_default();
     }
 }
 
@@ -102,8 +98,7 @@ impl Service<Uri> for Connector {
     fn call(&mut self, service: Uri) -> Self::Future {
         let connecting = self.0.call(service);
         Box::pin(async {
-            let tcp = connecting.await?;
-            SockRef::from(tcp.inner()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+            let tcp = Arc::new(Mutex::new(connecting.await?));
             Ok(Link {
                 tcp,
                 used: Used::default(),
@@ -119,12 +114,14 @@ impl Connection for Link {
         Connected::new()
             .extra(self.used.clone())
             .extra(self.carrying.clone())
+            .extra(Arc::downgrade(&self.tcp))
     }
 }
 
 impl Link {
     fn poll_is_at_end(&self, cx: &mut Context<'_>) -> Poll<io::Result<bool>> {
-        let peeked = (self.tcp.inner()).poll_peek(cx, &mut tokio::io::ReadBuf::new(&mut [0]));
+        let peeked =
+            (self.tcp.lock().inner()).poll_peek(cx, &mut tokio::io::ReadBuf::new(&mut [0]));
         peeked.map_ok(|length| length == 0)
     }
 }
@@ -134,14 +131,14 @@ impl Drop for Link {
     fn drop(&mut self) {
         let cx = Context::from_waker(Waker::noop());
         if (self.carrying.0.lock().as_ref()).is_some_and(|it| it.is_abandoned(&cx)) {
-            _ = SockRef::from(self.tcp.inner()).set_linger(Some(Duration::ZERO));
+            _ = SockRef::from(self.tcp.lock().inner()).set_linger(Some(Duration::ZERO));
         }
     }
 }
 
 impl Read for Link {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: ReadBufCursor<'_>,
     ) -> Poll<io::Result<()>> {
@@ -157,7 +154,7 @@ impl Read for Link {
                 Some(failure) => return Poll::Ready(Err(failure.into())),
             }
         }
-        Pin::new(&mut self.tcp).poll_read(cx, buffer)
+        Pin::new(&mut *self.tcp.lock()).poll_read(cx, buffer)
     }
 }
 
@@ -177,7 +174,8 @@ impl Write for Link {
     ) -> Poll<io::Result<usize>> {
         let upload = self.carrying.0.lock().clone();
         if self.failure.is_none() {
-            match Pin::new(&mut self.tcp).poll_write_vectored(cx, pieces) {
+            let written = Pin::new(&mut *self.tcp.lock()).poll_write_vectored(cx, pieces);
+            match written {
                 Poll::Ready(Ok(length)) => {
                     upload.inspect(|it| it.note_progress());
                     return Poll::Ready(Ok(length));
@@ -205,11 +203,11 @@ impl Write for Link {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.tcp.lock()).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.tcp.lock()).poll_shutdown(cx)
     }
 }

@@ -8,7 +8,6 @@ use std::task::Poll;
 use bytes::Bytes;
 use h3::error::{Code, StreamError};
 use h3::server::{RequestResolver, RequestStream};
-use homing::Session;
 use http::{Request, Response, StatusCode, Version, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Incoming};
@@ -18,14 +17,12 @@ use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
-use crate::tab::Charge;
+use crate::tab::{Charge, Tab};
 
 /// hyper's task and first buffers for a connection to the service.
 const CONNECTION_BYTES: usize = 24 << 10;
-/// A request's head is kept as a map, as text and for a repeat.
+/// A head is kept as a map, as text, and packed or for a repeat.
 const HEAD_COPIES: usize = 3;
-/// hyper reads the response into one buffer, queues another, and a third is being sent.
-const RESPONSE_BUFFERS: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -40,7 +37,8 @@ enum Failure {
 }
 
 /// Ends when the response is acknowledged and the request's body has been passed on, or when either
-/// has failed. A request that has arrived whole is passed on even if its session ends.
+/// has failed. A request that has arrived whole is passed on even if its session ends, unless the
+/// worker runs out of memory.
 pub(super) async fn run(
     gateway: HttpGateway,
     resolver: RequestResolver<Transport, Bytes>,
@@ -53,15 +51,16 @@ pub(super) async fn run(
         return;
     };
     let head_bytes = headers::footprint(request.headers()) + headers::target_bytes(&request);
-    charge.add(CONNECTION_BYTES + HEAD_COPIES * head_bytes);
-    let mut buffers = charge.tab().charge(0);
+    charge.add(HEAD_COPIES * head_bytes);
+    let tab = charge.tab();
     let (mut send, recv) = stream.split();
-    let (session, upload) = (watch.session(), Upload::new(recv));
+    let upload = Upload::new(recv);
     let mut upload_over = pin!(async {
         tokio::select! {
             biased;
             () = upload.passed_on() => {}
             _ = cut_off => {}
+            () = tab.discarded() => {}
         }
     });
     let cancelled = async {
@@ -71,7 +70,7 @@ pub(super) async fn run(
     };
     let outcome = tokio::select! {
         biased;
-        outcome = answer(&gateway, &session, request, &upload, &mut send, &mut buffers) => outcome,
+        outcome = answer(&gateway, tab, request, &upload, &mut send) => outcome,
         () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
@@ -96,13 +95,13 @@ pub(super) async fn run(
 /// After a success it returns the spent body, since dropping that may close its connection.
 async fn answer(
     gateway: &HttpGateway,
-    session: &Session,
+    tab: &Tab,
     request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
-    buffers: &mut Charge,
 ) -> Result<Option<Incoming>, Failure> {
-    let (mut head, mut body) = match ask_service(gateway, session, request, upload).await {
+    let (session, mut connection) = (tab.session(), tab.charge(0));
+    let (mut head, mut body) = match ask_service(gateway, &mut connection, request, upload).await {
         Ok(response) => response.into_parts(),
         Err(status) => {
             let mut response = Response::new(());
@@ -115,7 +114,7 @@ async fn answer(
             return Ok(None);
         }
     };
-    buffers.raise_to(RESPONSE_BUFFERS * headers::footprint(&head.headers));
+    let mut read_buffer = tab.charge(HEAD_COPIES * headers::footprint(&head.headers));
     let is_success = head.status.is_success();
     let is_unframed =
         body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
@@ -145,12 +144,17 @@ async fn answer(
         };
         unless_owed(match frame?.into_data() {
             Ok(data) => {
-                buffers.raise_to(RESPONSE_BUFFERS * data.len());
-                send.send_data(data).await
+                // hyper keeps a buffer of this size, and fills a second while this piece waits.
+                read_buffer.raise_to(data.len());
+                tab.while_waiting(data.len(), send.send_data(data)).await
             }
             Err(frame) => {
                 let mut trailers = frame.into_trailers().unwrap_or_default();
                 headers::remove_hop_by_hop(&mut trailers);
+                // Some clients end the whole session at a section with no fields.
+                if trailers.is_empty() {
+                    continue;
+                }
                 send.send_trailers(trailers).await
             }
         })?;
@@ -191,15 +195,22 @@ async fn unless_stalled<T>(
 
 async fn ask_service(
     gateway: &HttpGateway,
-    session: &Session,
+    connection: &mut Charge,
     request: Request<()>,
     upload: &Upload,
 ) -> Result<Response<Incoming>, StatusCode> {
     let (mut head, ()) = request.into_parts();
-    let length = headers::translate_request(&mut head, &gateway.service, session)?;
+    let tab = connection.tab();
+    let length = headers::translate_request(&mut head, &gateway.service, tab.session())?;
     let body = RequestBody::begin(upload, length)
         .await
         .map_err(|_| StatusCode::BAD_REQUEST)?;
+    // An upload does not wait, since its bytes come anyway and only the service can take them away.
+    if body.is_empty() {
+        let room = tokio::time::timeout(gateway.response_timeout, tab.room());
+        room.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+    }
+    connection.add(CONNECTION_BYTES);
     if length.is_none() && !body.is_empty() {
         // Left to itself, hyper would drop the body of a GET.
         head.headers.insert(

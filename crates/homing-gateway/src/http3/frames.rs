@@ -7,6 +7,9 @@
 use super::MAX_HEADER_BYTES;
 use crate::relay::{CHUNK_BYTES, append};
 
+/// hyper takes pieces of a body until it has `CHUNK_BYTES`, so it holds up to one piece more.
+const PIECE_BYTES: u64 = 16 << 10;
+
 const DATA_FRAME: u64 = 0x00;
 const CONTROL_STREAM: u64 = 0x00;
 /// `h3` reads this frame type as having no length.
@@ -58,11 +61,7 @@ impl FrameGate {
             Expecting::StreamType => 1,
             Expecting::Header => 2,
             Expecting::Payload(left) => {
-                return append(
-                    &mut self.chunk,
-                    piece,
-                    left.min(CHUNK_BYTES as u64) as usize,
-                );
+                return append(&mut self.chunk, piece, left.min(PIECE_BYTES) as usize);
             }
             Expecting::Whole(length) => return append(&mut self.chunk, piece, length),
             Expecting::Unframed => return append(&mut self.chunk, piece, CHUNK_BYTES),

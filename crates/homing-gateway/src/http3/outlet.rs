@@ -1,19 +1,28 @@
 //! What an upload and its connection to the service tell each other, since hyper tells neither.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Weak;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
 use super::half_close::HalfClose;
+use crate::relay::queued;
+
+pub(super) type Socket = Mutex<TokioIo<TcpStream>>;
 
 pub(super) struct Outlet {
     /// The body has a receiver, as has each piece that hyper has yet to write.
     pub underway: watch::Sender<()>,
     pub half_close: HalfClose,
     /// Set when the service has read, or has wanted to.
-    pub progress: AtomicBool,
+    progress: AtomicBool,
+    pub socket: Mutex<Weak<Socket>>,
+    /// What the kernel had yet to deliver when progress was last asked about.
+    queued: AtomicI32,
     /// Told when the socket will take no more.
     pub broken: Notify,
     writer: Mutex<Writer>,
@@ -32,6 +41,8 @@ impl Outlet {
             half_close: HalfClose::new(underway.clone()),
             underway,
             progress: AtomicBool::new(false),
+            socket: Mutex::default(),
+            queued: AtomicI32::new(0),
             broken: Notify::new(),
             writer: Mutex::default(),
         }
@@ -43,6 +54,14 @@ impl Outlet {
 
     pub fn note_progress(&self) {
         self.progress.store(true, Relaxed);
+    }
+
+    /// Whether there was progress since the last call. The kernel takes megabytes at once, and the
+    /// service's reading of those shows only in the socket's queue.
+    pub fn take_progress(&self) -> bool {
+        let socket = self.socket.lock().upgrade();
+        let queued = socket.map_or(0, |it| queued(it.lock().inner()).unwrap_or(0));
+        self.progress.swap(false, Relaxed) | (self.queued.swap(queued, Relaxed) != queued)
     }
 
     /// Gives up what is still unwritten, if anything is.

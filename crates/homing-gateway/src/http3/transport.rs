@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use h3::error::Code;
 use h3::quic::{self, ConnectionErrorIncoming, StreamErrorIncoming, WriteBuf};
-use homing::{CloseReason, RecvStream, SendStream, Session, StreamError, StreamId};
+use homing::{CloseReason, RecvStream, SendStream, StreamError, StreamId};
 use parking_lot::Mutex;
 
 use super::frames::{FrameError, FrameGate};
@@ -72,10 +72,6 @@ impl Sender {
             stream: Arc::new(Mutex::new(stream)),
             unsent: None,
         }
-    }
-
-    pub fn session(&self) -> Session {
-        self.stream.lock().session().clone()
     }
 
     /// Waits until the client has all of the stream or wants no more, or the session has ended, which

@@ -57,6 +57,16 @@ async fn many_headers_pass_and_hop_by_hop_trailers_do_not() {
 }
 
 #[tokio::test]
+async fn trailers_that_are_all_removed_leave_no_empty_section() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let answer = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nKeep-Alive: 5\r\n\r\n";
+    service.write_all(answer).await.unwrap();
+    response(&mut stream).await.unwrap();
+    assert_eq!(stream.recv_trailers().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn a_request_that_was_answered_with_nonsense_is_not_repeated() {
     let clock = StillClock::start();
     let mut browser = Browser::start_on(&clock).await;

@@ -4,19 +4,34 @@ use std::time::Duration;
 
 use homing::{Client, RecvStream, SendStream, Session};
 use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::http3::read_until;
-use crate::rig::{Rig, soon};
+use crate::rig::{MEMORY, Rig, contents, soon};
 
 /// In QPACK: GET https://a/.
 const GET: &[u8] = b"\0\0\xd1\xd7\xc1\x50\x01a";
+const PUT: &[u8] = b"\0\0\xd5\xd7\xc1\x50\x01a";
+const PAUSE: Duration = Duration::from_secs(2);
 
 async fn http3() -> Rig {
     Rig::start(HTTP3_ALPN, |service, it| {
         HttpGateway::new(service).serve(it)
     })
     .await
+}
+
+/// Also gives the server's end of each session.
+async fn watched_http3() -> (Rig, UnboundedReceiver<Session>) {
+    let (served, sessions) = unbounded_channel();
+    let rig = Rig::start(HTTP3_ALPN, move |service, session| {
+        served.send(session.clone()).unwrap();
+        HttpGateway::new(service).serve(session)
+    });
+    (rig.await, sessions)
 }
 
 async fn dial(rig: &Rig) -> (Client, Session) {
@@ -47,7 +62,7 @@ async fn counts(rig: &Rig, is_right: impl Fn(u64) -> bool) {
         while streak < 5 {
             let counted = rig.server.stats().listener.overload.buffered_bytes;
             streak = if is_right(counted) { streak + 1 } else { 0 };
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            sleep(Duration::from_millis(100)).await;
         }
     })
     .await;
@@ -86,7 +101,7 @@ async fn a_head_counts_for_what_it_unpacks_to() {
 
 #[tokio::test]
 async fn idle_forwarded_connections_count_and_one_address_is_one_client() {
-    let (served, mut sessions) = tokio::sync::mpsc::unbounded_channel();
+    let (served, mut sessions) = unbounded_channel();
     let rig = Rig::start(TCP_ALPN, move |service, session| {
         served.send(session.clone()).unwrap();
         TcpGateway::new(service).serve(session)
@@ -107,4 +122,120 @@ async fn idle_forwarded_connections_count_and_one_address_is_one_client() {
         assert_eq!(account, homing::quic::Account::gateway(&[127, 0, 0, 1]));
     }
     counts(&rig, |bytes| bytes >= 100 * 4096).await;
+}
+
+/// Asks `count` times, and has the service begin each response with `length` bytes.
+async fn download(rig: &Rig, session: &Session, count: usize, length: usize) -> Vec<RecvStream> {
+    let mut responses = Vec::new();
+    for (mut send, recv) in begin(session, count, &frame(1, GET)).await {
+        send.finish().unwrap();
+        responses.push(recv);
+        let mut service = rig.accept().await;
+        tokio::spawn(async move {
+            read_until(&mut service, "\r\n\r\n").await;
+            let response = [b"HTTP/1.1 200 OK\r\n\r\n".to_vec(), vec![0; length]].concat();
+            _ = service.write_all(&response).await;
+            _ = service.read_u8().await;
+        });
+    }
+    responses
+}
+
+#[tokio::test]
+async fn a_full_session_of_uploads_outlasts_a_pause_of_the_service() {
+    let rig = http3().await;
+    let (_client, session) = dial(&rig).await;
+    let (body, mut uploads) = (frame(0, &contents(1 << 20)), JoinSet::new());
+    for (mut send, recv) in begin(&session, 100, &frame(1, PUT)).await {
+        let body = body.clone();
+        uploads.spawn(async move {
+            send.write_all(&body).await.unwrap();
+            (send, recv)
+        });
+    }
+    let mut services = Vec::new();
+    for _ in 0..100 {
+        services.push(rig.accept().await);
+    }
+    sleep(PAUSE).await;
+    let mut arrived = vec![0; 1 << 20];
+    for service in &mut services {
+        soon(service.read_exact(&mut arrived)).await.unwrap();
+    }
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
+}
+
+#[tokio::test]
+async fn a_full_session_of_downloads_outlasts_a_pause_of_the_client() {
+    let rig = http3().await;
+    let (_client, session) = dial(&rig).await;
+    let mut responses = download(&rig, &session, 100, 1 << 20).await;
+    sleep(PAUSE).await;
+    let mut arrived = vec![0; 1 << 20];
+    for response in &mut responses {
+        soon(response.read_exact(&mut arrived)).await.unwrap();
+    }
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
+}
+
+#[tokio::test]
+async fn an_idle_response_counts_for_one_buffer() {
+    let rig = http3().await;
+    let (_client, session) = dial(&rig).await;
+    let mut responses = download(&rig, &session, 20, 400_000).await;
+    let mut arrived = vec![0; 400_000];
+    for response in &mut responses {
+        soon(response.read_exact(&mut arrived)).await.unwrap();
+    }
+    counts(&rig, |bytes| bytes < 20 * (160 << 10)).await;
+}
+
+#[tokio::test]
+async fn a_large_holders_request_waits_while_the_worker_is_nearly_full() {
+    let (rig, mut sessions) = watched_http3().await;
+    let _holder = dial(&rig).await;
+    let holder = sessions.recv().await.unwrap();
+    counts(&rig, |bytes| bytes > 0).await;
+    holder.with_connection(|it| it.set_application_bytes(MEMORY / 16 * 21));
+    counts(&rig, |bytes| bytes > MEMORY as u64).await;
+    let (_client, session) = dial(&rig).await;
+    let mut streams = begin(&session, 1, &frame(1, GET)).await;
+    streams[0].0.finish().unwrap();
+    assert!(timeout(PAUSE, rig.accept()).await.is_err());
+    holder.with_connection(|it| it.set_application_bytes(0));
+    rig.accept().await;
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
+}
+
+#[tokio::test]
+async fn a_closed_sessions_upload_is_given_up_when_memory_runs_out() {
+    let (rig, mut sessions) = watched_http3().await;
+    let (_client, session) = dial(&rig).await;
+    let (mut send, _recv) = begin(&session, 1, &frame(1, PUT)).await.remove(0);
+    // The kernel's buffers fill, and then the body ends inside the gateway's.
+    let is_held = || rig.server.stats().listener.overload.buffered_bytes > 120 << 10;
+    let piece = frame(0, &contents(16_000));
+    loop {
+        soon(send.write_all(&piece)).await.unwrap();
+        sleep(Duration::from_millis(2)).await;
+        if is_held() {
+            sleep(PAUSE / 4).await;
+            if is_held() {
+                break;
+            }
+        }
+    }
+    send.finish().unwrap();
+    soon(send.stopped()).await.unwrap();
+    session.close(0x100, "");
+    let (served, service) = (sessions.recv().await.unwrap(), rig.accept().await);
+    soon(served.closed()).await;
+    assert!(
+        timeout(PAUSE / 4, service.ready(Interest::ERROR))
+            .await
+            .is_err()
+    );
+    served.with_connection(|it| it.set_application_bytes(2 * MEMORY));
+    let _next = dial(&rig).await;
+    soon(service.ready(Interest::ERROR)).await.unwrap();
 }

@@ -11,6 +11,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// More than every buffer on the way can hold, the kernel's included.
 const FLOOD_BYTES: usize = 64 << 20;
 
+/// The least that a backend gives a worker.
+pub const MEMORY: usize = 32 << 20;
+
 pub struct Rig {
     pub server: Server,
     pub config: ClientConfig,
@@ -35,6 +38,7 @@ impl Rig {
         let key = PrivateKeyDer::Pkcs8(signing_key.serialize_der().into());
         let mut config = homing::tls::server_config(chain.clone(), key, alpn).unwrap();
         config.transport = transport_config().into();
+        config.memory = MEMORY;
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, move |session| {
             serve(service.clone(), session)
         })

@@ -43,6 +43,8 @@ pub(super) struct Holdings {
     account: Account,
     application_bytes: u32,
     is_evicted: bool,
+    is_discarded: bool,
+    should_wait: bool,
 }
 
 impl Connection {
@@ -54,6 +56,30 @@ impl Connection {
     /// Server: counts what the application holds for this session in the worker's budget.
     pub fn set_application_bytes(&mut self, bytes: usize) {
         self.holdings.application_bytes = bytes.try_into().unwrap_or(u32::MAX);
+    }
+
+    /// Server: whether the worker is nearly full and this gateway's client holds much of it, so that
+    /// new work should wait. No event tells of a change.
+    pub fn should_wait_for_memory(&self) -> bool {
+        self.holdings.should_wait
+    }
+
+    /// Server: whether this closed session's unread bytes were dropped for want of memory. The
+    /// application must then drop what it holds too. No event tells of it.
+    pub fn is_discarded(&self) -> bool {
+        self.holdings.is_discarded
+    }
+
+    pub(crate) fn set_should_wait(&mut self, should_wait: bool) {
+        self.holdings.should_wait = should_wait;
+    }
+
+    pub(crate) fn application_bytes(&self) -> usize {
+        // A gateway is about to drop them, and they must not have others discarded meanwhile.
+        match self.holdings.account {
+            Account::Gateway(_) if self.holdings.is_discarded => 0,
+            _ => self.holdings.application_bytes as usize,
+        }
     }
 
     /// Server: who answers for this session.
@@ -69,7 +95,7 @@ impl Connection {
     #[inline]
     pub(crate) fn footprint(&self) -> Footprint {
         let mut sum = self.streams.footprint();
-        sum.in_transit += self.data.allocated() + self.holdings.application_bytes as usize;
+        sum.in_transit += self.data.allocated() + self.application_bytes();
         sum.standing += self.handshake.as_ref().map_or(0, |it| it.allocated())
             + self.client_certificate().map_or(0, |it| it.len())
             + self.peer_ids.allocated()
@@ -106,6 +132,7 @@ impl Connection {
 
     /// For an evicted session. Its readers get the close in their place.
     pub(crate) fn discard_unread(&mut self) {
+        self.holdings.is_discarded = true;
         self.streams.discard_received();
     }
 
@@ -118,7 +145,10 @@ impl Connection {
             self.abandon(now, crate::CloseReason::Transport(error));
         }
         self.handshake = None;
-        self.holdings.application_bytes = 0;
+        // A gateway goes on passing what has arrived to its service.
+        if !matches!(self.holdings.account, Account::Gateway(_)) {
+            self.holdings.application_bytes = 0;
+        }
         self.holdings.is_evicted = true;
         match self.streams.reading {
             Reading::Never => self.discard_unread(),

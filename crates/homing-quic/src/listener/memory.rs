@@ -30,6 +30,12 @@ const SHORT_ACCOUNT_PART: usize = 32;
 /// The remains of evicted sessions may take the worker past its budget by this part of it.
 const REMAINS_PART: usize = 2;
 
+/// Gateways' own buffers may take the worker past its budget by this many eighths of it, since the
+/// windows of one session nearly fill the least budget.
+const GATEWAYS_EIGHTHS: usize = 3;
+/// While the worker is nearly full, a gateway's client that holds over this part of the budget waits.
+const WAITING_PART: usize = 16;
+
 /// However much is stuck, memory is not short until the rest takes this part of the budget.
 const WORKING_PART: usize = 8;
 /// A peer that is unheard for this long is silent.
@@ -48,6 +54,8 @@ pub(super) struct Charge {
     buffers: u32,
     /// The part of `buffers` that waiting does not free.
     stuck: u32,
+    /// The part of `buffers` that a gateway holds, outside the transport.
+    in_gateway: u32,
     is_established: bool,
     is_evicted: bool,
 }
@@ -69,6 +77,7 @@ pub(super) struct Ledger {
     /// The part of `buffers` that evicted sessions hold.
     remains: usize,
     stuck: usize,
+    in_gateways: usize,
     /// When the sessions were last searched for silent ones.
     roll_called: Time,
     /// Those that have not been heard since are silent.
@@ -87,9 +96,13 @@ impl Ledger {
         self.buffers - self.stuck > room.max(budget / WORKING_PART)
     }
 
-    /// What closing sessions could free or stop from growing.
-    fn evictable(&self) -> usize {
-        self.buffers - self.remains
+    /// What closing sessions could free or stop from growing, less what fits in the gateways' room.
+    fn evictable(&self, budget: usize) -> usize {
+        self.buffers - self.remains - self.in_gateways.min(budget / 8 * GATEWAYS_EIGHTHS)
+    }
+
+    fn is_nearly_full(&self, budget: usize) -> bool {
+        self.evictable(budget) > budget / 8 * 7
     }
 
     fn held(&self, account: Account) -> usize {
@@ -109,10 +122,11 @@ impl Ledger {
         let was_short = self.is_short(budget);
         self.buffers = self.buffers - old.buffers as usize + new.buffers as usize;
         self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
+        self.in_gateways = self.in_gateways - old.in_gateway as usize + new.in_gateway as usize;
         self.remains = self.remains - old.remains() + new.remains();
         self.adjust(old.account, |held| held - old.bytes());
         self.adjust(new.account, |held| held + new.bytes());
-        self.is_overdrawn |= self.evictable() > budget
+        self.is_overdrawn |= self.evictable(budget) > budget
             || self.buffers > budget + budget / REMAINS_PART
             || self.held(new.account) > self.limit(new.account, budget)
             || (self.is_short(budget) && !was_short);
@@ -169,6 +183,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             _ => units(held.unread + usize::from(!is_silent) * held.in_transit),
         };
         let is_evicted = slot.session.is_evicted();
+        let is_gateway = !is_evicted && matches!(slot.session.account(), Account::Gateway(_));
         let charge = Charge {
             account: if is_evicted {
                 Account::Own
@@ -178,11 +193,22 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             is_evicted,
             buffers,
             stuck: buffers - draining,
+            in_gateway: units(usize::from(is_gateway) * slot.session.application_bytes()),
             is_established: slot.session.is_established(),
         };
         if charge != slot.charge {
             let old = std::mem::replace(&mut slot.charge, charge);
             self.ledger.replace(old, charge, self.config.memory);
+        }
+        if is_gateway {
+            let (ledger, budget) = (&self.ledger, self.config.memory);
+            // One session's requests fit, so they never wait for each other alone.
+            let others = ledger.buffers - charge.buffers as usize;
+            slot.session.set_should_wait(
+                ledger.is_nearly_full(budget)
+                    && others > budget / WAITING_PART
+                    && ledger.held(charge.account) > budget / WAITING_PART,
+            );
         }
     }
 
@@ -206,7 +232,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     #[cold]
     fn evict_worst(&mut self, now: Time) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
-        let is_worker_over = ledger.evictable() > budget;
+        let is_worker_over = ledger.evictable(budget) > budget;
         let is_clogged = is_worker_over && ledger.stuck > budget / 2;
         // While most of the budget is stuck, those that are making progress are not the cause.
         let weight = |charge: Charge| match is_clogged {
@@ -247,7 +273,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         suspects.sort_unstable_by_key(|&(rank, key, ..)| (rank, key));
         for (_, key, account, limit) in suspects {
             if self.ledger.held(account) > limit / 8 * 7
-                || (is_worker_over && self.ledger.evictable() > budget / 8 * 7)
+                || (is_worker_over && self.ledger.is_nearly_full(budget))
             {
                 self.evict(now, key);
             }

@@ -30,6 +30,11 @@ impl SendBuffer {
             };
             self.bytes = spare::take(size).into();
         }
+        let needed = self.bytes.len() + data.len();
+        if needed > self.bytes.capacity() {
+            // Doubling from an odd size could take nearly twice a full window.
+            (self.bytes).reserve_exact(needed.next_power_of_two() - self.bytes.len());
+        }
         self.bytes.extend(data);
     }
 
