@@ -133,7 +133,8 @@ async fn download(rig: &Rig, session: &Session, count: usize, length: usize) -> 
         let mut service = rig.accept().await;
         tokio::spawn(async move {
             read_until(&mut service, "\r\n\r\n").await;
-            let response = [b"HTTP/1.1 200 OK\r\n\r\n".to_vec(), vec![0; length]].concat();
+            let head = b"HTTP/1.1 200 OK\r\nContent-Length: 9000000\r\n\r\n";
+            let response = [head.to_vec(), vec![0; length]].concat();
             _ = service.write_all(&response).await;
             _ = service.read_u8().await;
         });
@@ -146,7 +147,10 @@ async fn a_full_session_of_uploads_outlasts_a_pause_of_the_service() {
     let rig = http3().await;
     let (_client, session) = dial(&rig).await;
     let (body, mut uploads) = (frame(0, &contents(1 << 20)), JoinSet::new());
-    for (mut send, recv) in begin(&session, 100, &frame(1, PUT)).await {
+    let (_other_client, other) = dial(&rig).await;
+    let mut streams = begin(&session, 100, &frame(1, PUT)).await;
+    streams.extend(begin(&other, 8, &frame(1, PUT)).await);
+    for (mut send, recv) in streams {
         let body = body.clone();
         uploads.spawn(async move {
             send.write_all(&body).await.unwrap();
@@ -154,7 +158,7 @@ async fn a_full_session_of_uploads_outlasts_a_pause_of_the_service() {
         });
     }
     let mut services = Vec::new();
-    for _ in 0..100 {
+    for _ in 0..108 {
         services.push(rig.accept().await);
     }
     sleep(PAUSE).await;
@@ -215,9 +219,17 @@ async fn a_closed_sessions_upload_is_given_up_when_memory_runs_out() {
     // The kernel's buffers fill, and then the body ends inside the gateway's.
     let is_held = || rig.server.stats().listener.overload.buffered_bytes > 120 << 10;
     let piece = frame(0, &contents(16_000));
+    let (id, mut written) = (send.id(), frame(1, PUT).len() as u64);
     loop {
         soon(send.write_all(&piece)).await.unwrap();
-        sleep(Duration::from_millis(2)).await;
+        written += piece.len() as u64;
+        // Running ahead of the server could leave the body's end outside the window.
+        soon(async {
+            while session.with_connection(|it| it.watch_delivery(id)) != Some(written..written) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await;
         if is_held() {
             sleep(PAUSE / 4).await;
             if is_held() {
