@@ -7,7 +7,7 @@ from pathlib import Path
 
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet, Node, drain, setting
-from faults.rig.process import HOMING, UPLOAD, Process, sh
+from faults.rig.process import HOMING, UPLOAD, Probe, Process, run, sh
 
 
 def upload(fleet: Fleet, driver: str, delivery: str, size: int) -> Process:
@@ -117,18 +117,84 @@ def store_stays_full(control: bool) -> None:
     expect(have_receipts([small], 30), "a photo that fits gets no receipt in 30 s")
 
 
+def stopped_beside_an_earlier_store() -> tuple[Fleet, Path]:
+    """A fleet whose only backend has given Ann a receipt and stopped, and a store that was made before its own."""
+    wrong = Fleet(name="earlier").home / "photos"
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 30), "no receipt")
+    drain(*fleet.backends)
+    return fleet, wrong
+
+
+def give_store(backend: Node, store: Path) -> None:
+    (backend.folder / "photos").unlink()
+    (backend.folder / "photos").symlink_to(store)
+
+
 @case()
 def a_fresh_fleet_accepts_a_wrong_store(control: bool) -> None:
     """The only backend loses its state, and is given a store that was made earlier. In the control it keeps its state."""
-    wrong = Fleet(name="earlier").home / "photos"
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    fleet, wrong = stopped_beside_an_earlier_store()
     [backend] = fleet.backends
-    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 30), "no receipt")
-    drain(backend)
-    (backend.folder / "photos").unlink()
-    (backend.folder / "photos").symlink_to(wrong)
+    give_store(backend, wrong)
     if not control:
         backend.lose_state()
     backend.start()
     rival = upload(fleet, "ann", "parcel", 5000)
     expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
+
+
+@case()
+def check_passes_an_older_store(control: bool) -> None:
+    """A stopped backend is given a store that was made before its own. In the control it keeps its own."""
+    fleet, wrong = stopped_beside_an_earlier_store()
+    [backend] = fleet.backends
+    if not control:
+        give_store(backend, wrong)
+    check = run(
+        HOMING, "check", "--config", backend.folder / "homing.toml", check=False
+    )
+    need(not (control and check.returncode), check.stderr)
+    backend.start()
+    is_used = have_receipts([upload(fleet, "bob", "parcel", 5000)], 30)
+    need(is_used or "unproven" in backend.process.log(), "there is no receipt")
+    expect(
+        is_used or check.returncode, "the check passes a store that the backend refuses"
+    )
+
+
+@case(tries=5)
+def young_copy_gets_receipts(control: bool) -> None:
+    """One of two backends gives a receipt and dies, and the store goes back to just before it. In the control it stays."""
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    wait_for_store(*fleet.backends)
+    store = fleet.home / "photos/v1"
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    app.do("ping", seconds=60)
+    survivor, giver = sorted(
+        fleet.backends, key=lambda it: it.metric("homing_sessions ")
+    )
+    # The copy fails if a file vanishes meanwhile.
+    copy = "sh", "-c", f"rm -rf checks; cp -a {store}/checks checks"
+    need(until(lambda: not run(*copy, check=False).returncode, 30), "there is no copy")
+    app.do("upload parcel", seconds=60)
+    app.kill()
+    giver.process.kill()
+    if not control:
+        # The folder keeps its inode, as it does when a whole disk is rolled back.
+        survivor.signal(signal.SIGSTOP)
+        sh(f"mv {store}/checks later; mv checks {store}; rm {store}/photos/ann/parcel")
+        survivor.signal(signal.SIGCONT)
+    rival = upload(fleet, "ann", "parcel", 5000)
+    until(lambda: rival.child.poll() is not None, 30)
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
+
+
+@case()
+def first_photo_waits_for_a_token(control: bool) -> None:
+    """An app that names no driver and has no valid token queues a photo in a new folder. In the control it has a token."""
+    fleet = Fleet()
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token() if control else "none")
+    answer = app.ask("enqueue parcel", 60)
+    expect("name the driver" not in answer, "the photo is not queued without a token")
+    need(answer.startswith("ok"), answer)

@@ -1,4 +1,4 @@
-"""Moves, priorities and stream limits."""
+"""Moves, priorities, and the limits on streams and memory."""
 
 import time
 
@@ -49,3 +49,18 @@ def stream_credit_withheld(control: bool) -> None:
     phone.do(*["reserve"] * (90 if control else 100), *["use"] * 10)
     time.sleep(1)
     expect(phone.does("reserve", 30), "no stream opens in 30 s, below the limit")
+
+
+@case()
+def eviction_drops_acknowledged_bytes(control: bool) -> None:
+    """A session is closed for memory before its application reads a whole stream. In the control it has read a byte."""
+    server, ca = lone.start("late-reader", PUBLIC, int(control))
+    phone = lone.phone(ca)
+    # This ends when the header of 9 bytes and the body are acknowledged.
+    phone.do("urgent 1000")
+    phone.tell("unread")
+    close = server.line(60)
+    need(close and "memory budget" in close, f"there is no eviction: {close}")
+    read = server.line(60)
+    need(read, "the read does not end")
+    expect(read == "ok 1009", f"acknowledged bytes are lost: {read}")

@@ -9,14 +9,17 @@ from faults.rig.process import Probe, Word
 CELL, WIFI = "127.0.7.1", "127.0.7.2"
 
 
-def server(address: str = PUBLIC) -> Path:
-    """Starts it, and gives the certificate that phones must trust."""
+def start(kind: str, address: str, *more: Word) -> tuple[Probe, Path]:
+    """Starts one of the probe's servers. The path is the certificate that phones must trust."""
     files = Fleet()
-    probe = Probe(
-        "server", address, files.home / "server.pem", files.home / "server.key"
-    )
+    identity = files.home / "server.pem", files.home / "server.key"
+    probe = Probe(kind, address, *identity, *more)
     need(probe.line(30), "the server did not start")
-    return files.ca
+    return probe, files.ca
+
+
+def server(address: str = PUBLIC) -> Path:
+    return start("server", address)[1]
 
 
 def phone(ca: Path, *streams: Word) -> Probe:

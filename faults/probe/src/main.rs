@@ -23,6 +23,9 @@ async fn main() -> Outcome<()> {
     let words: Vec<&str> = arguments.iter().map(String::as_str).collect();
     match words[..] {
         ["server", address, chain, key] => server::run(address, chain, key).await,
+        ["late-reader", address, chain, key, early] => {
+            server::run_late_reader(address, chain, key, early.parse()?).await
+        }
         ["phone", address, ca, ref streams @ ..] => phone::run(address, ca, streams).await,
         ["crowd", address, ca, count] => crowd::run(address, ca, count.parse()?).await,
         ["courier", address, ca, token] => courier::run(address, ca, token).await,

@@ -1,0 +1,109 @@
+"""Revoked drivers who are admitted, and others who are not."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import time
+
+import nats
+from nats.aio.client import Client
+
+from faults.cases.dispatch import BACKENDS_WAY, start
+from faults.cases.store import wait_for_store
+from faults.rig.case import case, expect, need
+from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
+from faults.rig.network import drop
+from faults.rig.process import HOMING, Probe
+
+
+async def revoke(dispatcher: Client, headers: dict[str, str] | None = None) -> None:
+    """Revokes Ann. It retries, since a fleet answers `unknown` in its first seconds."""
+    end = time.monotonic() + 90
+    while True:
+        with contextlib.suppress(
+            nats.errors.TimeoutError, nats.errors.NoRespondersError
+        ):
+            answer = await dispatcher.request(
+                "homing.revoke.ann", b"", 10, headers=headers
+            )
+            if json.loads(answer.data)["result"] == "revoked":
+                return
+        need(time.monotonic() < end, "the revocation is not confirmed")
+        await asyncio.sleep(0.5)
+
+
+def is_admitted(fleet: Fleet, driver: str, seconds: float) -> bool:
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token(driver))
+    is_confirmed = app.does("ping", seconds)
+    app.kill()
+    shutil.rmtree("queue")
+    return is_confirmed
+
+
+def expect_revoked(fleet: Fleet, otherwise: str) -> None:
+    need(is_admitted(fleet, "bob", 60), "the fleet admits nobody")
+    expect(not is_admitted(fleet, "ann", 30), otherwise)
+
+
+@case()
+def no_dispatch_ignores_revocations(control: bool) -> None:
+    """A driver is revoked, and a backend with no `[dispatch]` table takes over. In the control it has one."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        await revoke(dispatcher)
+        table = (
+            setting(f'dispatch.nats="nats://{BACKENDS_WAY}:4222"') if control else []
+        )
+        wait_ready(fleet.backend(*table, program=HOMING).start())
+        drain(fleet.backends[0])
+        expect_revoked(fleet, "a revoked driver is admitted")
+
+    asyncio.run(story())
+
+
+@case(tries=3)
+def held_up_lift_undoes_a_revocation(control: bool) -> None:
+    """A lift is held up on its way to NATS until a later revocation is confirmed. In the control each has a sequence."""
+
+    def headers() -> dict[str, str] | None:
+        return {"Homing-Sequence": str(time.time_ns() // 1000)} if control else None
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        await revoke(dispatcher, headers())
+        slow_way = "127.0.2.2"
+        other = await nats.connect(f"nats://{slow_way}:4222")
+        mend = drop(f"ip daddr {slow_way} meta l4proto tcp")
+        lift = asyncio.create_task(
+            other.request("homing.revoke.ann", b"0", 180, headers=headers())
+        )
+        await asyncio.sleep(1)
+        await revoke(dispatcher, headers())
+        need(not lift.done(), "the lift was not held up")
+        mend()
+        await lift
+        expect_revoked(fleet, "an earlier lift undoes the revocation")
+
+    asyncio.run(story())
+
+
+@case()
+def unreadable_store_admits_nobody(control: bool) -> None:
+    """The only backend restarts while its store is away. In the control the store goes just after the restart."""
+
+    async def story() -> None:
+        fleet, _ = await start()
+        [backend] = fleet.backends
+        wait_for_store(backend)
+        drain(backend)
+        if control:
+            backend.start()
+            need(is_admitted(fleet, "bob", 60), "the restart failed")
+        (backend.folder / "photos").unlink()
+        if not control:
+            backend.start()
+        expect(is_admitted(fleet, "ann", 30), "no driver is admitted in 30 s")
+
+    asyncio.run(story())
