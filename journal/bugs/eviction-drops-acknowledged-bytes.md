@@ -13,3 +13,4 @@ must refuse packets that its flow control has already allowed. That was not buil
 
 `a_session_closed_for_memory_keeps_the_bytes_that_are_being_read` in `crates/homing-quic/src/tests/overload.rs` shows the fix, and
 `what_evicted_sessions_keep_is_bounded_and_stalled_readers_lose_theirs_first` the part that is left. The cost is up to half a budget more memory.
+`faults/run eviction-drops-acknowledged-bytes` shows the loss in a session that was never read.

@@ -17,3 +17,5 @@ was not saved, and names the remedies. The first token that the folder ever sees
 `a_client_that_names_no_driver_queues_without_a_token_once_its_folder_has_had_one` shows what such an app can do.
 
 **Cost.** An app whose token comes later must call `enqueue` again.
+
+`faults/run first-photo-waits-for-a-token` shows what is left.

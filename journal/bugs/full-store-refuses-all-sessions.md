@@ -10,3 +10,4 @@ The independent test of the core found it. Pings and route updates stopped too, 
 A fleet that has lost every state directory, or whose store cannot be read at all, still waits, because it cannot know who is revoked.
 
 **Tests.** See `revocations_are_read_from_a_store_that_takes_no_write_unless_it_is_an_older_one`.
+`faults/run unreadable-store-admits-nobody` shows what is left.
