@@ -3,6 +3,7 @@
 from faults.cases import (
     closes,
     dispatch,
+    gateways,
     paths,
     readiness,
     revocations,
@@ -17,6 +18,7 @@ __all__ = [
     "CASES",
     "closes",
     "dispatch",
+    "gateways",
     "paths",
     "readiness",
     "revocations",
