@@ -13,8 +13,9 @@ use tempfile::NamedTempFile;
 
 use crate::StoreError;
 use crate::directory::{self, Directory, is_in_doubt};
-use crate::layout::{INCOMING, LABEL, PHOTOS};
+use crate::layout::{CHECKS, INCOMING, LABEL, PHOTOS};
 use crate::shelf::Identity;
+use crate::trail::step::OPERATOR;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
 const LANES: u8 = 64;
@@ -93,6 +94,8 @@ impl Folder {
         match fs::read(self.root.join(LABEL)) {
             Ok(label) => Ok(label == label_for(inode).as_bytes()),
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            // `create` labels a folder before it accepts it.
+            Err(_) if self.root.join(CHECKS).join(OPERATOR).try_exists()? => Ok(false),
             Err(_) if may_be_new => self.label(inode).map(|()| true),
             Err(_) => Ok(false),
         }

@@ -298,7 +298,9 @@ impl Proof {
             self.announce(Note::new(self.note.standing, self.note.step().as_ref()));
             return self.write_mark(shelf).await;
         }
-        if self.acceptance.is_some_and(|it| it < acceptance.number) {
+        if self.acceptance.is_some_and(|it| it < acceptance.number)
+            && Acceptance::was_given_here(shelf, site.identity).await?
+        {
             let mut excuses = acceptance.excuses;
             for step in self.steps(trail, others) {
                 // A backend that is away may have gone on from a lost step. A step that the store

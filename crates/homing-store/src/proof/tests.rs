@@ -172,6 +172,22 @@ impl Story {
     }
 }
 
+#[tokio::test]
+async fn an_acceptance_that_arrives_with_a_copy_is_not_the_operators() {
+    let (mut story, bucket) = (Story::new(0, 3).await, Bucket::default());
+    story.age().await;
+    let parts: [fn(&str) -> bool; 2] = [
+        |key| key == crate::layout::LABEL,
+        |key| key.starts_with(crate::layout::CHECKS),
+    ];
+    for part in parts {
+        story.store.copy_into(&bucket, part).await;
+        (story.world.machines.iter_mut()).for_each(|it| it.bucket = Some(bucket.clone()));
+        story.world.run(20 * SECOND).await;
+        assert_eq!(story.world.giving_receipts(), [0; 0]);
+    }
+}
+
 /// `HOMING_SEEDS` sets how many stories are run.
 #[tokio::test]
 async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {

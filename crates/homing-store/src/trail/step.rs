@@ -16,7 +16,7 @@ use crate::shelf::{Identity, Shelf};
 use crate::trail::origin::Origin;
 
 /// The name under which acceptances are kept.
-const OPERATOR: &str = "operator";
+pub(crate) const OPERATOR: &str = "operator";
 /// Ends the name of what a backend adds to an acceptance.
 const EXTENSION: &str = ".extended";
 /// Ends the name of an [`Origin`] that an operator has accepted.
@@ -122,6 +122,14 @@ impl Acceptance {
         }
         let number = now.max(Self::of(shelf).await?.number.saturating_add(1));
         (shelf.write(&format!("{CHECKS}/{OPERATOR}/{number}"), Bytes::new())).await
+    }
+
+    /// An acceptance also appears when it is copied from another bucket, but then names no origin of this one's.
+    pub async fn was_given_here(shelf: &Shelf, identity: Identity) -> io::Result<bool> {
+        match identity.origin() {
+            Some(origin) => shelf.objects.exists(&key_of(origin)).await,
+            None => Ok(true),
+        }
     }
 
     /// A backend that sees an acceptance appear knows, with no clock, which steps came before it.

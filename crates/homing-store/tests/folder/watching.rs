@@ -318,6 +318,20 @@ async fn a_copy_whose_label_has_yet_to_arrive_is_no_store() {
 }
 
 #[tokio::test]
+async fn neither_a_check_nor_a_newcomer_labels_a_copy_of_a_created_store() {
+    let ((root, _), copy) = (new_store(), tempfile::tempdir().unwrap());
+    create(root.path()).await;
+    copy_in_use(root.path(), copy.path());
+    fs::remove_file(copy.path().join("v1/label")).unwrap();
+    let tool = PhotoStore::connect(Location::Folder(copy.path().into())).await;
+    tool.unwrap().check_copy().await.unwrap_err();
+    Backend::start(copy.path())
+        .becomes(Some(Cause::Unproven))
+        .await;
+    assert!(!copy.path().join("v1/label").exists());
+}
+
+#[tokio::test]
 async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     let (root, _) = new_store();
     let backend = Backend::start(root.path());

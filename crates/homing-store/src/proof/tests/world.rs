@@ -47,18 +47,24 @@ impl Bucket {
 
     /// A new bucket into which a tool has copied all but the photos so far.
     pub async fn half_copy(&self) -> Self {
-        let (from, to) = (self.shelf().objects, Self::default());
+        let to = Self::default();
+        self.copy_into(&to, |key| !key.starts_with(layout::PHOTOS))
+            .await;
+        to
+    }
+
+    pub async fn copy_into(&self, to: &Self, is_wanted: fn(&str) -> bool) {
+        let from = self.shelf().objects;
         let mut listing = from.under("v1");
         while let Some(object) = futures_util::TryStreamExt::try_next(&mut listing)
             .await
             .unwrap()
         {
-            if !object.key.starts_with(layout::PHOTOS) {
+            if is_wanted(&object.key) {
                 let bytes = from.get(&object.key).await.unwrap().unwrap();
                 to.shelf().write(&object.key, bytes).await.unwrap();
             }
         }
-        to
     }
 
     pub fn shelf(&self) -> Shelf {
