@@ -12,6 +12,7 @@ for a Retry from half of that. So few places would be cheap to hold, so a proven
 The independent test of that fix found two ways in which honest handshakes then lost their places. On paths slower than 2 s they displaced each other, so a handshake also gets
 two round trips, as its Retry timed them. And long hellos overfilled the part, whose oldest members were then evicted, so handshakes that are larger than a place go first.
 `handshakes_over_slow_paths_are_not_displaced_before_they_could_finish` and `long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older` show those.
+A further test showed that a peer could then keep its places by answering late, so at most 2.5 s is believed (`handshakes_that_answered_their_retries_late_still_give_way`).
 
 `handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/ledger.rs` show it.
 

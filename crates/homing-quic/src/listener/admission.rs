@@ -26,6 +26,8 @@ const HANDSHAKE_PACKETS: u32 = 14;
 const FLOOD: usize = 128;
 /// A handshake that has lasted this long, and two round trips more, gives its place to a proven client that finds none.
 const STALE: Duration = Duration::from_secs(2);
+/// A client can answer its Retry late on purpose, so no longer round trip is believed.
+const LONGEST_RTT: Duration = Duration::from_millis(2500);
 /// How often handshakes are displaced, at most.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The address that holds most then loses this part of what it has over the newcomer's.
@@ -208,7 +210,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 .and_then(|it| it.1)
                 .unwrap_or(rtt)
         };
-        let stale = (keys.iter()).filter(|key| slot(key).started + STALE + 2 * rtt(key) < now);
+        let stale = (keys.iter())
+            .filter(|key| slot(key).started + STALE + 2 * rtt(key).min(LONGEST_RTT) < now);
         let stale = stale.filter(|key| is_full || slot(key).origin == origin);
         let mut losers: Vec<u32> = stale.copied().collect();
         if is_full && losers.is_empty() {

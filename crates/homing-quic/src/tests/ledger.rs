@@ -451,3 +451,25 @@ fn long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older() {
     let mut handshakes = crowd.listener.handshakes_mut();
     assert!(handshakes.any(|it| it.first_id() == first_id && it.close_reason().is_none()));
 }
+
+#[test]
+fn handshakes_that_answered_their_retries_late_still_give_way() {
+    let config = ServerConfig {
+        memory: MEMORY,
+        retry_above: 0,
+        ..ServerConfig::new(tls::server(1))
+    };
+    let mut crowd = Crowd::serving(config);
+    let phones = Vec::from_iter((0..200).map(|host| (host, crowd.dial(&wordy_client(0)))));
+    for pause in [4500, 7100] {
+        for &(host, phone) in &phones {
+            crowd.cut_off.insert(phone);
+            send_first_flight(&mut crowd, [10, 0, 1, host], phone, usize::MAX);
+            take_retry(&mut crowd, phone);
+        }
+        wait(&mut crowd, pause);
+    }
+    let phone = crowd.dial(&wordy_client(0));
+    crowd.run(10);
+    assert!(crowd.is_open(phone));
+}
