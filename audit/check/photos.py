@@ -63,11 +63,13 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     sent = {file.read_bytes() for file in record.folder.glob("sent/*")}
     for name, photo in record.stored.items():
         verdict.require(photo in sent, f"{name} is no photo that was sent")
+    receipted = {stored_name(event): event.t for event in record["receipt"][::-1]}
     for name, writes in renames(record).items():
         # Only a name that was not confirmed when the next writer looked is written again.
         verdict.require(
             all(
-                earlier.source != later.source and later.t < earlier.confirmed + LOOK_S
+                earlier.source != later.source
+                and later.t < min(earlier.confirmed + LOOK_S, receipted.get(name, inf))
                 for earlier, later in pairwise(writes)
             ),
             f"{name} was replaced",

@@ -31,7 +31,9 @@ def shared_restart_takes_all(control: bool) -> None:
     """One of three balancers is restarted, and later paused. The control leaves the restart out."""
     fleet = Fleet(seeds=2).start(3, 2, shared=PUBLIC)
     time.sleep(1)
-    say("shares at first:", shares(fleet))
+    first = shares(fleet)
+    say("shares at first:", first)
+    need(all(first), "a balancer has no share to begin with")
     victim = fleet.balancers[0]
     if not control:
         drain(victim)
