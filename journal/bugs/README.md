@@ -5,6 +5,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
+- [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
 - [A backend whose `$TMPDIR` is full refuses large photos for ever, but stays ready and keeps its phones](broken-tmpdir-keeps-phones.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
@@ -82,6 +83,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
+- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
@@ -134,6 +136,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With one listed balancer down, returning phones' old IDs cost every balancer its majority](old-ids-cost-the-majority.md)
 - [An update showed twice when the app replaced its client](old-reader-shows-update-twice.md)
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
+- [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
 - [A backend dropped pages of `homing.online` when the answers added up to 16 MiB](online-pages-dropped.md)
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)

@@ -14,4 +14,4 @@ tells of a count from the last 12 s.
 
 **Cost.** A backend that loses its disk while no balancer knows the fleet is taken for a new one, so a bare majority may then wait.
 
-**What cannot be known.** A zone that holds most of the fleet as it last knew it, and gets no phone of a newer backend for 12 s, looks like the survivors of that fleet.
+**See also** [a zone whose phones come late](old-zone-late-phones.md), and [a cut in which both sides grow](both-sides-grow.md), which is open.

@@ -24,10 +24,9 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// Since when it has counted silence: it is fit, and not just by a guess at the fleet's size.
     pub judging_since: Option<Time>,
-    /// Since when it has counted the silence of the workers that it has heard itself. It hears most
-    /// of the nodes that it ever has, and none has word of a balancer that knows the fleet. If there is
-    /// one beyond a cut, it has given these workers up already.
-    pub minding_since: Option<Time>,
+    /// Nothing but old disks vouches for its idea of the fleet, which may have grown beyond a cut.
+    /// Waiting does not change that, so the silence of a worker that it has never heard says nothing.
+    pub may_be_stale: bool,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
@@ -53,7 +52,7 @@ impl Balancer {
     pub(super) fn find_footing(&mut self, now: Time) {
         if now - self.last_tick > PAUSE {
             (self.footing.fit_since, self.footing.judging_since) = (None, None);
-            (self.footing.minding_since, self.footing.woke) = (None, now);
+            self.footing.woke = now;
         }
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
@@ -87,27 +86,21 @@ impl Balancer {
         let half = informed && (2 * heard).abs_diff(all) < VOTE >> 10;
         let most = informed && !half && 2 * heard > all;
 
-        let never_heard = self
-            .peers
-            .iter()
-            .filter(|(_, it)| it.contact.heard.is_none() && !it.has_left(now));
-        let met = self.votes(now, false).1 - VOTE * never_heard.count() as u64;
-        let is_on_its_own = !knew_fleet && !witnessed && !self.footing.among_older;
-        let minds = is_on_its_own && informed && 2 * heard > met + (VOTE >> 10);
-
         let footing = &mut self.footing;
-        footing.minding_since = minds.then(|| footing.minding_since.unwrap_or(now));
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         footing.judging_since =
             (whole || most && is_sure).then(|| footing.judging_since.unwrap_or(now));
         footing.leads = most || half && self.peers.hears_lowest(now);
+        footing.may_be_stale =
+            !(knew_fleet || witnessed || whole || self.config.new_fleet || footing.among_older);
         // After a verdict's time, the nodes that it has never heard have lost their votes.
         let knows_fleet = knew_fleet
             || witnessed
                 && known + VOTE / 2 >= floor
                 && told.is_some_and(|told| count.balancers >= told.balancers)
             || (whole || most && self.config.new_fleet) && hears_a_worker && firsthand.is_none()
-            || (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
+            || !footing.may_be_stale
+                && (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
         footing.count = knows_fleet.then_some(count);
         footing.reached = footing.reached_next;
         let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers == 1);

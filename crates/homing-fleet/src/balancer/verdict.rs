@@ -180,13 +180,12 @@ impl Member {
             } else {
                 Cause::Silence
             };
-            let watched = move |incarnation: &u32, since: Time| {
-                let minding =
-                    (footing.minding_since).filter(|_| self.incarnations.contains(incarnation));
-                Some(now - since.max(footing.judging_since.or(minding)?))
-            };
+            let watched = move |since: Time| Some(now - since.max(footing.judging_since?));
+            let may_judge = move |it: &u32| !footing.may_be_stale || self.incarnations.contains(it);
             (doubt.silent_since.iter())
-                .filter(move |(it, since)| closed || watched(it, **since) >= Some(SILENT_VERDICT))
+                .filter(move |(it, since)| {
+                    closed || may_judge(it) && watched(**since) >= Some(SILENT_VERDICT)
+                })
                 .map(move |(incarnation, _)| (*incarnation, cause))
         })
     }

@@ -410,20 +410,37 @@ fn old_ids_cost_restarted_balancers_no_majority_though_a_seed_has_never_run() {
 }
 
 #[test]
-fn a_fleet_that_starts_again_with_few_nodes_finds_its_own_dead_and_condemns_no_others() {
-    for disk in [Disk::Kept, Disk::Empty] {
-        let mut rig = Rig::busy(2, 8, 48);
+fn a_zone_with_an_old_count_condemns_nobody_however_late_its_phones_come() {
+    for (balancers, phones) in [(2, 20), (3, 20), (2, 1), (3, 1)] {
+        let mut rig = Rig::new(balancers, 1);
         rig.run(secs(2));
-        let phone = [rig.phones_of(7)[0]];
-        rig.cut_off([balancer(0), worker(0), worker(1), worker(2)]);
-        rig.start_balancer(0, disk);
-        (0..3).for_each(|index| rig.start_worker(index, disk));
-        offer_ids(&mut rig, 0, &phone, 20);
-        rig.events.clear();
-        rig.workers[0].life = Life::Vanished;
-        offer_ids(&mut rig, 0, &phone, 14);
-        assert_eq!(rig.deaths(), [worker(0)].into(), "{disk:?}");
-        rig.heal();
-        rig.assert_flowing_except(&[0, 1, 2]);
+        (1..balancers).for_each(|index| rig.balancers[index].life = Life::Killed);
+        rig.workers[0].life = Life::Killed;
+        (1..6).for_each(|index| rig.start_worker(index, Disk::Empty));
+        rig.run(secs(15));
+        rig.connect(20);
+        rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+        rig.cut_off((1..balancers).map(balancer).chain([worker(0)]));
+        (1..balancers).for_each(|index| rig.start_balancer(index, Disk::Kept));
+        rig.start_worker(0, Disk::Kept);
+        rig.run(secs(30));
+        offer_ids(&mut rig, 1, &Vec::from_iter(0..phones), 20);
+        let case = format!("{balancers} balancers, {phones} phones");
+        assert_eq!(rig.deaths(), [worker(0)].into(), "{case}");
     }
+}
+
+#[test]
+fn a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_larger_side() {
+    let mut rig = Rig::new(2, 7);
+    rig.run(secs(2));
+    rig.cut_off([balancer(1), worker(4), worker(5), worker(6)]);
+    rig.run(secs(15));
+    rig.start_balancer(1, Disk::Kept);
+    (4..7).for_each(|index| rig.start_worker(index, Disk::Kept));
+    rig.run(secs(4));
+    rig.events.clear();
+    rig.cut_off([balancer(1), worker(5), worker(6)]);
+    rig.run(secs(20));
+    assert!(!rig.deaths().contains(&worker(4)));
 }
