@@ -7,6 +7,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
 - [A backend whose `$TMPDIR` is full refuses large photos for ever, but stays ready and keeps its phones](broken-tmpdir-keeps-phones.md)
+- [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
+- [`homing check` passes a store that the backend refuses as older](check-passes-an-older-store.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
@@ -22,6 +24,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [A backend that was cut from NATS numbers updates below a dead backend's](lead-unheard-by-survivor.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
@@ -30,6 +33,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
+- [A backend with no `[dispatch]` table admits revoked drivers](no-dispatch-ignores-revocations.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
@@ -37,26 +41,44 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [A balancer that reaches the backends only by a relay stays ready, and loses every new session](relay-drops-handshakes.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
+- [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
 - [A slow store is given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A store stays full until 512 KiB are free for each backend](store-stays-full.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
+- [An update is `superseded`, and a driver's older phone then shows it](superseded-while-older-holds-it.md)
 - [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
+- [Updates that follow `via` go on reaching a driver's older phone](via-sticks-to-older-phone.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
+- [A copy under a minute old gets receipts when it is put behind running backends](young-copy-gets-receipts.md)
 
 ## Partly fixed
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
+- [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
+- [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
+- [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
+- [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
+- [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
+- [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
+- [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
 - [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
+- [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
+
+## Proven impossible to fix
+
+- [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
+- [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 
 ## Fixed
 
@@ -75,12 +97,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
-- [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
+- [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
 - [32 photos of one byte took a backend from 82 to 1,000 MiB](conflicts-read-outside-the-budget.md)
 - [Stopping `homing connect` left the service's connections open for three minutes](connect-exit-leaves-connections.md)
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
+- [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
@@ -94,11 +117,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A handler that returned lost a stream finished through `with_connection`, and the codes of resets and stops](dropped-session-loses-last-frames.md)
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
+- [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
 - [A short cut, stall or planned restart of NATS lost confirmed pings and photo events, uncounted](events-lost-in-a-nats-cut.md)
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
+- [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
 - [Ann's folder took Bob's photos without an error, and stored them as Ann's](folder-takes-another-drivers-photos.md)
+- [A backend that was not allowed to go first held up the one that was](founder-that-may-not-found.md)
 - [A front that answered 404 for two seconds let a retake overwrite a photo on Garage](front-404-overwrites-photo.md)
 - [A full backend that alone loses the store never sends its phones away](full-backend-keeps-phones.md)
 - [A backend that refused every new session said that it was ready](full-backend-says-ready.md)
@@ -110,6 +136,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The histogram of handovers had no `+Inf` bucket](histogram-lacks-inf.md)
 - [An update without a sequence that waited in a hung backend was shown after a newer one](hung-backend-shows-old-update-last.md)
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
+- [Idle event streams were closed while memory was free](idle-event-streams-evicted.md)
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
@@ -119,9 +146,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
+- [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
+- [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
@@ -132,6 +161,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
+- [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
 - [Behind balancers of 0.1, `offline` and `revoked` were false](old-balancers-false-offline.md)
 - [With one listed balancer down, returning phones' old IDs cost every balancer its majority](old-ids-cost-the-majority.md)
 - [An update showed twice when the app replaced its client](old-reader-shows-update-twice.md)
@@ -162,6 +192,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`retire-secret` succeeded while a backend that its balancer did not hear still needed the old secret](retire-misses-a-backend.md)
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
+- [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
@@ -175,17 +206,20 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Kotlin's `shutdown()` hung, or left the folder locked](shutdown-depends-on-readers.md)
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
+- [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
+- [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
+- [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
 - [Putting the old secret file back during the second step stopped every balancer](undoing-step-2-stops-every-balancer.md)
@@ -193,11 +227,15 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One draining backend turned `offline` and `revoked` into `unknown` for the whole fleet](unknown-while-draining.md)
 - [A bucket that could not be listed passed `create`, and gave receipts for a minute](unlistable-bucket-passes-check.md)
 - [One unreadable file held up every other photo's outcome](unreadable-photo-stalls-queue.md)
+- [One backend that could not read its state file stopped every backend's receipts](unreadable-state-stops-the-fleet.md)
 - [`check` and `status` passed over a balancer whose name did not resolve](unresolved-balancer-is-not-missed.md)
 - [`homing up` accepted a missing store that `homing check` refused](up-accepts-a-missing-store.md)
 - [`homing up` made a new store where its volume was not mounted](up-creates-an-unmounted-store.md)
 - [`homing up` said that it was serving with no node alive](up-takes-another-fleet-for-its-own.md)
+- [Uploads lost their sessions when the service paused for two seconds](uploads-evicted-while-service-pauses.md)
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
+- [After a rolling restart, the `via` subjects of the first backends had no responders](via-after-a-rolling-restart.md)
 - [A `via` subject failed once the driver had left its backend](via-after-leaving.md)
 - [A connection that waited in `homing connect` was reset with the draining session](waiting-connections-die-with-old-session.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
+- [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
