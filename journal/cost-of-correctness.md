@@ -1,0 +1,107 @@
+# What the fixes after release 0.2.0 cost
+
+Three things take twice as long or more: the close after a backend is killed, a ping's way to dispatch, and a lone photo on MinIO.
+The packet path takes about 3% more cores, and handovers are as quick as they were. One run of three broke P8 once.
+
+## Method
+
+Release 0.2.0 (5b1a92a) and a later commit took turns, three runs each with no warm-up. The later commit is d19b0ac for photos and gateways, and a2940c8 for the rest.
+Each of the two sets had an otherwise idle AMD EPYC virtual machine with 32 cores, on a shared host. All traffic was on loopback, and the stores were on ext4.
+Builds used `CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`, so these figures do not compare with those of builds with LTO.
+Each cell lists every run, in order. Nothing was profiled.
+
+| CPU seconds that the host withheld in a run | 0.2.0 | After |
+|---|---|---|
+| Photos and gateways | 0.5, 44, 15 | 18, 29, 5 |
+| Packets and dispatch | 2, 1, 5 | 2, 28, 5 |
+
+## Photos
+
+`bench/store/run.py --seconds 4 --repeats 1` has 64 phones. No run failed.
+
+| Store | Figure | 0.2.0 | After |
+|---|---|---|---|
+| Folder | Photos a second | 3,652; 2,069; 2,999 | 2,408; 2,493; 2,920 |
+| | The bare client's | 5,244; 4,256; 4,245 | 4,178; 3,918; 4,401 |
+| | Backend's CPU, ms a photo | 2.09, 1.93, 1.77 | 2.00, 1.91, 1.74 |
+| MinIO | Photos a second | 1,373; 749; 1,295 | 972; 909; 1,096 |
+| | The bare client's | 1,099; 645; 1,005 | 812; 840; 982 |
+| | Backend's CPU, ms a photo | 1.13, 1.36, 1.13 | 1.16, 1.14, 1.08 |
+| Garage | Photos a second | 52, 40, 47 | 40, 39, 41 |
+| | The bare client's | 89, 72, 94 | 74, 79, 84 |
+| | Backend's CPU, ms a photo | 3.16, 3.70, 3.45 | 3.63, 3.70, 3.37 |
+
+The median rates fell by 17%, 25% and 15%, but each is inside the release's range, and the bare client's fell too.
+The share of the bare client's rate is the fairer measure, and its median fell by about a tenth on each store.
+
+`bench/store/run.py --seconds 2 --repeats 1 --phones 1` has one phone. A photo's time is the inverse of its rate. A run on Garage has only about 12 photos.
+
+| Store | Figure | 0.2.0 | After |
+|---|---|---|---|
+| Folder | A photo, ms | 4.3, 4.5, 4.3 | 4.8, 4.7, 4.7 |
+| | Backend's CPU, ms a photo | 2.49, 2.59, 2.52 | 2.79, 2.70, 2.74 |
+| MinIO | A photo, ms | 6.8, 7.9, 7.6 | **14.7, 13.7, 14.9** |
+| | Backend's CPU, ms a photo | 1.34, 1.53, 1.55 | **2.43, 2.48, 2.61** |
+| Garage | Photos a second | 6, 6, 6 | 5, 6, 6 |
+| | Backend's CPU, ms a photo | 6.15, 5.38, 5.00 | **8.18, 7.50, 6.67** |
+
+## Gateways
+
+The command is `bench/run gateway --routes tcp,http3 --sessions 5000 --seconds 2`, and then `--routes connect --sessions 1 --seconds 1`. No run failed.
+
+| Route | Figure | 0.2.0 | After |
+|---|---|---|---|
+| TCP | Small requests a second | 20,604; 19,662; 20,964 | 21,169; 20,137; 18,485 |
+| | Download, MB/s | 397, 115, 412 | 285, 370, 305 |
+| | Upload, MB/s | 386, 346, 380 | 331, 358, 336 |
+| | Peak memory, MB | 87, 91, 87 | 100, 101, 100 |
+| HTTP/3 | Small requests a second | 9,058; 10,574; 10,616 | 8,732; 12,514; 9,545 |
+| | Download, MB/s | 302, 325, 364 | 351, 301, 323 |
+| | Upload, MB/s | 362, 305, 366 | 284, 279, 314 |
+| | Peak memory, MB | 141, 141, 141 | 143, 140, 140 |
+| `homing connect` | Small requests a second | 2,137; 2,098; 2,224 | 2,062; 2,115; 2,160 |
+| | Download, MB/s | 250, 237, 234 | 239, 229, 242 |
+| | Upload, MB/s | 260, 230, 244 | 234, 230, 227 |
+
+Median uploads are 12% slower by TCP and 22% slower by HTTP/3, both below the release's range. TCP downloads are 23% slower, but too noisy to judge.
+TCP forwarding holds about 14 MB more for 5,000 sessions.
+
+## Packets
+
+`homing sim scenarios/pelican-slice.toml` has 250,000 phones. No session broke, and no photo was left unfinished.
+
+| | 0.2.0 | After |
+|---|---|---|
+| Cores of backends | 5.13, 4.93, 5.27 | 5.27, 5.35, 5.26 |
+| Cores of balancers | 2.93, 2.85, 2.99 | 2.99, 3.07, 3.02 |
+| Backend bytes a session | 4,420; 4,418; 4,425 | 4,431; 4,468; 4,431 |
+| Handover excess p99.9, ms | 148, 148, 148 | 148, 149, 149 |
+| The worst excess, ms | 289, 291, 199 | 352, 336, 311 |
+| Median photo, ms | 669, 669, 669 | 669, 680, 669 |
+| Explicit close p99, ms | 323, 323, 314 | **633, 623, 624** |
+| The slowest close, ms | 7,799; 363; 364 | 672; 6,398; 835 |
+| Violations | 0, 0, 0 | 0, **1 of P8**, 0 |
+
+The run that broke P8 had 198,107 handovers. The host withheld the most CPU in it, and the simulator was up to 155 ms late, against 24 to 92 ms in the others.
+Its trace was not kept, so we do not know whether the machine or the product was at fault.
+
+`homing sim seeds scenarios/fleet/backend-killed.toml` ran once for each commit, since the virtual clock repeats itself. Neither run broke a promise.
+The close went from 78 to 80 ms at p50, and from 311 to **614 ms** at p99, because [a verdict waits for a missed heartbeat](bugs/rejecting-firewall.md).
+Reconnection went from 690 to 726 ms at p99.
+
+## Dispatch
+
+The command is `bench/dispatch/run --phones 100000 --seconds 5`. Every update was read once and in order, and no ping was lost before the kill.
+
+| | 0.2.0 | After |
+|---|---|---|
+| NATS adds to an update, p99 ms | 5.3, 5.3, 5.7 | 5.3, 5.5, 5.4 |
+| The same, with one server killed | 5.9, 7.6, 6.2 | 6.1, 5.9, 5.9 |
+| A ping until it is heard, p50 ms | 3.2, 3.2, 3.3 | **8.7, 8.8, 8.6** |
+| The same, p99 | 5.4, 5.5, 5.6 | **15.2, 15.2, 15.1** |
+| The slowest ping, with one server killed | 56, 57, 57 | 116, 117, 116 |
+| Pings lost to that kill, of 60,000 | 68, 217, 90 | 21, 63, 40 |
+| Cores of NATS | 4.28, 4.81, 5.17 | 4.78, 4.97, 4.85 |
+| Cores of backends, for dispatch | 2.17, 2.25, 2.35 | 2.34, 2.39, 2.34 |
+
+The pings' delay fits the wait of up to 10 ms that an event has in its backend before it is published.
