@@ -101,6 +101,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 
 | Entry | Subject |
 |---|---|
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes after release 0.2.0 cost |
 | [baseline](baseline.md) | The first commit that did the whole job |
 | [fault-runs](fault-runs.md) | Earlier runs of the fleet's fault scenarios |
 | [scale-runs](scale-runs.md) | Every run at scale |

@@ -84,7 +84,7 @@ def figure(report: dict[str, Any], field: str) -> float:
 
 
 def show(name: str, reports: list[dict[str, Any]]) -> bool:
-    """Prints one scenario's figures, a column for each run, and says whether all met their goals."""
+    """Prints one scenario's figures, a column for each run, and says whether all met their goals and kept every promise."""
     print(Path(name).name)
     all_met = True
     for field, goal in (GOALS[name] | {"sessions.broken": 0}).items():
@@ -95,7 +95,7 @@ def show(name: str, reports: list[dict[str, Any]]) -> bool:
         all_met &= met
     broken = [{key: n for key, n in it["violations"].items() if n} for it in reports]
     print(f"  violations: {broken if any(broken) else 'none'}", flush=True)
-    return all_met
+    return all_met and not any(broken)
 
 
 def main() -> int:
