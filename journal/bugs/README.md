@@ -72,7 +72,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
-- [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
 
 ## Proven impossible to fix
@@ -202,6 +201,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a change of secret, a dead backend's quiet phones got no reset](secret-dead-backend.md)
 - [A balancer that came back with the old file moved every worker back, and the last step then stopped the fleet](secret-step-4-stops-every-balancer.md)
 - [A `--set` before a subcommand was dropped, so an import went to the wrong store](set-before-subcommand-is-dropped.md)
+- [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [Photos queued before a driver's first session were stored as the next driver's](shift-change-takes-photos.md)
 - [Kotlin's `shutdown()` hung, or left the folder locked](shutdown-depends-on-readers.md)
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)

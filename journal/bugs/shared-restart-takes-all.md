@@ -1,6 +1,6 @@
 # With `balancer.shared`, a restarted balancer takes all the traffic
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the fleet found it. Of 300 datagrams, three balancers got about 100 each before the restart, and one got all 300 after it.
 When that one was paused, none of 30 phones was served.
@@ -13,5 +13,9 @@ balancers and direct return both use it. Closing a balancer's own old sockets fi
 
 **Test.** `a_shared_address_spreads_traffic_over_every_ready_balancer_whatever_was_bound_between`, and `faults/run shared-restart-takes-all`.
 
-**What is left.** One particular IPv6 address has no second family, and Linux sets `IPV6_V6ONLY` on all its sockets, so they still split.
-`faults/run shared-ipv6-restart-takes-all` shows it. Wildcards are safe. A fix to try is to send from a socket on another address with `IPV6_PKTINFO`.
+**One particular IPv6 address** has no second family, and Linux sets `IPV6_V6ONLY` on every socket that is bound to it. Groups are also kept apart by that flag.
+So a socket that only sends is bound to the wildcard and then connected, which gives it the address without the flag. `faults/run shared-ipv6-restart-takes-all`
+fails without this. An IPv6 variant of the Rust test passed without it, since Linux lists IPv6 sockets in the other order, and was dropped.
+
+**Cost.** None was measured, since only binding changed. If a program of another user holds the same UDP port on another address, the wildcard cannot be bound.
+The socket is then bound to the address itself, and a restart can still leave the traffic spread unevenly.

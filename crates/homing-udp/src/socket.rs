@@ -2,7 +2,7 @@
 
 mod steering;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, mem};
@@ -110,24 +110,38 @@ impl Socket {
 
     /// A socket that sends from a shared address, and takes none of its traffic.
     ///
-    /// From Linux 6.13, a socket that has stepped aside is in no group. The next socket of its family
-    /// would form a second group with it, and take all the traffic of the first. This one therefore
-    /// holds an IPv4 address in IPv6's family. On a wildcard, stepping aside changes its address.
+    /// From Linux 6.13, a socket that has stepped aside is in no group. The next socket of its kind
+    /// would form a second group with it, and take all the traffic of the first. This one is therefore
+    /// of another kind: it speaks both families, unlike a socket that is bound to one address. On a
+    /// wildcard, stepping aside changes its address.
     pub fn bind_to_send(address: SocketAddr, options: Options) -> io::Result<Self> {
-        let bound = match address.ip() {
-            IpAddr::V4(ip) if !ip.is_unspecified() && has_ipv6() => ip.to_ipv6_mapped().into(),
-            ip => ip,
-        };
-        let mut bind_to = address;
-        bind_to.set_ip(bound);
         let options = Options {
             reuse_port: true,
             ..options
         };
-        let mut socket = Self::bind(bind_to, options)?;
-        socket.step_aside()?;
-        socket.local.set_ip(address.ip());
-        Ok(socket)
+        let bound_to = |ip: IpAddr| {
+            let mut bind_to = address;
+            bind_to.set_ip(ip);
+            let mut socket = Self::bind(bind_to, options)?;
+            socket.local.set_ip(address.ip());
+            socket.step_aside().map(|()| socket)
+        };
+        match address.ip() {
+            IpAddr::V4(ip) if !ip.is_unspecified() && has_ipv6() => {
+                bound_to(ip.to_ipv6_mapped().into())
+            }
+            // Stepping aside gives a wildcard the address, if it is this machine's. The wildcard is
+            // refused if another user has the port on some other address.
+            IpAddr::V6(ip) if !ip.is_unspecified() => bound_to(Ipv6Addr::UNSPECIFIED.into())
+                .ok()
+                .filter(|socket| socket.sends_from() == Some(ip.into()))
+                .map_or_else(|| bound_to(ip.into()), Ok),
+            ip => bound_to(ip),
+        }
+    }
+
+    fn sends_from(&self) -> Option<IpAddr> {
+        Some(self.inner.local_addr().ok()?.as_socket()?.ip())
     }
 
     pub fn local_addr(&self) -> SocketAddr {

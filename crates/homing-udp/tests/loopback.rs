@@ -148,6 +148,25 @@ fn a_datagram_that_is_too_large_fails_alone() {
 }
 
 #[test]
+fn a_socket_bound_to_send_has_its_address_or_is_refused() {
+    if std::net::UdpSocket::bind("[::1]:0").is_err() {
+        return;
+    }
+    let bind_to_send = |address| Socket::bind_to_send(address, Options::default());
+    let phone = bind("[::1]:0", Options::default());
+    // The second port is taken on another address, so its wildcard cannot be bound.
+    let other = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for port in [0, other.local_addr().unwrap().port()] {
+        let sender = bind_to_send((std::net::Ipv6Addr::LOCALHOST, port).into()).unwrap();
+        let mut batch = SendBatch::new();
+        batch.push(Envelope::to(phone.local_addr()), &[b"hello"]);
+        sender.send(&mut batch);
+        assert_eq!(receive(&phone, 1)[0].0, sender.local_addr());
+    }
+    assert!(bind_to_send("[2001:db8::1]:0".parse().unwrap()).is_err());
+}
+
+#[test]
 fn a_socket_that_steps_aside_takes_nothing_and_still_sends() {
     let shared = Options {
         reuse_port: true,
