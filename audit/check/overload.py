@@ -3,12 +3,14 @@
 from statistics import median
 from types import SimpleNamespace as Event
 
-from ..record.plan import MEMORY_MIB
+from ..record.plan import FULL_LINK_MBIT, MEMORY_MIB
 from .operations import MIB
 from .record import NEVER, Record
 from .verdict import Verdict
 
 NEAR_THE_PEAK = 0.7
+# In bytes a second. Twelve uploaders do not fill the link, so their rate alone would let a halving pass.
+HALF_THE_LINK = FULL_LINK_MBIT * 1e6 / 8 / 2
 # Seconds from a change of load until it is judged.
 ONSET, RELIEF = 5, 3
 # The sessions' budget, the store's buffers, and what any backend of the audit may grow by.
@@ -31,11 +33,11 @@ def work(record: Record, name: str) -> float:
 
 
 def work_stays_near_its_peak(record: Record, verdict: Verdict) -> None:
-    """P11: with 500 uploaders on a full link, photos are stored at 70% or more of the rate with 12"""
+    """P11: with 500 uploaders on a full link, photos take half of it, and 70% or more of the rate with 12"""
     peak, overloaded = work(record, "peak"), work(record, "throng")
     verdict.require(
-        overloaded >= NEAR_THE_PEAK * peak > 0,
-        f"work fell from {peak / 1e6:.2f} to {overloaded / 1e6:.2f} MB/s",
+        peak > 0 and overloaded >= max(NEAR_THE_PEAK * peak, HALF_THE_LINK),
+        f"work went from {peak / 1e6:.2f} to {overloaded / 1e6:.2f} MB/s",
     )
 
 

@@ -46,6 +46,9 @@ class Record:
                 event.data = bytes.fromhex(event.data)
             if hasattr(event, "stream"):
                 self.streams[event.stream][event.kind].append(event)
+        self.paths_by_phone: dict[int, list[Event]] = defaultdict(list)
+        for event in self["path"]:
+            self.paths_by_phone[event.phone].append(event)
         title: str = self["story"][0].name
         self.story, self.layout = title.partition("+")[0], Layout.parse(title)
         self.datagrams = [
@@ -197,7 +200,7 @@ class Record:
         return stalls + [(a, b + RECOVERY + stock * (b - a)) for a, b in spans]
 
     def paths(self, phone: int) -> list[Event]:
-        return [event for event in self["path"] if event.phone == phone]
+        return self.paths_by_phone[phone]
 
     def round_trip(self, outer: str) -> float:
         return float(next(p.round_trip for p in self["path"] if p.outer == outer))

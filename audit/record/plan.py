@@ -17,6 +17,7 @@ KEYS_KEPT = 6
 IDLE_TIMEOUT = 180
 DEATH_HOLDS_KEYS = 200
 MEMORY_MIB = 32
+FULL_LINK_MBIT = 16
 NATS = [f"nats://127.0.0.5:{port}" for port in (4222, 4223, 4224)]
 
 

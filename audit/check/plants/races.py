@@ -42,6 +42,7 @@ def going_on_from_an_earlier_port(record: Record) -> Move:
     port = copy(move.path)
     port.t, port.rebound, port.inner, port.outer = move.t - 0.1, False, SPARE, SPARE
     record["path"].insert(0, port)
+    record.paths(port.phone).insert(0, port)
     for packet in move.session.up + move.session.down:
         if packet.event.outer in move.outers and packet.event.t > move.t:
             packet.event.outer = SPARE

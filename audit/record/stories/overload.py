@@ -7,14 +7,14 @@ from pathlib import Path
 
 from ..fleet import Fleet
 from ..notes import note
-from ..plan import MEMORY_MIB, Phone
+from ..plan import FULL_LINK_MBIT, MEMORY_MIB, Phone
 from ..shell import must
 from .story import Stage, Story
 
-# The backend's link carries 16 Mbit/s, and queues for up to a second.
+# The backend's link queues for up to a second.
 LINK = [
     "qdisc add dev lo root handle 1: htb",
-    "class add dev lo parent 1: classid 1:1 htb rate 16mbit quantum 1500",
+    f"class add dev lo parent 1: classid 1:1 htb rate {FULL_LINK_MBIT}mbit quantum 1500",
     "qdisc add dev lo parent 1:1 bfifo limit 2000000",
     "filter add dev lo parent 1: u32 match ip dst 127.0.2.0/24 flowid 1:1",
 ]
