@@ -161,7 +161,11 @@ impl Message {
         // Older releases end the trailer sooner, so each later part is read by itself.
         let (greatest, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         if let Some(Outlook { neighbours, .. }) = &mut extras.outlook {
-            (neighbours.greatest, neighbours.greatest_silent) = greatest;
+            (
+                neighbours.greatest,
+                neighbours.greatest_silent,
+                neighbours.greatest_ever,
+            ) = greatest;
         }
         let mut reports = message.body.reports();
         for index in impaired {
@@ -191,7 +195,9 @@ impl Message {
             _ => (Extras::default(), None),
         };
         let neighbours = extras.outlook.as_ref().map(|it| &it.neighbours);
-        let greatest = neighbours.map_or((&None, &None), |it| (&it.greatest, &it.greatest_silent));
+        let greatest = neighbours.map_or((&None, &None, &None), |it| {
+            (&it.greatest, &it.greatest_silent, &it.greatest_ever)
+        });
         let mut datagram = Vec::with_capacity(256);
         datagram.resize(HEADER_LEN, 0);
         datagram.push(VERSION);

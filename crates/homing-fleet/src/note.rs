@@ -50,6 +50,10 @@ pub struct Neighbours {
     /// not yet known to be dead.
     #[serde(skip)]
     pub greatest_silent: Option<Note>,
+    /// Of the longest notes that the balancer has been told since it started, the greatest, leaving
+    /// its kind aside. It outlasts its backend, and may be this backend's own.
+    #[serde(skip)]
+    pub greatest_ever: Option<Note>,
 }
 
 impl Neighbours {

@@ -20,22 +20,35 @@ pub(super) struct Directory {
     greatest: BTreeMap<u8, Vec<usize>>,
     /// The places of the notes whose backends have no worker that is heard.
     silent: BTreeSet<usize>,
+    greatest_ever: Option<Note>,
     ready_workers: u32,
     impaired_workers: u32,
 }
 
 impl Directory {
-    pub fn new(members: &Members) -> Self {
-        let mut directory = Self::default();
+    pub fn rebuild(&mut self, members: &Members) {
+        *self = Self {
+            greatest_ever: self.greatest_ever.take(),
+            ..Self::default()
+        };
         let workers = |is_heard| {
             let all = members.by_address.iter();
             all.filter(move |(_, member)| member.is_heard() == is_heard)
         };
         // A backend's note is taken from a worker that is heard, if it has one.
         for (worker, member) in workers(true).chain(workers(false)) {
-            directory.add(*worker, member);
+            self.add(*worker, member);
         }
-        directory
+    }
+
+    /// Takes every note that is heard, since its backend may be gone before the next rebuild.
+    pub fn remember(&mut self, note: Option<&Note>) {
+        fn order(note: Option<&Note>) -> Option<(usize, Option<&[u8]>)> {
+            note.map(|it| (it.len(), it.rank().get(1..)))
+        }
+        if order(note) > order(self.greatest_ever.as_ref()) {
+            self.greatest_ever = note.cloned();
+        }
     }
 
     pub fn add(&mut self, worker: SocketAddrV4, member: &Member) {
@@ -86,6 +99,7 @@ impl Directory {
                 greatest_silent: (silent.filter(|_| is_told))
                     .max_by_key(|note| note.rank().get(1..))
                     .cloned(),
+                greatest_ever: self.greatest_ever.clone().filter(|_| is_told),
             },
             ready_workers: self.ready_workers,
             impaired_workers: self.impaired_workers,

@@ -206,6 +206,7 @@ impl Balancer {
         self.changed |= member.note != beat.extras.note || member.is_impaired != is_impaired;
         (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
         member.note.clone_from(&beat.extras.note);
+        self.directory.remember(member.note.as_ref());
         self.changed |=
             before.is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);

@@ -281,7 +281,7 @@ impl Balancer {
             self.view.searches.clone(),
             self.ways_out.elsewhere.clone(),
         ));
-        self.directory = directory::Directory::new(&self.members);
+        self.directory.rebuild(&self.members);
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }
 

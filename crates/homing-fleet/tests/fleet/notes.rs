@@ -28,3 +28,18 @@ fn every_heartbeat_brings_the_greatest_note_of_each_kind_and_sets_silent_backend
     rig.run(secs(5));
     assert_eq!(told(&rig, 5), (vec![note(0), note(11)], Some(note(1))));
 }
+
+#[test]
+fn the_greatest_note_outlasts_its_backend_and_no_shorter_one_hides_it() {
+    let mut rig = Rig::new(2, 3);
+    let notes = [&[0, 9, 1, 1][..], &[0, 1, 2, 2], &[0, 1, 9]].map(Note::new);
+    for (worker, note) in rig.workers.iter_mut().zip(&notes) {
+        worker.core.set_note(rig.now, note.clone());
+    }
+    rig.run(secs(2));
+    rig.cut_off([worker(1)]);
+    rig.run(secs(30));
+    let told = rig.workers[0].core.neighbours(rig.now).unwrap();
+    assert_eq!(told.greatest_silent, None);
+    assert_eq!(told.greatest_ever, notes[1]);
+}
