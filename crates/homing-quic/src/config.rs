@@ -18,6 +18,7 @@ pub struct TransportConfig {
     pub stream_window: u32,
     /// The same, over all streams. Most of it is reserved in equal parts for the streams that the
     /// peer may open, so that unread ones hold up no other. Busy streams borrow from the rest.
+    /// Each two-way stream that this end opens adds one such part.
     pub session_window: u32,
     /// Bytes that one stream takes from its writer ahead of sending them.
     pub send_buffer: u32,

@@ -54,6 +54,7 @@ pub(crate) enum SentFrame {
     MaxData,
     MaxStreamData(StreamId),
     MaxStreams(Dir),
+    StreamsBlocked(Dir),
     NewId(u64),
     RetireId(u64),
     HandshakeDone,

@@ -11,8 +11,10 @@ use crate::{ReadError, WriteError};
 impl Streams {
     pub fn open(&mut self, dir: Dir) -> Option<StreamId> {
         let ours = &mut self.ours[dir as usize];
-        ours.opener_waiting = ours.opened == ours.limit;
-        if ours.opener_waiting {
+        let is_blocked = ours.opened == ours.limit;
+        ours.announces_wait |= is_blocked && !ours.opener_waiting;
+        ours.opener_waiting = is_blocked;
+        if is_blocked {
             return None;
         }
         let id = StreamId::new(self.is_server, dir, ours.opened);

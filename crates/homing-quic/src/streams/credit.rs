@@ -10,6 +10,8 @@ pub(super) struct Credit {
     /// The peer may go this far without having been told.
     tolerated: u32,
     announce: bool,
+    /// The peer has said that it waits at the limit.
+    is_awaited: bool,
     /// Only `raise` moves the limit.
     is_frozen: bool,
     /// The limit has been raised while it was frozen.
@@ -25,6 +27,7 @@ impl Credit {
             window,
             tolerated: 0,
             announce: false,
+            is_awaited: false,
             is_frozen: false,
             has_had_turn: false,
         }
@@ -53,6 +56,12 @@ impl Credit {
         self.limit = self.limit.max(self.used);
         self.release(0);
         true
+    }
+
+    /// The peer may have used more than it has shown: streams that it has yet to write to.
+    pub fn on_blocked(&mut self, limit: u64) {
+        self.is_awaited |= limit >= self.limit;
+        self.release(0);
     }
 
     pub fn tolerate(&mut self, limit: u32) {
@@ -89,7 +98,7 @@ impl Credit {
     pub fn raise(&mut self) {
         self.limit += self.gain();
         self.has_had_turn |= self.is_frozen;
-        self.announce = true;
+        (self.announce, self.is_awaited) = (true, false);
     }
 
     fn gain(&self) -> u64 {
@@ -100,7 +109,7 @@ impl Credit {
     fn is_worth_raising(&self) -> bool {
         let (gain, left) = (self.gain(), self.limit - self.used);
         // A single stream is worth a frame; a few bytes are not.
-        gain > u64::from(self.window) >> 10 && gain >= left / 3
+        (gain > u64::from(self.window) >> 10 && gain >= left / 3) || (self.is_awaited && gain > 0)
     }
 
     pub fn announcement(&self) -> Option<u64> {

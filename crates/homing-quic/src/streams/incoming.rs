@@ -51,9 +51,14 @@ impl Streams {
             Frame::MaxStreams { dir, limit } => {
                 let ours = &mut self.ours[dir as usize];
                 if limit > ours.limit && std::mem::take(&mut ours.opener_waiting) {
+                    ours.announces_wait = false;
                     self.events.push(Event::Openable(dir));
                 }
                 ours.limit = ours.limit.max(limit);
+                return Ok(());
+            }
+            Frame::StreamsBlocked { dir, limit } => {
+                self.theirs[dir as usize].credit.on_blocked(limit);
                 return Ok(());
             }
             _ => return Ok(()),

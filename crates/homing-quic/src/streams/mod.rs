@@ -90,6 +90,8 @@ struct OurStreams {
     limit: u64,
     first_send_limit: u64,
     opener_waiting: bool,
+    /// The peer is owed STREAMS_BLOCKED.
+    announces_wait: bool,
 }
 
 #[derive(Debug)]
@@ -187,6 +189,9 @@ impl Streams {
                 Some(self.windows.reserve),
             ),
         };
+        if self.is_ours(id) && id.dir() == Dir::Bidi {
+            self.windows.add_own(&mut self.receive_credit);
+        }
         // Most sessions keep a few streams for hours, so spare capacity is the larger cost.
         if self.table.len() < 8 {
             self.table.reserve_exact(1);
@@ -252,6 +257,8 @@ impl Streams {
             }
             if !self.is_ours(id) {
                 self.theirs[id.dir() as usize].credit.release(1);
+            } else if id.dir() == Dir::Bidi {
+                self.windows.remove_own(&mut self.receive_credit);
             }
         }
     }

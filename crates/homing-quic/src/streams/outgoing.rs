@@ -20,27 +20,26 @@ impl Streams {
     pub fn backlog(&self) -> Backlog {
         let small = self.control_pending
             || self.receive_credit.announcement().is_some()
+            || self.ours.iter().any(|ours| ours.announces_wait)
             || self
                 .theirs
                 .iter()
                 .any(|theirs| theirs.credit.announcement().is_some());
-        let mut backlog = Backlog { small, bulk: false };
-        for (_, index) in self.ready() {
-            let small = self.table[index].send.is_small();
-            backlog.small |= small;
-            backlog.bulk |= !small && self.download.may_send();
+        let bulk = self.bulk_priority();
+        Backlog {
+            small: small || self.first_small(bulk).is_some(),
+            bulk: bulk.is_some(),
         }
-        backlog
     }
 
     pub fn write_frames(&mut self, out: &mut Writer<'_>, sent: &mut SentFrames, with_bulk: bool) {
         self.write_control(out, sent);
         loop {
-            let eligible =
-                |&(_, index): &(usize, usize)| with_bulk || self.table[index].send.is_small();
-            let Some((turn, index)) = self.ready().find(eligible) else {
-                return;
+            let next = match with_bulk {
+                true => self.ready().next(),
+                false => self.first_small(self.bulk_priority()),
             };
+            let Some((turn, index)) = next else { return };
             let Stream { id, send, .. } = &mut self.table[index];
             if !send.is_small() {
                 self.download.on_packet();
@@ -80,6 +79,10 @@ impl Streams {
             SentFrame::Stream { id, .. } | SentFrame::ResetStream(id) => id,
             SentFrame::MaxStreamData(id) | SentFrame::StopSending(id) if lost => id,
             SentFrame::MaxData if lost => return self.receive_credit.set_announce(true),
+            SentFrame::StreamsBlocked(dir) if lost => {
+                let ours = &mut self.ours[dir as usize];
+                return ours.announces_wait = ours.opener_waiting;
+            }
             SentFrame::MaxStreams(dir) if lost => {
                 return self.theirs[dir as usize].credit.set_announce(true);
             }
@@ -110,6 +113,20 @@ impl Streams {
             }
         }
         self.review(index);
+    }
+
+    /// That of the most urgent bulk data which only congestion control holds back.
+    fn bulk_priority(&self) -> Option<i8> {
+        let mut sends = self.ready().map(|(_, index)| &self.table[index].send);
+        let bulk = sends.find(|send| !send.is_small())?;
+        self.download.may_send().then_some(bulk.priority)
+    }
+
+    /// Messages wait for more urgent bulk data, since they could keep the window too full for it.
+    fn first_small(&self, bulk_priority: Option<i8>) -> Option<(usize, usize)> {
+        self.ready()
+            .take_while(|&(turn, _)| Some(self.queue[turn].0) >= bulk_priority)
+            .find(|&(_, index)| self.table[index].send.is_small())
     }
 
     /// The place in the queue and in the table of each stream that can send now.
@@ -145,6 +162,14 @@ impl Streams {
             if let Some(limit) = credit.announcement() {
                 credit.set_announce(!put(&[kind, limit], frame));
             }
+        }
+        for (dir, kind) in [
+            (Dir::Bidi, kind::STREAMS_BLOCKED_BIDI),
+            (Dir::Uni, kind::STREAMS_BLOCKED_UNI),
+        ] {
+            let ours = &mut self.ours[dir as usize];
+            ours.announces_wait =
+                ours.announces_wait && !put(&[kind, ours.limit], SentFrame::StreamsBlocked(dir));
         }
         if !self.control_pending {
             return;

@@ -1,7 +1,8 @@
 //! How the session's window is divided, so that streams which nobody reads hold up no other.
 //!
 //! Credit cannot be taken back, so the streams' windows must never add up to more than the
-//! session's. Each stream has an equal reserve, and busy ones borrow from what is left.
+//! session's. Each stream has an equal reserve, and busy ones borrow from what is left. The
+//! configured window is for the streams that the peer may open. Each of this end's own adds a reserve.
 
 use super::credit::Credit;
 use crate::TransportConfig;
@@ -20,6 +21,9 @@ pub(crate) struct Windows {
     pub shared: u32,
     largest: u32,
     unlent: u32,
+    configured: u32,
+    /// The two-way streams that this end has open.
+    own: u32,
 }
 
 impl Windows {
@@ -37,7 +41,23 @@ impl Windows {
             shared,
             largest,
             unlent: shared,
+            configured: session,
+            own: 0,
         }
+    }
+
+    pub(super) fn add_own(&mut self, session: &mut Credit) {
+        self.own += 1;
+        session.set_window(self.session_window());
+    }
+
+    pub(super) fn remove_own(&mut self, session: &mut Credit) {
+        self.own -= 1;
+        session.set_window(self.session_window());
+    }
+
+    fn session_window(&self) -> u32 {
+        (self.configured).saturating_add(self.reserve.saturating_mul(self.own))
     }
 
     /// Widens the window of a stream that has carried half of it.

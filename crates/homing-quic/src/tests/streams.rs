@@ -200,3 +200,79 @@ fn equal_streams_share_the_path_and_a_higher_one_goes_first() {
         [first, second, urgent].map(|id| world.server.session().peek(id).unwrap().len());
     assert!(urgent == 40_000 && first > 10_000 && first.abs_diff(second) < 3000);
 }
+
+#[test]
+fn a_freed_place_is_offered_to_a_peer_that_opened_its_streams_ahead_of_need() {
+    for (asks_first, loses_request) in [(false, false), (true, false), (false, true)] {
+        let (mut world, id) = manual(TransportConfig::default());
+        for _ in 2..100 {
+            world.phone.session.open(Dir::Bidi).unwrap();
+        }
+        if asks_first {
+            assert_eq!(world.phone.session.open(Dir::Bidi), None);
+        }
+        world.phone.session.finish(id).unwrap();
+        world.run(100);
+        assert_eq!(world.server.session().read(id, &mut [0]), Ok(0));
+        world.server.session().finish(id).unwrap();
+        world.run(200);
+        if !asks_first {
+            assert_eq!(world.phone.session.open(Dir::Bidi), None);
+        }
+        world.link().up = !loses_request;
+        world.run(1);
+        world.link().up = true;
+        world.run(500);
+        assert!(world.phone.events.contains(&Event::Openable(Dir::Bidi)));
+        assert!(world.phone.session.open(Dir::Bidi).is_some());
+        assert_eq!(world.phone.session.open(Dir::Bidi), None);
+    }
+}
+
+#[test]
+fn unread_streams_that_this_end_opened_hold_up_no_other() {
+    let mut setup = Setup::new(20);
+    setup.client = TransportConfig {
+        stream_window: 30_000,
+        session_window: 140_000,
+        max_bidi_streams: 1,
+        max_uni_streams: 1,
+        ..Default::default()
+    };
+    let mut world = setup.connect();
+    world.server.echoes = false;
+    for count in 0..20 {
+        let id = world.phone.session.open(Dir::Bidi).unwrap();
+        world.phone.session.write(id, b"?").unwrap();
+        world.run(50);
+        world.server.session().write(id, &[7; 60_000]).unwrap();
+        world.run(300);
+        let arrived = world.phone.session.peek(id).map(<[u8]>::len);
+        assert_eq!(arrived, Ok(30_000), "{count}");
+    }
+}
+
+#[test]
+fn small_messages_wait_for_a_higher_stream() {
+    let mut world = Setup::new(0).connect();
+    world.server.echoes = false;
+    world.link().kbit = Some(2000);
+    let session = &mut world.phone.session;
+    let id = session.open(Dir::Bidi).unwrap();
+    session.set_priority(id, 1);
+    let mut chatter = [(); 90].map(|()| (session.open(Dir::Bidi).unwrap(), 0));
+    for ms in 0..3400 {
+        for (other, written) in &mut chatter {
+            let session = &mut world.phone.session;
+            if session.watch_delivery(*other) == Some(*written..*written) {
+                *written += session.write(*other, &[7; 1000]).unwrap() as u64;
+            }
+            _ = world.server.session().read(*other, &mut [0; 2000]);
+        }
+        if ms == 3000 {
+            world.phone.session.write(id, &[7; 20_000]).unwrap();
+        }
+        world.run(1);
+    }
+    assert_eq!(world.server.session().peek(id).map(<[u8]>::len), Ok(20_000));
+}
