@@ -9,7 +9,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend whose `$TMPDIR` is full refuses large photos for ever, but stays ready and keeps its phones](broken-tmpdir-keeps-phones.md)
 - [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
 - [`homing check` passes a store that the backend refuses as older](check-passes-an-older-store.md)
-- [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
@@ -60,6 +59,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Partly fixed
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
+- [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
 - [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
@@ -217,6 +217,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
+- [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
 - [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)

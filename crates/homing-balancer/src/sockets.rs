@@ -1,7 +1,7 @@
 //! A public socket and a tunnel socket for each packet thread.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use homing_udp::{Options, Socket};
@@ -44,22 +44,10 @@ impl Sockets {
                 cause,
             }
         };
-        // A plain socket goes first, so that a second balancer cannot share the address by mistake.
-        let tunnel = vacant(config.tunnel)
-            .and_then(|address| Group::bind(threads, || Socket::bind(address, TUNNEL)))
+        let tunnel = Group::alone(config.tunnel, threads, TUNNEL)
             .map_err(failed("tunnel", config.tunnel))?;
-        let listen = if config.listen.port() == 0 {
-            vacant(config.listen)
-        } else {
-            Ok(config.listen)
-        };
-        // Sockets that were there first, such as a backend's for direct return, come before these.
-        // The trial would make another balancer's bind fail, so a shared address gets none.
-        let is_alone =
-            !config.shared_address && listen.as_ref().is_ok_and(|it| vacant(*it).is_ok());
-        let public = listen
-            .and_then(|address| Group::public(address, threads, !config.shared_address))
-            .map_err(failed("public", config.listen))?;
+        let (public, is_alone) =
+            Self::bind_public(config).map_err(failed("public", config.listen))?;
 
         let granted = public.sockets[0].receive_buffer_bytes().ok();
         let too_small = granted.filter(|&granted| granted < BUFFER_BYTES / 4);
@@ -76,6 +64,29 @@ impl Sockets {
             shared_address: config.shared_address,
             taking_traffic: !config.shared_address,
         })
+    }
+
+    /// Also says whether they are the first sockets on their address.
+    fn bind_public(config: &Config) -> io::Result<(Group, bool)> {
+        let (listen, threads) = (config.listen, config.threads.get());
+        let beside_others = |address| {
+            Ok((
+                Group::public(address, threads, !config.shared_address)?,
+                false,
+            ))
+        };
+        if !config.shared_address {
+            return match Group::alone(listen, threads, PUBLIC) {
+                // A backend's sockets for direct return may have come first.
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => beside_others(listen),
+                group => Ok((group?, true)),
+            };
+        }
+        if listen.port() != 0 {
+            return beside_others(listen);
+        }
+        let reserved = Group::alone(listen, 1, PUBLIC)?;
+        beside_others(reserved.sockets[0].local_addr())
     }
 
     pub fn public_addr(&self) -> SocketAddr {
@@ -123,6 +134,22 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    /// Fails if anything is bound to `address`, and takes a port that nothing has in place of 0.
+    /// The first socket is both the test and a member, so that no one can come between the two.
+    fn alone(address: SocketAddr, count: usize, options: Options) -> io::Result<Self> {
+        let first = Socket::bind(
+            address,
+            Options {
+                reuse_port: false,
+                ..options
+            },
+        )?;
+        first.share()?;
+        let mut group = Self::bind(count - 1, || Socket::bind(first.local_addr(), options))?;
+        group.sockets.insert(0, Arc::new(first));
+        Ok(group)
+    }
+
     /// Sockets that take no traffic serve for the replies that backends still send this way.
     fn public(address: SocketAddr, count: usize, takes_traffic: bool) -> io::Result<Self> {
         Self::bind(count, || match takes_traffic {
@@ -150,9 +177,4 @@ impl Group {
         self.last_reading = reading;
         self.drops
     }
-}
-
-/// Checks that nothing is bound to `address`, and fills in a port of 0.
-fn vacant(address: SocketAddr) -> io::Result<SocketAddr> {
-    UdpSocket::bind(address)?.local_addr()
 }

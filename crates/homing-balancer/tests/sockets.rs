@@ -356,3 +356,21 @@ fn balancers_that_start_together_on_a_shared_address_all_start() {
         });
     }
 }
+
+#[test]
+fn of_balancers_that_start_together_on_one_tunnel_address_only_one_starts() {
+    for port in 20_000..20_100 {
+        let (tunnel, together) = (([127, 0, 9, 2], port).into(), Barrier::new(8));
+        let states = [(); 8].map(|()| TempDir::new().unwrap());
+        let started = std::thread::scope(|scope| {
+            let starts = states.each_ref().map(|state| {
+                scope.spawn(|| {
+                    together.wait();
+                    start(ANY_PORT, state, |config| config.tunnel = tunnel)
+                })
+            });
+            starts.map(|start| start.join().unwrap())
+        });
+        assert_eq!(started.iter().flatten().count(), 1);
+    }
+}

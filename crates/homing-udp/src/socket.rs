@@ -148,6 +148,11 @@ impl Socket {
         self.local
     }
 
+    /// Lets sockets with [`Options::reuse_port`] join one that was bound without it.
+    pub fn share(&self) -> io::Result<()> {
+        self.inner.set_reuse_port(true)
+    }
+
     /// Stops taking datagrams for good: they go to the other sockets that share the address. What
     /// is already queued can be read, and sending still works. If others may bind the address
     /// later, close this socket soon: see [`Socket::bind_to_send`].

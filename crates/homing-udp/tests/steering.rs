@@ -22,12 +22,15 @@ fn lengths(sockets: &[Socket], count: usize) -> Vec<Vec<usize>> {
 #[test]
 fn narrowing_spreads_senders_over_the_first_sockets_until_it_is_undone() {
     for any_port in ["127.0.0.1:0", "[::1]:0"] {
-        let address = UdpSocket::bind(any_port).unwrap().local_addr().unwrap();
+        let first = Socket::bind(any_port.parse().unwrap(), Options::default()).unwrap();
+        first.share().unwrap();
+        let address = first.local_addr();
         let shared = Options {
             reuse_port: true,
             ..Options::default()
         };
-        let sockets = [(); 4].map(|()| Socket::bind(address, shared).unwrap());
+        let join = || Socket::bind(address, shared).unwrap();
+        let sockets = [first, join(), join(), join()];
         for (narrowed, used) in [(Some(1), 1), (Some(3), 3), (None, 4)] {
             sockets[0].narrow(narrowed).unwrap();
             for _ in 0..100 {
