@@ -1,6 +1,6 @@
 # A service that wrote while it read lost the end of an acknowledged upload
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the gateways found it. With no fault, the service read 3.5 MB of 5 MB and then a clean end of file.
 
@@ -12,4 +12,4 @@ long enough to read what is left of the upload at 32 KiB a second, since no sock
 The cost is that a service which ignores the end of its input learns later that its client has gone: after 1 s for a small request, and 180 s at most.
 That wait is only for a client that left in good order: see [writes to a dead service](writes-to-dead-service-succeed.md).
 
-A reader that is busy and goes on writing [can still be cut off](busy-reader-is-cut-off.md).
+A reader that is busy and goes on writing [was still cut off](busy-reader-is-cut-off.md), which has its own fix.

@@ -9,8 +9,7 @@ swallowed 8 MB and gave the application a clean end.
 It did not tell a client that wants no answer from an end that has failed.
 
 **Fix.** A stop with code 2 is a failure, and so is any stop or close that `homing connect` hears. After a failure the relay waits only until the socket has
-taken what it is owed. It then resets the socket if it has discarded anything, and closes it otherwise. A socket that writes and takes nothing for 5 s is reset too.
-That applies only once all that it is owed is queued, which is when release 0.2.0 closed it.
+taken what it is owed. It then resets the socket if it has discarded anything, and closes it otherwise. A socket that writes and takes nothing is [held back](busy-reader-is-cut-off.md).
 
 **Tests.** `a_writer_learns_that_the_other_end_has_gone_however_much_it_has_received`, `a_writer_that_never_reads_learns_that_the_other_end_has_gone` and
 `an_application_that_has_its_whole_answer_learns_that_the_session_has_ended`, in `crates/homing-gateway/tests/gateways/tcp.rs`.

@@ -25,8 +25,9 @@ pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
 /// How long a socket may take nothing of what it is owed, once the peer has gone.
 const STALL: Duration = Duration::from_secs(180);
-/// The same for one that goes on writing to a broken end, once all that it is owed is queued.
-const WRITER_STALL: Duration = Duration::from_secs(5);
+/// What a socket may write to a broken end while it takes nothing. Its writes then block. A reset
+/// would drop what it is owed, and it may be a reader that is only busy.
+const MOST_DISCARDED: usize = 4 << 20;
 /// A service that has taken everything may not have read it, and a close would fail its next write.
 /// So if its client left in good order, it has a second to close by itself, and the time that a
 /// reader at this rate would still need, up to [`STALL`].
@@ -80,7 +81,7 @@ pub(crate) async fn relay(
         is_written: AtomicBool::new(false),
         read_by: Mutex::new(Instant::now()),
         must_fail: AtomicBool::new(owner == Owner::Application),
-        last_discard: Mutex::new(None),
+        has_discarded: AtomicBool::new(false),
     };
     socket.carry(send, recv).await?;
     SockRef::from(&socket.tcp).set_linger(None)?;
@@ -120,7 +121,7 @@ struct Socket {
     read_by: Mutex<Instant>,
     /// If nobody listens, that is a failure, and the owner's writes must fail too.
     must_fail: AtomicBool,
-    last_discard: Mutex<Option<Instant>>,
+    has_discarded: AtomicBool,
 }
 
 #[derive(PartialEq)]
@@ -225,16 +226,32 @@ impl Socket {
 
     /// Reads to the socket's end.
     async fn discard(&self) -> io::Result<()> {
+        let (mut progress, mut discarded) = (None, 0);
         loop {
+            let now = Some(self.progress()?);
+            if std::mem::replace(&mut progress, now) != now {
+                discarded = 0;
+            } else if discarded >= MOST_DISCARDED && self.must_fail.load(Relaxed) {
+                Box::pin(sleep(PROGRESS_CHECK)).await;
+                continue;
+            }
             self.tcp.readable().await?;
             let read = self.tcp.try_read_buf(&mut Vec::with_capacity(CHUNK_BYTES));
             match unless_blocked(read)? {
                 Some(0) => return Ok(()),
-                Some(_) => *self.last_discard.lock() = Some(Instant::now()),
+                Some(length) => {
+                    discarded += length;
+                    self.has_discarded.store(true, Relaxed);
+                }
                 None => {}
             }
             Box::pin(sleep(DISCARD_PAUSE)).await;
         }
+    }
+
+    /// What has been written, and how much of that is still queued. It changes as the socket takes bytes.
+    fn progress(&self) -> io::Result<(u64, libc::c_int)> {
+        Ok((self.written.load(Relaxed), queued(&self.tcp)?))
     }
 
     /// Learns of a reset without reading or writing. `Ok` if an orderly close came before it, or if
@@ -250,28 +267,20 @@ impl Socket {
         let (mut progress, mut since) = (None, Instant::now());
         let (mut reading, mut pause) = (Duration::ZERO, FIRST_CHECK);
         loop {
-            let (written, queued) = (self.written.load(Relaxed), queued(&self.tcp)?);
+            let (written, queued) = self.progress()?;
             if progress.replace((written, queued)) != Some((written, queued)) {
                 since = Instant::now();
             }
             let backlog = *self.read_by.lock() - Instant::now();
             reading = reading.max(backlog).max(time_to_read(queued as u64));
-            if self.is_written.load(Relaxed) {
-                let last_discard = *self.last_discard.lock();
-                match (self.must_fail.load(Relaxed), last_discard) {
-                    (true, Some(last)) if queued == 0 || last >= since + WRITER_STALL => {
-                        return Err(io::Error::new(
-                            ErrorKind::BrokenPipe,
-                            "the far end has gone",
-                        ));
-                    }
-                    (true, None) if queued == 0 => return Ok(()),
-                    (false, _) if queued == 0 => {
-                        sleep(STALL.min(Duration::from_secs(1) + reading)).await;
-                        return Ok(());
-                    }
-                    _ => {}
+            if self.is_written.load(Relaxed) && queued == 0 {
+                if !self.must_fail.load(Relaxed) {
+                    sleep(STALL.min(Duration::from_secs(1) + reading)).await;
+                } else if self.has_discarded.load(Relaxed) {
+                    let reason = "the far end has gone";
+                    return Err(io::Error::new(ErrorKind::BrokenPipe, reason));
                 }
+                return Ok(());
             }
             if since.elapsed() >= STALL {
                 // A peer that is still sending can give up for itself.

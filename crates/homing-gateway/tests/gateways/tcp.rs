@@ -131,18 +131,56 @@ async fn a_writer_learns_that_the_other_end_has_gone_however_much_it_has_receive
     .await;
 }
 
+/// More than a small socket takes, and less than the relay's.
+const OWED: usize = 200_000;
+
+/// A service's connection whose application has sent `OWED` bytes and gone. The gateway has heard that.
+async fn deserted_service(rig: &Rig) -> (TcpStream, Client) {
+    let listener = SockRef::from(rig.service.as_ref().unwrap());
+    listener.set_recv_buffer_size(4096).unwrap();
+    let client = Client::new(rig.config.clone()).unwrap();
+    let (mut send, mut recv) = client.session().await.unwrap().open_bi().await.unwrap();
+    recv.stop(StreamCode::Broken as u64);
+    send.write_all(&contents(OWED)).await.unwrap();
+    send.finish().unwrap();
+    assert_eq!(soon(send.stopped()).await, Ok(None));
+    (rig.accept().await, client)
+}
+
+/// Writes a line for each second that passes on the gateway's clock. False if one failed.
+async fn beat(service: &mut TcpStream, clock: &StillClock, seconds: u32) -> bool {
+    let mut is_written = true;
+    for _ in 0..seconds {
+        is_written &= service.write_all(b"beat\n").await.is_ok();
+        clock.advance(Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    is_written
+}
+
+#[tokio::test]
+async fn a_busy_reader_that_writes_to_an_end_that_has_gone_gets_all_that_it_is_owed() {
+    let (rig, clock) = start_on_a_still_clock().await;
+    let (mut service, _client) = deserted_service(&rig).await;
+    beat(&mut service, &clock, 170).await;
+    assert_eq!(read_all(&mut service).await.map(|it| it.len()), Ok(OWED));
+    soon(async { while beat(&mut service, &clock, 1).await {} }).await;
+}
+
 #[tokio::test]
 async fn a_writer_that_never_reads_learns_that_the_other_end_has_gone() {
-    both_ways(async |mut writer, mut leaver| {
-        // It is more than the writer's socket takes, and less than the relay's.
-        SockRef::from(&writer).set_recv_buffer_size(4096).unwrap();
-        leaver.write_all(&contents(200_000)).await.unwrap();
-        drop(leaver);
-        // A line that came while the leaver's socket was still sending would be a plain reset.
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        assert_writes_fail(&mut writer).await;
-    })
-    .await;
+    let (rig, clock) = start_on_a_still_clock().await;
+    let (mut service, _client) = deserted_service(&rig).await;
+    soon(async { while beat(&mut service, &clock, 1).await {} }).await;
+}
+
+#[tokio::test]
+async fn a_writer_to_an_end_that_has_gone_is_held_back_until_it_has_read() {
+    let rig = start().await;
+    let (mut service, _client) = deserted_service(&rig).await;
+    flood(&mut service).await;
+    assert!(read_all(&mut service).await.unwrap() == contents(OWED));
+    assert_writes_fail(&mut service).await;
 }
 
 #[tokio::test]
