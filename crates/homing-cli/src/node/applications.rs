@@ -103,10 +103,18 @@ impl Applications {
     }
 }
 
-/// How long the client's certificate has left, if it showed one. TLS checks it only in the handshake.
+/// How long the client's certificate and its issuers have left, if it showed any. TLS checks them
+/// only in the handshake.
 fn certificate_life(session: &Session) -> Option<Duration> {
-    let expiry_s = pem::expiry_s(&[session.client_certificate()?]).ok()?;
-    let left_s = (expiry_s + 1).saturating_sub_unsigned(host::unix_time());
+    /// One that expired longer ago than a handshake lasts cannot be among those that TLS relied on.
+    const HANDSHAKE_S: i64 = 60;
+    let now_s = host::unix_time();
+    let chain = session.with_connection(|it| it.client_chain().to_vec());
+    let mut expiries = chain.chunks(1).map(|it| pem::expiry_s(it).ok());
+    let own_s = expiries.next()??;
+    let is_needed = |expiry_s: &i64| expiry_s + HANDSHAKE_S >= now_s.cast_signed();
+    let expiry_s = expiries.flatten().filter(is_needed).fold(own_s, i64::min);
+    let left_s = (expiry_s + 1).saturating_sub_unsigned(now_s);
     Some(Duration::from_secs(left_s.try_into().unwrap_or(0)))
 }
 

@@ -198,7 +198,7 @@ async fn neither_a_ticket_nor_an_open_session_keeps_an_expired_client_certificat
 }
 
 #[tokio::test]
-async fn no_ticket_outlives_the_issuer_of_a_client_certificate() {
+async fn neither_a_ticket_nor_an_open_session_outlives_the_issuer_of_a_client_certificate() {
     const VALID: Duration = Duration::from_secs(5);
     let service = services::tcp_echo().await.to_string();
     let fleet = Fleet::up(&["--forward", &service]).await;
@@ -208,12 +208,18 @@ async fn no_ticket_outlives_the_issuer_of_a_client_certificate() {
     let [middle_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
     let signed = middle.signed_by(&middle_key, &root_of(&fleet)).unwrap();
     let leaf = CertificateParams::default().signed_by(&key, &Issuer::new(middle, middle_key));
-    let chain = vec![leaf.unwrap().into(), signed.into()];
+    // A chain may also hold a certificate that is not needed, and that expired long ago.
+    let mut spare = CertificateParams::default();
+    spare.not_after = (SystemTime::now() - Duration::from_secs(3600)).into();
+    let spare = spare.self_signed(&key).unwrap();
+    let chain = vec![leaf.unwrap().into(), signed.into(), spare.into()];
     let tls = stock::tls().with_root_certificates(stock::roots(&fleet.manifest.ca));
     let endpoint = stock::endpoint_with(tls.with_client_auth_cert(chain, key.into()).unwrap());
 
     assert!(stock::is_served(&endpoint, fleet.manifest.public).await);
+    let open = stock::session_at(&endpoint, fleet.manifest.public).await;
     tokio::time::sleep(VALID + Duration::from_secs(1)).await;
+    stock::assert_is_closed(&open).await;
     assert!(!stock::is_served(&endpoint, fleet.manifest.public).await);
 }
 

@@ -238,8 +238,7 @@ impl Connection {
         self.identity.alpn = tls.alpn_protocol().unwrap_or_default().into();
         self.identity.resumed = tls.handshake_kind() == Some(HandshakeKind::Resumed);
         if self.paths.is_server() {
-            let leaf = tls.peer_certificates().and_then(|chain| chain.first());
-            self.identity.client_certificate = leaf.cloned().map(Box::new);
+            self.identity.client_chain = tls.peer_certificates().map(|it| Box::new(it.into()));
             self.issued_ids
                 .set_pool(peer.id_limit.min(self.config.id_pool.max(2).into()) as u32);
             self.handshake_done = Some(Delivery::Unsent);

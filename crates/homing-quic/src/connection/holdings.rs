@@ -97,7 +97,8 @@ impl Connection {
         let mut sum = self.streams.footprint();
         sum.in_transit += self.data.allocated() + self.application_bytes();
         sum.standing += self.handshake.as_ref().map_or(0, |it| it.allocated())
-            + self.client_certificate().map_or(0, |it| it.len())
+            + size_of_val(self.client_chain())
+            + self.client_chain().iter().map(|it| it.len()).sum::<usize>()
             + self.peer_ids.allocated()
             + self.gate.allocated();
         if let Paths::Server(paths) = &self.paths {
@@ -115,7 +116,7 @@ impl Connection {
     pub(crate) fn discard_if_closed(&mut self) {
         if self.closing.is_some() {
             self.streams.discard_all();
-            self.identity.client_certificate = None;
+            self.identity.client_chain = None;
         }
     }
 

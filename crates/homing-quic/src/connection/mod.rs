@@ -90,7 +90,8 @@ struct Identity {
     first_id: ConnectionId,
     resumed: bool,
     alpn: SmallVec<[u8; 16]>,
-    client_certificate: Option<Box<CertificateDer<'static>>>,
+    /// A thin pointer, since few sessions have one.
+    client_chain: Option<Box<Box<[CertificateDer<'static>]>>>,
 }
 
 impl Connection {
@@ -142,7 +143,13 @@ impl Connection {
 
     /// On a server, the client's own certificate, if it showed one.
     pub fn client_certificate(&self) -> Option<&CertificateDer<'static>> {
-        self.identity.client_certificate.as_deref()
+        self.client_chain().first()
+    }
+
+    /// On a server, all the certificates that the client showed, its own first. Its verifier may
+    /// not have needed every one.
+    pub fn client_chain(&self) -> &[CertificateDer<'static>] {
+        self.identity.client_chain.as_deref().map_or(&[], |it| it)
     }
 
     pub fn is_resumed(&self) -> bool {
