@@ -21,6 +21,8 @@ pub enum Request {
     Rotate { from: u32 },
     /// Of any node. Asking one worker drains its whole backend.
     Drain,
+    /// Of a balancer: the nodes that it does not hear are not running.
+    ForgetAbsent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub enum Response {
     Draining,
     /// A worker was asked what only a balancer can answer.
     NotABalancer,
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ pub enum Event {
     BalancerMissing(SocketAddr),
     /// A balancer that was missing answers again.
     BalancerBack(SocketAddr),
+    /// An operator has said that the nodes which this balancer does not hear are gone.
+    AbsentForgotten,
     /// Phones hold IDs of this later epoch, so the rest of the fleet runs on without this balancer.
     CutOff {
         epoch: u32,
@@ -98,6 +100,7 @@ impl fmt::Display for Event {
             Self::RotationWaits(wait) => write!(f, "the key rotation waits: {wait}"),
             Self::BalancerMissing(address) => write!(f, "balancer {address} is missing"),
             Self::BalancerBack(address) => write!(f, "balancer {address} is back"),
+            Self::AbsentForgotten => f.write_str("an operator said that the absent nodes are gone"),
             Self::CutOff { epoch } => write!(
                 f,
                 "cut off from the rest of the fleet, which has moved on to key epoch {epoch}"

@@ -139,7 +139,9 @@ impl SecretUse {
 /// Why a rotation cannot happen yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Wait {
-    #[error("this balancer is not in step with most of the fleet")]
+    #[error(
+        "this balancer is not in step with most of the fleet; if the absent nodes are gone for good, run `homing forget-absent`"
+    )]
     OutOfTouch,
     #[error("it would drop the key of epoch {epoch}, which sessions reported by {node} still use")]
     InUse { epoch: u32, node: SocketAddr },

@@ -12,7 +12,9 @@ use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 pub(crate) struct Roll {
     /// The balancers and backends that have a vote, heard or not.
     pub nodes: u32,
-    /// Every balancer that is remembered, with a vote or without.
+    /// How many of those have joined since a majority was last heard.
+    pub newcomers: u32,
+    /// Every balancer that may be running, with a vote or without.
     pub balancers: u32,
 }
 
@@ -58,6 +60,7 @@ impl Hearsay {
         let last = self.roll.unwrap_or_default();
         let most = Roll {
             nodes: last.nodes.max(roll.nodes),
+            newcomers: last.newcomers.max(roll.newcomers),
             balancers: last.balancers.max(roll.balancers),
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {

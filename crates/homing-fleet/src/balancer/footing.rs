@@ -1,16 +1,21 @@
 //! How much of the fleet a balancer hears, which decides what it may conclude from silence.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use homing_quic::Time;
 
 use super::Balancer;
+use crate::node::Contact;
 use crate::roll::{Roll, Told};
 use crate::timing::{SILENT_VERDICT, UNHEARD};
-use crate::{Report, Role, State};
+use crate::{Event, Report, Role, State, Wait};
 
 /// A balancer's vote. A backend has the same, shared among its workers.
 const VOTE: u64 = 1 << 20;
+
+/// Shares are rounded down, which must not break a tie.
+const ROUNDING: u64 = VOTE >> 10;
 
 /// A longer gap between ticks is a pause, in which a worker's sign of life may have been lost.
 pub(super) const PAUSE: Duration = Duration::from_millis(800);
@@ -31,6 +36,11 @@ pub(super) struct Footing {
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
     count: Option<Roll>,
+    /// The votes of the fleet when a majority last bore its size out. Nodes can be added on both sides
+    /// of a cut, so those that join later never outvote a silent half of this.
+    agreed: Option<u64>,
+    /// Another size, and since when. It is agreed once a majority has been heard after that.
+    proposed: Option<(u64, Time)>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
     pub among_older: bool,
     /// The latest time at which something that it sent is known to have reached another node.
@@ -46,6 +56,15 @@ impl Footing {
     pub fn is_settled(&self, now: Time) -> bool {
         self.fit_since.is_some_and(|since| now - since >= UNHEARD)
     }
+
+    /// How the votes that are `heard` compare with the silent ones. Newcomers tip no balance.
+    fn weigh(&self, heard: u64, all: u64) -> Ordering {
+        let silent = 2 * (all - heard);
+        match self.agreed.unwrap_or(all).min(all) {
+            size if size.abs_diff(silent) < ROUNDING => Ordering::Equal,
+            size => size.cmp(&silent),
+        }
+    }
 }
 
 impl Balancer {
@@ -58,11 +77,14 @@ impl Balancer {
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
         let witnessed = self.node.told.witnessed;
-        let (heard, known) = self.votes(now, !knew_fleet && !witnessed);
-        let count = Roll {
-            nodes: ((known + VOTE / 2) / VOTE) as u32,
-            balancers: self.peers.iter().count() as u32 + 1,
-        };
+        let (heard, known) = self.votes(now, !knew_fleet && !witnessed, |it| it.is_heard(now));
+        if knew_fleet {
+            self.agree_on_size(now, known);
+        } else {
+            let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
+            self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
+        }
+        let count = self.count(known);
         // Nodes that have joined since the count stand in for none that it included.
         let floor = told.filter(|_| !knew_fleet).map_or(0, |told| {
             let new_balancers = count.balancers.saturating_sub(told.balancers);
@@ -78,13 +100,12 @@ impl Balancer {
         let hears_a_worker = self.members.any_reporting();
         let least = if knew_fleet { firsthand } else { told };
         let whole = informed
-            && self.peers.are_all_accounted_for(now)
+            && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
             && least.map_or(knew_fleet || hears_a_worker, |it| {
                 count.balancers >= it.balancers
             });
-        // Shares are rounded down, which must not break a tie.
-        let half = informed && (2 * heard).abs_diff(all) < VOTE >> 10;
-        let most = informed && !half && 2 * heard > all;
+        let balance = self.footing.weigh(heard, all);
+        let (half, most) = (informed && balance.is_eq(), informed && balance.is_gt());
 
         let footing = &mut self.footing;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
@@ -102,6 +123,7 @@ impl Balancer {
             || !footing.may_be_stale
                 && (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
         footing.count = knows_fleet.then_some(count);
+        footing.agreed = footing.agreed.or(knows_fleet.then_some(known));
         footing.reached = footing.reached_next;
         let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers == 1);
         footing.reached_next = if may_be_alone && self.peers.is_only_balancer(now) {
@@ -109,6 +131,51 @@ impl Balancer {
         } else {
             self.node.reached
         };
+    }
+
+    /// A node is still heard for a while into a cut, so only what comes after a change bears it out.
+    fn agree_on_size(&mut self, now: Time, known: u64) {
+        if let Some((size, since)) = self.footing.proposed {
+            let is_heard = |it: &Contact| it.is_heard(now) && it.heard > Some(since);
+            let (heard, all) = self.votes(now, false, is_heard);
+            let footing = &mut self.footing;
+            if footing.fit_since.is_some()
+                && (footing.weigh(heard, all).is_gt()
+                    || self.peers.are_all_accounted_for(now, is_heard))
+            {
+                (footing.agreed, footing.proposed) = (Some(size), None);
+            }
+        }
+        if self.footing.agreed != Some(known) {
+            self.footing.proposed.get_or_insert((known, now));
+        }
+    }
+
+    /// Takes an operator's word that the nodes which it does not hear are not running. Their sessions
+    /// end after a verdict's time, and one that is heard again counts again.
+    pub fn forget_absent(&mut self, now: Time) -> Result<(), Wait> {
+        // It has not yet had the time to hear every node that runs.
+        if self.state() == State::Starting
+            || now - self.last_tick > PAUSE
+            || now - self.started.max(self.footing.woke) < UNHEARD
+        {
+            return Err(Wait::OutOfTouch);
+        }
+        self.peers.dismiss_unheard(now);
+        let (_, known) = self.votes(now, false, |_| true);
+        (self.footing.agreed, self.footing.proposed) = (Some(known), None);
+        self.footing.count = Some(self.count(known));
+        self.node.emit(Event::AbsentForgotten);
+        Ok(())
+    }
+
+    fn count(&self, known: u64) -> Roll {
+        let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
+        Roll {
+            nodes: nodes(known),
+            newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
+            balancers: self.peers.iter().filter(|(_, it)| !it.is_gone()).count() as u32 + 1,
+        }
     }
 
     /// The size of the fleet, as this balancer tells it.
@@ -123,7 +190,12 @@ impl Balancer {
 
     /// The votes of the nodes that it hears, itself included, and of all that it knows. Workers known
     /// only from phones' IDs seldom count, since replaying old IDs must not undo a majority.
-    fn votes(&self, now: Time, strangers_count: bool) -> (u64, u64) {
+    fn votes(
+        &self,
+        now: Time,
+        strangers_count: bool,
+        is_heard: impl Fn(&Contact) -> bool,
+    ) -> (u64, u64) {
         let members = self.members.by_address.values();
         let members =
             members.filter(|it| it.report.is_some() || strangers_count && it.doubt.is_some());
@@ -132,7 +204,7 @@ impl Balancer {
         let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left(now));
         let (mut heard, mut all) = (VOTE, VOTE);
         for (vote, contact) in workers.chain(peers.map(|(_, peer)| (VOTE, peer.contact))) {
-            heard += vote * u64::from(contact.is_heard(now));
+            heard += vote * u64::from(is_heard(&contact));
             all += vote;
         }
         (heard, all)

@@ -173,7 +173,7 @@ impl Balancer {
         };
         self.learn(now, beat);
         for &address in &beat.balancers {
-            self.peers.add(now, address);
+            self.peers.hear_of(now, address);
         }
         let owner = Owner {
             worker,
@@ -268,7 +268,7 @@ impl Balancer {
                 self.learn(now, beat);
                 self.knows_epoch |= beat.report.state.has_caught_up();
                 for &address in &beat.balancers {
-                    if self.peers.add(now, address) {
+                    if self.peers.hear_of(now, address) {
                         self.beat_peer(now, address, true);
                     }
                 }
@@ -364,6 +364,10 @@ impl Balancer {
             }
             Request::Rotate { from } => match self.rotate_from(now, from) {
                 Ok(epoch) => Response::Rotated { epoch },
+                Err(wait) => Response::Waiting(wait),
+            },
+            Request::ForgetAbsent => match self.forget_absent(now) {
+                Ok(()) => Response::Forgotten,
                 Err(wait) => Response::Waiting(wait),
             },
             Request::Drain => {

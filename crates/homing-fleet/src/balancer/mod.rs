@@ -353,6 +353,6 @@ impl Balancer {
             self.beat_peer(now, address, self.state() == State::Starting);
         }
         let roll = self.roll(now).map(|told| told.roll);
-        self.node.store(now, self.peers.proven(), roll);
+        self.node.store(now, self.peers.to_remember(now), roll);
     }
 }

@@ -34,12 +34,24 @@ pub(super) struct Peer {
     with_a_backend: bool,
     /// It has been silent for as long as a dead worker, and has lost its vote.
     written_off: bool,
+    /// Another node has heard it since this one last did.
+    heard_by_others: bool,
+    /// It has drained, stayed away, and is not listed, so it is no likelier to run than a new one.
+    retired: bool,
+    /// An operator has said that it is not running.
+    dismissed: bool,
     added: Time,
 }
 
 impl Peer {
     pub fn hear(&mut self, contact: Contact) {
         (self.contact, self.port_closed, self.written_off) = (contact, None, false);
+        (self.heard_by_others, self.retired, self.dismissed) = (false, false, false);
+    }
+
+    /// It is not running, though its machine may not say so.
+    pub fn is_gone(&self) -> bool {
+        (self.retired || self.dismissed) && !self.heard_by_others
     }
 
     pub fn is_heard(&self, now: Time) -> bool {
@@ -89,6 +101,21 @@ impl Peers {
         new
     }
 
+    /// Another node hears the balancer at `address`. Gives whether it is new.
+    pub fn hear_of(&mut self, now: Time, address: SocketAddr) -> bool {
+        if let Some(peer) = self.peers.get_mut(&address) {
+            peer.heard_by_others |= now - peer.last_heard() >= MISSING;
+        }
+        self.add(now, address)
+    }
+
+    pub fn dismiss_unheard(&mut self, now: Time) {
+        for peer in self.peers.values_mut().filter(|it| !it.is_heard(now)) {
+            (peer.dismissed, peer.written_off) = (true, true);
+            (peer.report, peer.missing, peer.heard_by_others) = (None, false, false);
+        }
+    }
+
     pub fn get(&self, address: SocketAddr) -> Option<&Peer> {
         self.peers.get(&address)
     }
@@ -106,14 +133,14 @@ impl Peers {
     }
 
     /// Whether each is heard, or is known not to be running.
-    pub fn are_all_accounted_for(&self, now: Time) -> bool {
-        (self.peers.values()).all(|peer| peer.contact.is_heard(now) || peer.has_stopped(now))
+    pub fn are_all_accounted_for(&self, now: Time, is_heard: impl Fn(&Contact) -> bool) -> bool {
+        (self.peers.values()).all(|it| is_heard(&it.contact) || it.has_stopped(now) || it.is_gone())
     }
 
     /// Whether one that may be running is not known to hold `secret`. A silent one may be forwarding.
     pub fn may_lack(&self, now: Time, secret: Fingerprint) -> bool {
-        let mut running =
-            (self.peers.values()).filter(|it| !it.has_stopped(now) && !it.has_drained(now));
+        let mut running = (self.peers.values())
+            .filter(|it| !it.has_stopped(now) && !it.has_drained(now) && !it.is_gone());
         running.any(|peer| {
             now - peer.last_heard() < MEMORY
                 && peer.report.is_none_or(|it| !it.secrets.holds(secret))
@@ -141,10 +168,10 @@ impl Peers {
         silences.filter(|it| (MISSING..MEMORY).contains(it)).min()
     }
 
-    /// Those that have ever answered.
-    pub fn proven(&self) -> Vec<SocketAddr> {
-        let proven = self.iter().filter(|(_, peer)| peer.report.is_some());
-        proven.map(|(address, _)| address).collect()
+    /// Those that have answered, and have not drained. After a restart each has a vote.
+    pub fn to_remember(&self, now: Time) -> Vec<SocketAddr> {
+        let kept = (self.iter()).filter(|(_, it)| it.report.is_some() && !it.has_drained(now));
+        kept.map(|(address, _)| address).collect()
     }
 
     pub fn any_ever_heard(&self, now: Time) -> bool {
@@ -185,6 +212,7 @@ impl Peers {
             let last = peer.last_heard();
             let watched = footing.judging_since.map(|since| now - since.max(last));
             peer.written_off |= watched >= Some(SILENT_VERDICT);
+            peer.retired = peer.written_off && peer.has_drained(now) && !seeds.contains(&address);
             if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
                 events.push(Event::BalancerBack(address));
             } else if !peer.missing

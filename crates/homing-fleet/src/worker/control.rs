@@ -254,7 +254,9 @@ impl Worker {
                 self.node.emit(Event::DrainRequested);
                 Response::Draining
             }
-            Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
+            Request::Nodes { .. } | Request::Rotate { .. } | Request::ForgetAbsent => {
+                Response::NotABalancer
+            }
         };
         self.node
             .send(now, from, message.stamp, Body::Response(response));
