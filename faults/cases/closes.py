@@ -148,21 +148,56 @@ def lone_balancer_trusts_no_closed_port(control: bool) -> None:
     expect_resets(phones, 6)
 
 
-@case()
-def scaled_down_fleet_never_judges(control: bool) -> None:
-    """Ten nodes stop in good order, and four start again. In the control seven do."""
+def start_again_with(backends: int, forgets: bool = False) -> None:
     fleet = Fleet(seeds=2).start(2, 8)
     time.sleep(3)
     drain(*fleet.balancers)
     drain(*fleet.backends)
-    kept = fleet.balancers[:1] + fleet.backends[: 6 if control else 3]
+    kept = fleet.balancers[:1] + fleet.backends[:backends]
     cut(addresses([it for it in fleet.nodes if it not in kept]), addresses(kept))
     wait_ready(*[it.start() for it in kept])
     time.sleep(15)
+    if forgets:
+        fleet.homing("forget-absent")
     phones = dial(fleet, 1, 40, idle=180)
     wait_served(phones)
     expect_closes(kept[1:2], kept[:1], phones)
     expect_rotation(fleet)
+
+
+@case()
+def scaled_down_fleet_never_judges(control: bool) -> None:
+    """Ten nodes stop in good order, and four start again. In the control seven do."""
+    start_again_with(backends=6 if control else 3)
+
+
+@case()
+def scaled_down_fleet_takes_the_operators_word(control: bool) -> None:
+    """Four nodes of ten start again, and are told that the rest are gone. In the control seven do."""
+    start_again_with(backends=6 if control else 3, forgets=True)
+
+
+@case()
+def both_sides_grow(control: bool) -> None:
+    """Two nodes of five are cut off, and backends are added on each side. The control adds none to the smaller."""
+    fleet = Fleet(seeds=2).start(2, 2)
+    phones = dial(fleet, 1, 16, idle=180)
+    wait_served(phones, echoes=1)
+    large = [fleet.balancers[0], *fleet.backends]
+    wait_ready(beside := fleet.backend().start())
+    time.sleep(3)
+    more_large = [fleet.backend() for _ in range(3)]
+    more_small = [fleet.backend() for _ in range(0 if control else 2)]
+    small = [fleet.balancers[1], beside, *more_small]
+    mend = cut(addresses(small), addresses(large + more_large))
+    time.sleep(2)
+    wait_ready(*[it.start() for it in more_large + more_small])
+    time.sleep(20)
+    need_served(phones)
+    mend()
+    time.sleep(5)
+    ended = sum(bool(it.ended) for it in phones)
+    expect(not ended, f"{ended} of 16 living sessions ended at the heal")
 
 
 @case()

@@ -95,6 +95,10 @@ pub(crate) struct Tail {
     pub is_uncounted: bool,
     /// From a worker: it is impaired, whatever else its state has to say.
     pub is_impaired: bool,
+    /// From a balancer: it has no way to some worker that it knows to live.
+    pub misses_a_worker: bool,
+    /// From a worker: it hears a ready balancer that misses none.
+    pub hears_a_sound_balancer: bool,
 }
 
 /// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.

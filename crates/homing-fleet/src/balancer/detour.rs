@@ -54,7 +54,10 @@ impl Balancer {
             // Phones' packets are relayed through one balancer, and never through a worker.
             match way {
                 [relay] => self.changed |= doubt.heard_by(now, *relay, sent),
-                _ => doubt.ran_at(sent),
+                _ => {
+                    doubt.ran_at(sent);
+                    doubt.note_roundabout(sent);
+                }
             }
             // No balancer may be hearing which keys this worker needs.
             if let Some(report) = member.report {

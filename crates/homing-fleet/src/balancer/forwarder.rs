@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use homing_quic::{Time, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
@@ -135,7 +134,7 @@ pub struct Forwarder {
     view: Arc<View>,
     guard: Guard,
     held: Held,
-    /// The keys of a lost epoch that this thread has found, until a view has them.
+    /// The keys of a lost epoch that this thread has found, until the view's own keys change.
     found: Option<Box<Keys>>,
     sightings: Sightings,
     rng: ChaCha12Rng,
@@ -160,7 +159,8 @@ impl Forwarder {
     }
 
     pub fn set_view(&mut self, view: Arc<View>) {
-        self.found.take_if(|found| found.epoch() <= view.epoch());
+        self.found
+            .take_if(|_| !Arc::ptr_eq(&self.view.keys, &view.keys));
         self.view = view;
     }
 
@@ -267,15 +267,27 @@ impl Forwarder {
 
     #[inline]
     fn route_under_lost_epoch<'a>(&mut self, packet: &'a [u8]) -> Option<Decision<'a>> {
-        if self.found.is_none()
-            && self.view.searches.load(Relaxed) > 0
-            && let [..0x80, rest @ ..] = packet
-        {
-            let found = self.view.look_for_epoch(rest.first_chunk()?)?;
-            self.sightings.epoch = self.sightings.epoch.max(found.epoch());
-            self.found = Some(found.into());
+        let view = &*self.view;
+        let under = |keys: &Keys| match view.route_under_other(keys, packet) {
+            routed @ Decision::Owner { decoded, .. } => Some((
+                routed,
+                decoded,
+                decoded.attempt.epoch(decoded.label, keys.epoch())?,
+            )),
+            _ => None,
+        };
+        let (mut opened, mut is_sure) = (self.found.as_deref().and_then(under), false);
+        if let (None, Some(search), [..0x80, rest @ ..]) = (opened, &view.search, packet) {
+            let found;
+            (found, is_sure) = search.find(rest.first_chunk()?, &view.range)?;
+            opened = under(self.found.insert(found.into()));
         }
-        Some(self.view.route_under_other(self.found.as_ref()?, packet))
+        let (routed, decoded, epoch) = opened?;
+        // Junk does not guess the address of a running worker as well.
+        if is_sure || view.reach.contains_key(&decoded.id.owner.worker) {
+            self.sightings.epoch = self.sightings.epoch.max(epoch);
+        }
+        Some(routed)
     }
 
     #[cold]
@@ -361,9 +373,13 @@ impl Forwarder {
                     }
                 }
             }
-            _ => match view.place(id) {
-                Some(worker) => worker,
-                None => return Action::Drop(Discard::NoBackend),
+            _ => match (view.placer, view.place(id)) {
+                (Some(peer), _) if !relayed => {
+                    header.kind = Kind::Relayed;
+                    peer
+                }
+                (_, Some(worker)) => worker,
+                (_, None) => return Action::Drop(Discard::NoBackend),
             },
         };
         header.seal_in_place(&view.keys.tunnel.current, buffer);

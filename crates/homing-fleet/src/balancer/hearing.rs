@@ -180,6 +180,9 @@ impl Balancer {
             incarnation,
         };
         let tail = beat.tail.clone().unwrap_or_default();
+        if tail.hears_a_sound_balancer {
+            self.readiness.better_known = Some(now);
+        }
         if let Some(named) = tail.named.filter(|named| *named != worker) {
             for &incarnation in tail.formers.iter().chain([&incarnation]) {
                 let named = Owner {
@@ -236,6 +239,7 @@ impl Balancer {
         beat.tail = Some(Tail {
             roll: self.roll(now),
             out_of_touch: self.footing.fit_since.is_none(),
+            misses_a_worker: self.readiness.misses_a_worker,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()
         });

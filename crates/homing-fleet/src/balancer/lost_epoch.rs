@@ -1,61 +1,97 @@
 //! Learning the epoch from phones' IDs, when every node that answers has lost it with its disk.
+//!
+//! No sign tells such a fleet from a sound one, so every balancer searches for as long as a phone from
+//! before its start may last. A find only routes packets, so junk that passes for an ID does no harm.
+//! The fleet takes the epoch when the find is beyond chance.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use homing_quic::Time;
-use homing_route::{ID_LEN, LABELS, label_in, label_of};
+use homing_route::{BackendRange, ID_LEN, IdKey, LABELS, label_in, label_of};
 
-use super::{Balancer, View};
-use crate::State;
+use super::Balancer;
 use crate::epoch::oldest_routable;
 use crate::keys::Keys;
-use crate::timing::{CATCH_UP, FRESH};
+use crate::timing::FRESH;
 
-/// Eleven years of daily rotations. A search tries one key in seven, in about a millisecond.
+/// Eleven years of daily rotations. A search tries one key in seven.
 const EPOCHS_AHEAD: u32 = 4096;
 
-/// Junk must not keep a balancer busy, nor have many chances to pass for an ID.
-const SEARCHES: u8 = 16;
+/// Junk must not keep a balancer busy.
+const SEARCHES_PER_TICK: u32 = 100;
 
-/// With this many addresses and ports, junk passes one of a balancer's searches once in 400,000
-/// starts. With a /16 and 256 ports it is once in 10^8.
-const WIDEST_RANGE: u64 = 1 << 32;
+/// While the searches made, times the addresses and ports of the range, are at most this, junk
+/// passes one of them once in 10^8 starts. That is 16 searches with a /16 and 256 ports.
+const BEYOND_CHANCE: u64 = 1 << 28;
 
-impl View {
-    /// The keys of the far later epoch that `id` is from, if a search is still allowed and finds it.
+/// The keys of the epochs beyond those that a balancer holds. Its packet threads share them.
+pub(super) struct Search {
+    held: Arc<Keys>,
+    /// Derived when they are first needed.
+    by_label: [OnceLock<Vec<IdKey>>; LABELS as usize],
+    left: AtomicU32,
+    made: AtomicU64,
+}
+
+impl Search {
+    pub fn new(held: Arc<Keys>, made: u64) -> Arc<Self> {
+        Arc::new(Self {
+            held,
+            by_label: Default::default(),
+            left: SEARCHES_PER_TICK.into(),
+            made: made.into(),
+        })
+    }
+
+    /// The keys of the far later epoch that `id` is from, and whether that is beyond chance.
     /// Packet threads search for themselves, so that not even that packet is lost.
     #[cold]
-    pub(super) fn look_for_epoch(&self, id: &[u8; ID_LEN]) -> Option<Keys> {
-        let (epoch, label, secrets) = (self.epoch(), label_in(id), &self.keys.secrets);
-        let spend = |left: u8| left.checked_sub(1).filter(|_| u32::from(label) < LABELS);
-        self.searches.fetch_update(Relaxed, Relaxed, spend).ok()?;
-        let opens = |epoch: &u32| {
-            let mut opened = secrets
-                .iter()
-                .filter_map(|secret| secret.id_key(*epoch).decode(id));
-            opened.any(|id| self.range.contains(id.owner.worker))
+    pub fn find(&self, id: &[u8; ID_LEN], range: &BackendRange) -> Option<(Keys, bool)> {
+        let (label, held) = (label_in(id), &self.held);
+        let keys = self.by_label.get(usize::from(label))?;
+        let spend = |left: u32| left.checked_sub(1);
+        self.left.fetch_update(Relaxed, Relaxed, spend).ok()?;
+        let made = self.made.fetch_add(1, Relaxed) + 1;
+        let keys = keys.get_or_init(|| {
+            let epoch = held.epoch();
+            (epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD))
+                .filter(|epoch| label_of(*epoch) == label)
+                .flat_map(|epoch| held.secrets.iter().map(move |it| it.id_key(epoch)))
+                .collect()
+        });
+        let opens = |key: &&IdKey| {
+            key.decode(id)
+                .is_some_and(|it| range.contains(it.owner.worker))
         };
-        let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD);
-        let found = ahead.filter(|it| label_of(*it) == label).find(opens)?;
-        Some(Keys::new(secrets.clone(), self.keys.uses_new, found))
+        let epoch = keys.iter().find(opens)?.epoch();
+        let is_sure = made.saturating_mul(range.size()) <= BEYOND_CHANCE;
+        Some((
+            Keys::new(held.secrets.clone(), held.uses_new, epoch),
+            is_sure,
+        ))
     }
 }
 
 impl Balancer {
-    /// Runs every tick. A false find would drop every live key, so the balancer first listens for a
-    /// node that knows better. Sessions that are there before it has caught up show that one does.
+    /// Runs every tick.
     pub(super) fn ration_searches(&mut self, now: Time) {
-        let mut reports = self.members.by_address.values().filter_map(|it| it.report);
-        let age = now - self.started;
-        if self.state() == State::Starting && reports.any(|report| report.sessions > 0)
-            || age >= self.config.phone_memory
-            || self.config.range.size() > WIDEST_RANGE
-        {
-            self.view.searches.store(0, Relaxed);
-            self.searches_rationed = true;
-        } else if age >= CATCH_UP && !std::mem::replace(&mut self.searches_rationed, true) {
-            self.view.searches.store(SEARCHES, Relaxed);
+        if now - self.started >= self.config.phone_memory {
+            self.changed |= self.search.take().is_some();
         }
+        if let Some(search) = &self.search {
+            search.left.store(SEARCHES_PER_TICK, Relaxed);
+        }
+    }
+
+    /// The search that goes with the present keys.
+    pub(super) fn present_search(&mut self) -> Option<Arc<Search>> {
+        let search = self.search.as_mut()?;
+        if !Arc::ptr_eq(&search.held, &self.node.keys) {
+            *search = Search::new(self.node.keys.clone(), search.made.load(Relaxed));
+        }
+        Some(search.clone())
     }
 
     /// The oldest epoch that a node has lately said is in use, if that no longer routes. Sessions

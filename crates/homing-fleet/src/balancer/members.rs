@@ -71,7 +71,24 @@ pub(super) struct Doubt {
     pub port_closed: Option<Time>,
     /// A balancer that hears it, and when that one last did.
     pub relay: Option<(SocketAddr, Time)>,
+    /// When the first and the latest of a run of probes left that came home by way of a worker.
+    roundabout: Option<(Time, Time)>,
     pub next_inquiry: Time,
+}
+
+impl Doubt {
+    /// Takes a probe that was `sent` then, and came home by a way that phones' packets cannot take.
+    pub fn note_roundabout(&mut self, sent: Time) {
+        let run = self.roundabout.filter(|(_, last)| sent - *last < UNHEARD);
+        let (first, last) = run.unwrap_or((sent, sent));
+        self.roundabout = self.relay.is_none().then_some((first, last.max(sent)));
+    }
+
+    /// Since when its worker has been known to live, with no way to it.
+    pub fn astray_since(&self, now: Time) -> Option<Time> {
+        let (first, last) = self.roundabout?;
+        (self.relay.is_none() && now - last < UNHEARD).then_some(first)
+    }
 }
 
 /// Figures over all the members.
@@ -133,6 +150,10 @@ impl Member {
         self.doubt.as_ref()?.port_closed
     }
 
+    pub fn relay(&self) -> Option<SocketAddr> {
+        self.doubt.as_ref()?.relay.map(|(relay, _)| relay)
+    }
+
     /// It is in doubt, and nothing shows whether it is dead or out of reach.
     pub fn is_only_silent(&self) -> bool {
         (self.doubt.as_ref()).is_some_and(|it| it.port_closed.is_none() && it.relay.is_none())
@@ -164,6 +185,7 @@ impl Member {
             asking_since: now,
             port_closed: None,
             relay: None,
+            roundabout: None,
             next_inquiry: now,
         })
     }

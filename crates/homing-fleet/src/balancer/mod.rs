@@ -14,6 +14,7 @@ mod members;
 mod partition;
 mod peers;
 mod placement;
+mod readiness;
 mod retired;
 mod rotation;
 mod secrets;
@@ -90,8 +91,9 @@ pub struct Balancer {
     heard_anyone: Option<Time>,
     /// It has had the epoch from a worker, or from a balancer that had caught up.
     knows_epoch: bool,
-    /// It has decided whether packet threads may search for a lost epoch.
-    searches_rationed: bool,
+    /// `None` once no phone from before its start can be left.
+    search: Option<Arc<lost_epoch::Search>>,
+    readiness: readiness::Readiness,
     last_tick: Time,
     next_tick: Time,
     next_beat: Time,
@@ -124,6 +126,7 @@ impl Balancer {
         for &address in config.seeds.iter().chain(&remembered) {
             peers.add(now, address);
         }
+        let search = Some(lost_epoch::Search::new(node.keys.clone(), 0));
         Ok(Self {
             view: Arc::new(View::new(
                 now,
@@ -131,14 +134,15 @@ impl Balancer {
                 config.range,
                 &members,
                 None,
-                Arc::default(),
+                search.clone(),
                 Default::default(),
             )),
             footing: Footing::default(),
             outrun: Outrun::default(),
             ways_out: way_out::WaysOut::default(),
             next_retired_log: now,
-            searches_rationed: false,
+            search,
+            readiness: readiness::Readiness::default(),
             config,
             node,
             members,
@@ -272,13 +276,14 @@ impl Balancer {
     }
 
     fn publish(&mut self, now: Time) {
+        let search = self.present_search();
         self.view = Arc::new(View::new(
             now,
             &self.node,
             self.config.range,
             &self.members,
             self.stranded_epoch(now),
-            self.view.searches.clone(),
+            search,
             self.ways_out.elsewhere.clone(),
         ));
         self.directory.rebuild(&self.members);
@@ -286,18 +291,14 @@ impl Balancer {
     }
 
     fn watch_peers(&mut self, now: Time) {
-        let mut members = self.members.by_address.values();
-        let silent = members.any(|it| it.report.is_some() && it.is_only_silent());
-        for event in self
-            .peers
-            .tick(now, &self.footing, silent, &self.config.seeds)
-        {
+        for event in self.peers.tick(now, &self.footing, &self.config.seeds) {
             self.node.emit(event);
         }
     }
 
     fn update_state(&mut self, now: Time) {
         let alone = self.heard_anyone.is_none_or(|heard| now - heard >= MISSING);
+        let cannot_route = self.cannot_route(now);
         let state = if now >= self.stop_at {
             State::Stopped
         } else if self.stop_at != Time::NEVER {
@@ -306,7 +307,7 @@ impl Balancer {
             State::Starting
         } else if self.needs.stands_aside || self.node.is_retired {
             State::LacksSecret
-        } else if self.is_cut_off(now) || alone && self.peers.any_ever_heard(now) {
+        } else if self.is_cut_off(now) || cannot_route || alone && self.peers.any_ever_heard(now) {
             // A fleet's only balancer stays in service, since no other could do better.
             State::Isolated
         } else {

@@ -12,6 +12,7 @@ use homing_route::Owner;
 use super::Balancer;
 use super::members::Member;
 use crate::Event;
+use crate::timing::{MISSING, UNHEARD};
 
 /// The larger side rotates this often, and each new epoch keeps a balancer on the smaller side
 /// unready for this long. That balancer therefore serves again if the others die during the cut.
@@ -31,9 +32,16 @@ pub(super) struct Outrun {
 impl Balancer {
     /// Runs every tick, on the side that leads.
     pub(super) fn signal_across_cut(&mut self, now: Time) {
-        if let Some(silence) = self.peers.lost_with_a_backend(now)
-            && self.footing.leads
-            && self.node.epoch.age(now) >= silence.min(ROUND)
+        let Some(of_balancer) = self.peers.lost_for(now).filter(|_| self.footing.leads) else {
+            return;
+        };
+        // A worker that crosses the cut later takes the epoch with it, even one that came just after
+        // its last heartbeat.
+        let workers = self.members.by_address.values();
+        let silent = workers.filter(|it| it.report.is_some() && it.is_only_silent());
+        let silences = silent.filter_map(|it| Some(now - it.heard?));
+        let latest = (silences.filter(|it| *it >= MISSING)).fold(of_balancer, Duration::min);
+        if self.node.epoch.age(now) >= (latest - UNHEARD).min(ROUND)
             && self.key_in_use(now).is_none()
         {
             self.raise_epoch(now);

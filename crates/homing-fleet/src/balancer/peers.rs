@@ -30,8 +30,6 @@ pub(super) struct Peer {
     pub port_closed: Option<Time>,
     /// It has been reported missing.
     missing: bool,
-    /// A worker was silent too when it went missing, so the two may be cut off together.
-    with_a_backend: bool,
     /// It has been silent for as long as a dead worker, and has lost its vote.
     written_off: bool,
     /// Another node has heard it since this one last did.
@@ -160,10 +158,9 @@ impl Peers {
         lowest.is_none_or(|(address, peer)| self.own < address || peer.is_heard(now))
     }
 
-    /// The shortest silence of a balancer that may be cut off with a backend.
-    pub fn lost_with_a_backend(&self, now: Time) -> Option<Duration> {
-        let lost = (self.peers.values())
-            .filter(|it| it.missing && it.with_a_backend && !it.has_stopped(now));
+    /// The shortest silence of a balancer that may be running beyond a cut.
+    pub fn lost_for(&self, now: Time) -> Option<Duration> {
+        let lost = (self.peers.values()).filter(|it| it.missing && !it.has_stopped(now));
         let silences = lost.map(|peer| now - peer.last_heard());
         silences.filter(|it| (MISSING..MEMORY).contains(it)).min()
     }
@@ -200,13 +197,7 @@ impl Peers {
     }
 
     /// Gives an event for each that has just gone missing or come back.
-    pub fn tick(
-        &mut self,
-        now: Time,
-        footing: &Footing,
-        a_worker_is_silent: bool,
-        seeds: &[SocketAddr],
-    ) -> Vec<Event> {
+    pub fn tick(&mut self, now: Time, footing: &Footing, seeds: &[SocketAddr]) -> Vec<Event> {
         let mut events = Vec::new();
         self.peers.retain(|&address, peer| {
             let last = peer.last_heard();
@@ -220,7 +211,7 @@ impl Peers {
                 && !peer.has_drained(now)
                 && (now - last.max(footing.woke) >= MISSING || peer.has_stopped(now))
             {
-                (peer.missing, peer.with_a_backend) = (true, a_worker_is_silent);
+                peer.missing = true;
                 events.push(Event::BalancerMissing(address));
             }
             !peer.has_left(now) || now - last < MEMORY || seeds.contains(&address)

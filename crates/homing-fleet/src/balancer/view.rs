@@ -2,13 +2,13 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
 
 use homing_quic::Time;
 use homing_route::tunnel::TunnelKeys;
 use homing_route::{BackendRange, Decision, KeyTable, Owner, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::lost_epoch::Search;
 use super::members::{Member, Members};
 use super::placement::Placement;
 use crate::keys::Keys;
@@ -22,8 +22,7 @@ pub struct View {
     pub(super) keys: Arc<Keys>,
     /// The keys around an epoch that is out of date, and that sessions still use.
     stranded: Option<Keys>,
-    /// How many searches for a lost epoch are left. All of a balancer's views share it.
-    pub(super) searches: Arc<AtomicU8>,
+    pub(super) search: Option<Arc<Search>>,
     pub(super) range: BackendRange,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
@@ -35,6 +34,8 @@ pub struct View {
     /// The public addresses that this balancer lacks, and another balancer that has each.
     pub(super) elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     pub(super) placement: Placement,
+    /// A relay that places new sessions for it, while it hears no worker that takes any.
+    pub(super) placer: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +52,7 @@ impl View {
         range: BackendRange,
         members: &Members,
         stranded: Option<u32>,
-        searches: Arc<AtomicU8>,
+        search: Option<Arc<Search>>,
         elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     ) -> Self {
         let keys = &node.keys;
@@ -59,8 +60,8 @@ impl View {
             // One late heartbeat must not move a worker's packets out of the kernel: under
             // overload, that would lose more heartbeats.
             let only_late = |heard| member.is_only_silent() && now - heard < UNHEARD;
-            let reach = match member.doubt.as_ref().and_then(|doubt| doubt.relay) {
-                Some((relay, _)) => Reach::Relay(relay),
+            let reach = match member.relay() {
+                Some(relay) => Reach::Relay(relay),
                 // Only phones' IDs can say which incarnation this is.
                 None if !member.is_identified() => return None,
                 None if member.is_heard() || member.heard.is_some_and(only_late) => Reach::Direct,
@@ -91,11 +92,18 @@ impl View {
             .collect()
         });
         let workers = sorts.find(|workers| !workers.is_empty() && !node.is_retired);
+        let workers = workers.unwrap_or_default();
+        let hears_one = (workers.first()).is_some_and(|(it, _)| members.by_address[it].is_heard());
+        let mut relays = members.by_address.values().filter_map(Member::relay);
+        let placer = (!hears_one && !node.is_retired)
+            .then(|| relays.next())
+            .flatten();
         Self {
-            placement: Placement::new(keys.placement, &workers.unwrap_or_default()),
+            placement: Placement::new(keys.placement, &workers),
             keys: keys.clone(),
             stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
-            searches,
+            search,
+            placer,
             range,
             reach: reach.collect(),
             closed: (members.by_address.iter())

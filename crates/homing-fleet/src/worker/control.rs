@@ -320,6 +320,7 @@ impl Worker {
         let tail = beat.tail.get_or_insert_default();
         tail.named = Some(self.listener.issuer().owner().worker);
         tail.formers = self.formers();
+        tail.hears_a_sound_balancer = self.links.current(now).any(|it| it.is_sound);
         tail.is_uncounted = !self.node.told.is_counted;
         tail.is_impaired = self.state().is_serving() && self.control.impairment.is_on();
         let link = self.links.get_mut(link);

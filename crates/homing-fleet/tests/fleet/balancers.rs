@@ -349,7 +349,9 @@ fn a_balancer_that_dies_is_named_and_listed_and_one_that_drains_is_not() {
     rig.events.clear();
     rig.run(secs(60));
     let missing = [1, 2].map(|index| (balancer(0), Event::BalancerMissing(balancer(index))));
-    assert_eq!(rig.events, missing);
+    // The silent one may be beyond a cut, and a new key would tell it so.
+    let signal = [balancer(0), worker(0)].map(|node| (node, Event::Epoch(1)));
+    assert_eq!(rig.events, [missing, signal].concat());
     let nodes = rig.balancers[0].core.nodes(rig.now);
     let listed: Vec<_> = nodes.iter().map(|it| (it.address, it.suspect)).collect();
     assert_eq!(

@@ -11,7 +11,7 @@ fn touches(sent: &Datagram, node: SocketAddr) -> bool {
     [sent.from, sent.to].contains(&node)
 }
 
-fn is_between(sent: &Datagram, one: SocketAddr, other: SocketAddr) -> bool {
+pub fn is_between(sent: &Datagram, one: SocketAddr, other: SocketAddr) -> bool {
     touches(sent, one) && touches(sent, other)
 }
 
@@ -149,7 +149,7 @@ fn cut_off_together(balancers: usize, workers: usize) -> Rig {
     rig
 }
 
-fn ready(rig: &Rig) -> Vec<bool> {
+pub fn ready(rig: &Rig) -> Vec<bool> {
     rig.balancers.iter().map(|it| it.core.is_ready()).collect()
 }
 
@@ -300,7 +300,7 @@ fn a_third_of_the_fleet_is_found_dead_in_time_though_half_of_all_packets_are_los
 }
 
 /// Phones' packets come to a balancer each second, whether or not it is ready.
-fn offer_ids(rig: &mut Rig, index: usize, phones: &[usize], seconds: u64) {
+pub fn offer_ids(rig: &mut Rig, index: usize, phones: &[usize], seconds: u64) {
     for _ in 0..seconds {
         for &phone in phones {
             let phone = &rig.phones[phone];

@@ -35,6 +35,8 @@ pub(super) struct Link {
     pub report: Option<Report>,
     /// It knows of another balancer that may lack the new secret.
     pub awaits_a_peer: bool,
+    /// It is ready, in touch with the fleet, and knows of no living worker that it has no way to.
+    pub is_sound: bool,
     /// It is of release 0.2 or earlier.
     pub is_older: bool,
     /// When the first heartbeat that is still unanswered was sent.
@@ -74,6 +76,7 @@ impl Links {
             contact: Contact::default(),
             report: None,
             awaits_a_peer: false,
+            is_sound: false,
             is_older: false,
             asked: None,
             declared: None,
@@ -219,6 +222,8 @@ impl Links {
             .for_each(|it| link.publics.insert(*it));
         (link.report, link.asked, link.declared) = (Some(report), None, declared);
         link.is_older = beat.tail.is_none();
+        link.is_sound = report.state == State::Ready
+            && (beat.tail.as_ref()).is_some_and(|it| !it.misses_a_worker && !it.out_of_touch);
         link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
         let usable = !matches!(
             report.state,

@@ -1,0 +1,60 @@
+//! Whether a balancer can route. Hearing some node is not enough: it must reach the workers.
+//!
+//! It stands aside only where another may do better. When the workers are simply dead, it stays to
+//! reset their phones.
+
+use homing_quic::Time;
+
+use super::Balancer;
+use super::members::Member;
+use crate::timing::{MISSING, UNHEARD};
+use crate::{Role, State};
+
+#[derive(Default)]
+pub(super) struct Readiness {
+    /// When it last had no reason to stand aside.
+    able: Option<Time>,
+    /// When a worker last told of a ready balancer that misses no worker.
+    pub better_known: Option<Time>,
+    /// As of the last tick, a probe shows that some worker lives, and its packets cannot go that way.
+    pub misses_a_worker: bool,
+}
+
+impl Balancer {
+    /// A short fault is waited out, since the router is slower to bring a balancer back.
+    pub(super) fn cannot_route(&mut self, now: Time) -> bool {
+        let members = self.members.by_address.values();
+        let doubts = members.filter_map(|it| it.doubt.as_ref());
+        let astray = doubts.filter_map(|it| it.astray_since(now)).min();
+        self.readiness.misses_a_worker = astray.is_some();
+        if !self.is_blind(now) {
+            let is_running = self.state() != State::Starting || self.has_caught_up(now);
+            self.readiness.able = is_running.then_some(now);
+        }
+        let Readiness {
+            able, better_known, ..
+        } = self.readiness;
+        able.is_none_or(|at| now - at >= MISSING)
+            || astray.is_some_and(|since| now - since >= MISSING)
+                && better_known.is_some_and(|at| now - at < UNHEARD)
+    }
+
+    /// It reaches no worker, and another balancer does or may.
+    fn is_blind(&self, now: Time) -> bool {
+        let mut members = self.members.by_address.values();
+        if members
+            .clone()
+            .any(|it| it.is_heard() || it.relay().is_some())
+        {
+            return false;
+        }
+        let is_cut_off = self.state() != State::Starting
+            && self.footing.fit_since.is_none()
+            && !self.peers.is_only_balancer(now)
+            && (self.members.deaths.is_empty() || members.any(Member::is_only_silent));
+        let heard = self.peers.iter().filter(|(_, it)| it.is_heard(now));
+        let mut reports = heard.filter_map(|(_, it)| it.report.map(|it| (it.state, it.role)));
+        is_cut_off
+            || reports.any(|it| matches!(it, (State::Ready, Role::Balancer { workers: 1.. })))
+    }
+}

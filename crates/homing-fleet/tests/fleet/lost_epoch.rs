@@ -1,0 +1,65 @@
+//! Old phones are reset after every disk is lost, whatever comes to a balancer before them.
+
+use homing_fleet::Action;
+use homing_fleet::balancer::Discard;
+
+use crate::rig::{Disk, Life, Rig, ms, secs};
+
+/// Its one phone is dark.
+fn fleet_that_lost_its_disks() -> Rig {
+    let mut rig = Rig::new(2, 1);
+    (0..10).for_each(|_| rig.rotate(0));
+    rig.connect(1);
+    rig.phones[0].dark = true;
+    rig.run(ms(100));
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+    rig.start_worker(0, Disk::Empty);
+    rig
+}
+
+fn send_junk(rig: &mut Rig, label: u8) {
+    let junk = [&[0x40, label << 5 | 16][..], &rig.seed(), &[0; 20]].concat();
+    let action = rig.arrive(0, rig.phones[0].address(0), &junk);
+    assert_eq!(action, Action::Drop(Discard::InvalidId));
+}
+
+#[track_caller]
+fn assert_is_reset(rig: &mut Rig) {
+    rig.phones[0].dark = false;
+    rig.until(secs(5), "a reset", |rig| {
+        rig.phones[0].session.close_reason().is_some()
+    });
+}
+
+#[test]
+fn a_balancer_that_starts_after_new_sessions_began_finds_the_epoch() {
+    let mut rig = fleet_that_lost_its_disks();
+    rig.balancers[0].life = Life::Killed;
+    rig.connect(2);
+    rig.run(secs(1));
+    rig.start_balancer(0, Disk::Empty);
+    rig.run(secs(1));
+    assert_is_reset(&mut rig);
+}
+
+#[test]
+fn junk_uses_up_no_search() {
+    for owner_returns in [true, false] {
+        let mut rig = fleet_that_lost_its_disks();
+        if !owner_returns {
+            rig.workers[0].life = Life::Killed;
+            rig.start_worker(1, Disk::Empty);
+        }
+        for round in 0..2000_u32 {
+            send_junk(&mut rig, (round % 7) as u8);
+            rig.run(ms(u64::from(round % 10 == 0) * 5));
+        }
+        assert_eq!(rig.balancers[0].core.report().epoch, 0);
+        assert_is_reset(&mut rig);
+        // After so many searches, only an ID that names a running worker is beyond chance.
+        assert_eq!(
+            rig.balancers[0].core.report().epoch,
+            if owner_returns { 10 } else { 0 }
+        );
+    }
+}

@@ -1,0 +1,140 @@
+//! A balancer that is ready can route, and the fleet is never left without one that can.
+
+use homing_fleet::{Action, State};
+
+use crate::partitions::{is_between, ready};
+use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
+
+#[track_caller]
+fn assert_settles(rig: &mut Rig, expected: &[bool]) {
+    rig.until(secs(8), "readiness", |rig| ready(rig) == expected);
+    for _ in 0..200 {
+        rig.run(ms(100));
+        assert_eq!(ready(rig), expected);
+    }
+}
+
+#[track_caller]
+fn assert_all_serve_once_healed(rig: &mut Rig) {
+    rig.assert_flowing();
+    rig.heal();
+    rig.until(secs(1), "all serve", |rig| !ready(rig).contains(&false));
+    rig.assert_flowing();
+}
+
+#[test]
+fn two_balancers_that_are_cut_off_together_stand_aside() {
+    for restarts in [false, true] {
+        let mut rig = Rig::busy(5, 3, 15);
+        rig.run(secs(2));
+        rig.cut_off([balancer(3), balancer(4)]);
+        if restarts {
+            rig.start_balancer(4, Disk::Kept);
+            rig.run(secs(2));
+        }
+        assert_settles(&mut rig, &[true, true, true, false, false]);
+        assert_all_serve_once_healed(&mut rig);
+    }
+}
+
+#[test]
+fn a_balancer_that_can_receive_and_not_send_stands_aside() {
+    for restarts in [false, true] {
+        let mut rig = Rig::busy(3, 3, 9);
+        rig.lose = Box::new(|sent| sent.from == balancer(2));
+        if restarts {
+            rig.start_balancer(2, Disk::Kept);
+            rig.run(secs(2));
+        }
+        assert_settles(&mut rig, &[true, true, false]);
+        assert_all_serve_once_healed(&mut rig);
+    }
+}
+
+#[test]
+fn balancers_whose_backends_have_all_died_stay_to_reset_their_phones() {
+    for life in [Life::Killed, Life::Vanished] {
+        let mut rig = Rig::busy(3, 3, 9);
+        rig.workers.iter_mut().for_each(|it| it.life = life);
+        assert_eq!(ready(&rig), [true; 3]);
+        assert_settles(&mut rig, &[true; 3]);
+    }
+}
+
+fn cut_from_every_worker(rig: &mut Rig) {
+    rig.lose = Box::new(|sent| (0..3).any(|it| is_between(sent, balancer(2), worker(it))));
+}
+
+#[test]
+fn a_balancer_that_reaches_workers_only_by_a_relay_places_new_sessions() {
+    let mut rig = Rig::busy(3, 3, 9);
+    cut_from_every_worker(&mut rig);
+    assert_settles(&mut rig, &[true; 3]);
+    rig.dial(3);
+    rig.until(ms(500), "they connect", |rig| {
+        rig.phones.iter().all(|it| it.echoed > 0)
+    });
+    // The relay's own packets go to a worker, so none circles.
+    let first = rig.phones[0].last_sent.clone();
+    let action = rig.arrive(0, rig.phones[0].address(0), &first);
+    assert!(matches!(action, Action::ToFleet { to } if to.port() == worker(0).port()));
+}
+
+#[test]
+fn a_balancer_that_starts_with_no_way_to_a_worker_is_never_ready() {
+    let mut rig = Rig::busy(3, 3, 9);
+    cut_from_every_worker(&mut rig);
+    rig.start_balancer(2, Disk::Kept);
+    rig.until(secs(1), "it has caught up", |rig| {
+        rig.balancers[2].core.state() != State::Starting
+    });
+    assert_eq!(ready(&rig), [true, true, false]);
+    assert_all_serve_once_healed(&mut rig);
+}
+
+#[test]
+fn a_balancer_stands_aside_whenever_a_backend_joined_it_beyond_the_cut() {
+    for delay in [5, 20] {
+        let mut rig = Rig::busy(3, 4, 24);
+        rig.cut_off([balancer(0)]);
+        rig.run(secs(delay));
+        rig.cut_off([balancer(0), worker(0)]);
+        rig.run(secs(2));
+        let phones = rig.phones_of(1);
+        crate::partitions::offer_ids(&mut rig, 0, &phones, 2);
+        assert_settles(&mut rig, &[false, true, true]);
+    }
+}
+
+#[test]
+fn a_balancer_that_has_lost_the_zone_of_a_worker_and_its_relay_stands_aside() {
+    let mut rig = Rig::busy(2, 3, 18);
+    rig.lose = Box::new(|sent| {
+        [balancer(1), worker(0)]
+            .iter()
+            .any(|it| is_between(sent, balancer(0), *it))
+    });
+    assert_settles(&mut rig, &[false, true]);
+    assert_all_serve_once_healed(&mut rig);
+}
+
+#[test]
+fn a_balancer_that_misses_a_worker_stays_while_no_other_does_better() {
+    let mut rig = Rig::busy(2, 3, 18);
+    let zone = |index| [balancer(index), worker(index)];
+    rig.lose = Box::new(move |sent| {
+        zone(0)
+            .iter()
+            .any(|a| zone(1).iter().any(|b| is_between(sent, *a, *b)))
+    });
+    assert_settles(&mut rig, &[true, true]);
+
+    rig.lose = Box::new(|sent| {
+        [balancer(1), worker(0)]
+            .iter()
+            .any(|it| is_between(sent, balancer(0), *it))
+    });
+    assert_settles(&mut rig, &[false, true]);
+    rig.balancers[1].life = Life::Vanished;
+    rig.until(secs(3), "it returns", |rig| ready(rig)[0]);
+}

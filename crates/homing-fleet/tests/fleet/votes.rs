@@ -1,0 +1,148 @@
+//! Who counts towards a majority, as the fleet grows and shrinks.
+
+use homing_fleet::admin::{Request, Response};
+
+use crate::partitions::offer_ids;
+use crate::rig::{Disk, Life, Rig, balancer, ms, secrets, secs, worker};
+
+#[test]
+fn no_number_of_newcomers_gives_the_small_side_of_a_cut_a_majority() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::busy(2, 3, 18);
+        rig.run(ms(3000 + rng.u64(..500)));
+        let phones = rig.phones_of(0);
+        let added = 3..3 + rng.usize(2..8);
+        rig.cut_off(
+            [balancer(1), balancer(2), worker(2)]
+                .into_iter()
+                .chain(added.clone().map(worker)),
+        );
+        // The first come while the far side still counts as heard.
+        rig.run(ms(rng.u64(100..2000)));
+        added.for_each(|index| rig.start_worker(index, Disk::Empty));
+        for _ in 0..rng.u8(..4) {
+            rig.run(ms(rng.u64(..4000)));
+            match rng.u8(..4) {
+                0 => rig.start_balancer(1, Disk::Kept),
+                1 => rig.start_balancer(1, Disk::Empty),
+                2 => rig.start_balancer(2, Disk::Empty),
+                _ => rig.start_worker(3, Disk::Kept),
+            }
+        }
+        offer_ids(&mut rig, 1, &phones, 30);
+        let deaths = rig.deaths();
+        assert!(
+            !deaths.contains(&worker(0)) && !deaths.contains(&worker(1)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn newcomers_vote_once_a_majority_has_been_heard() {
+    let mut rig = Rig::new(2, 1);
+    (1..7).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(2));
+    rig.balancers[1].life = Life::Vanished;
+    (0..3).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), (0..3).map(worker).collect());
+}
+
+#[test]
+fn backends_that_are_replaced_while_a_balancer_is_silent_keep_the_majority() {
+    let mut rig = Rig::new(2, 3);
+    rig.run(secs(2));
+    rig.balancers[1].life = Life::Vanished;
+    (0..3).for_each(|index| rig.workers[index].life = Life::Killed);
+    (3..6).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(3));
+    rig.workers[3].life = Life::Vanished;
+    rig.until(secs(13), "a verdict", |rig| {
+        rig.deaths().contains(&worker(3))
+    });
+}
+
+fn drain_and_switch_off(rig: &mut Rig, balancers: std::ops::Range<usize>) {
+    for index in balancers.clone() {
+        rig.balancers[index].core.drain(rig.now, secs(60));
+    }
+    rig.run(secs(1));
+    balancers.for_each(|index| rig.balancers[index].life = Life::Vanished);
+}
+
+#[test]
+fn drained_balancers_have_no_vote_after_the_others_restart() {
+    let mut rig = Rig::new(6, 2);
+    rig.run(secs(2));
+    drain_and_switch_off(&mut rig, 2..6);
+    rig.run(secs(2));
+    for index in 0..2 {
+        rig.start_balancer(index, Disk::Kept);
+        rig.run(secs(1));
+    }
+    rig.rotate(0);
+    rig.workers[0].life = Life::Vanished;
+    rig.until(secs(13), "a verdict", |rig| {
+        rig.deaths().contains(&worker(0))
+    });
+}
+
+#[test]
+fn a_balancer_that_has_drained_and_stayed_away_blocks_no_verdict() {
+    let mut rig = Rig::new(3, 4);
+    rig.run(secs(2));
+    drain_and_switch_off(&mut rig, 2..3);
+    rig.run(secs(14));
+    (0..3).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), (0..3).map(worker).collect());
+}
+
+#[test]
+fn a_drained_balancer_that_may_have_started_behind_a_cut_is_not_taken_for_gone() {
+    // It is in a rolling restart, or it is listed, or a worker has heard it again.
+    for (drained, away, is_heard_of) in [(2, 2, false), (1, 20, false), (2, 20, true)] {
+        let mut rig = Rig::new(3, 6);
+        rig.run(secs(2));
+        drain_and_switch_off(&mut rig, drained..drained + 1);
+        rig.run(secs(away));
+        if is_heard_of {
+            rig.lose = Box::new(|sent| {
+                sent.from.port() == sent.to.port() && [sent.from, sent.to].contains(&balancer(2))
+            });
+            rig.start_balancer(drained, Disk::Kept);
+            rig.run(secs(3));
+        }
+        rig.cut_off([balancer(drained)].into_iter().chain((0..5).map(worker)));
+        rig.start_balancer(drained, Disk::Kept);
+        rig.run(secs(30));
+        assert!(!rig.deaths().contains(&worker(0)), "{drained} {away}");
+    }
+}
+
+#[test]
+fn a_fleet_that_starts_again_small_judges_on_an_operators_word() {
+    let mut rig = Rig::new(2, 8);
+    rig.run(secs(3));
+    rig.balancers[1].life = Life::Vanished;
+    (3..8).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.start_balancer(0, Disk::Kept);
+    (0..3).for_each(|index| rig.start_worker(index, Disk::Kept));
+    let forget = |rig: &mut Rig| rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+    assert!(matches!(forget(&mut rig), Some(Response::Waiting(_))));
+    rig.run(secs(20));
+    rig.workers[0].life = Life::Vanished;
+    rig.run(secs(20));
+    assert!(rig.deaths().is_empty());
+
+    assert_eq!(forget(&mut rig), Some(Response::Forgotten));
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), [worker(0)].into());
+    // The smaller size outlasts a restart.
+    rig.run(secs(3));
+    rig.start_balancer(0, Disk::Kept);
+    rig.run(secs(15));
+    rig.rotate(0);
+}
