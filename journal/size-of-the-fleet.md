@@ -21,6 +21,9 @@ then holds every key for 200 s anyway. Beside nodes of release 0.2, which tell n
 so a newcomer could be admitted in between. A size does not depend on who is heard just now. The flag would also have stopped all verdicts in a fleet of two balancers, once one
 was lost and the other restarted. Letting a minority judge the workers that it has heard [ended living sessions](bugs/cut-shifts.md) too.
 
+**Growth.** The count also says how many nodes have joined since a majority was last heard. They [tip no balance](bugs/both-sides-grow.md), so a fleet that has lost half
+of its nodes goes on only by an operator's word.
+
 **Formats.** The numbers travel in a part of the trailer that is parsed by itself, because release 0.2 would discard a changed `Extras` whole. In the state file they follow
 the old fields, where 0.2 reads nothing.
 

@@ -1,6 +1,6 @@
 # After a scale-down and a restart, the key never rotates and lost backends are never declared dead
 
-Status: open
+Status: fixed
 
 The independent test of the fleet found it. Four of six balancers were drained and switched off, and the other two restarted. `homing status` exited
 with 0, but `homing keys rotate` refused, and a lost backend's phones had no close in 35 s.
@@ -8,6 +8,8 @@ with 0, but `homing keys rotate` refused, and a lost backend's phones had no clo
 **Cause.** The state file holds drained peers too (`homing-fleet/src/balancer/peers.rs`). After a restart each is a silent vote, and only a balancer
 with a majority writes peers off.
 
-**A fix to try.** Leave peers that have left out of the state file.
+**Fix.** A balancer that has drained is left out of the state file. A silent one stays in it, since it may be running beyond a cut.
 
-**Test.** `faults/run drained-balancers-still-vote` shows it.
+**Test.** `drained_balancers_have_no_vote_after_the_others_restart`, and `faults/run drained-balancers-still-vote`.
+
+**What is left.** A balancer that is listed in `fleet.balancers` has a vote after a restart, drained or not, because the list says that it should be running.

@@ -1,6 +1,6 @@
 # A balancer that no other node answers gives no close for a dead process
 
-Status: open
+Status: proven impossible
 
 The manual listed it as a limit, though it breaks a promise. Variations of a dense seed found it. P2 asks only for a serving balancer, but with the
 other balancers paused a killed backend's phones get no reset. Old dense seeds with late resets (3329325, 5212927) have no recorded fix, and no longer
@@ -8,5 +8,9 @@ draw the same scenarios.
 
 **Cause.** The balancer cannot tell the closed port from a firewall of its own that rejects (`homing-fleet/src/balancer/verdict.rs`). [One
 verdict](../one-verdict.md) has the reasons.
+
+**Proof.** In one run the other balancers are paused and the backend is killed. In another they are cut from this balancer, and the backend's firewall rejects this balancer and blocks what goes to it,
+while the others serve its phones. This balancer gets silence and the same ICMP messages in both. P3 forbids a reset in the second, since one balancer that cannot reach the owner must end nothing.
+So it sends none in the first. It is `isolated` 3 s later, and gives its verdict as soon as any node answers.
 
 **Test.** `faults/run lone-balancer-trusts-no-closed-port` shows it.
