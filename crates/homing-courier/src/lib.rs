@@ -21,7 +21,8 @@ pub use client::*;
 pub use homing::fleet::Presence;
 pub use name::{InvalidName, Name};
 pub use protocol::{
-    ALPN, Config, Fault, Load, Mark, Origin, Refusal, UpdateError, UpdateId, UpdateOutcome,
+    ALPN, Config, Fault, Load, Mark, Origin, Refusal, UpdateAnswer, UpdateError, UpdateId,
+    UpdateOutcome,
 };
 #[cfg(feature = "server")]
 pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Visit};

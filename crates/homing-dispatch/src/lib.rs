@@ -16,6 +16,7 @@ mod outbox;
 mod publisher;
 mod request;
 mod service;
+mod stranded;
 mod subject;
 mod switchboard;
 

@@ -8,15 +8,14 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use homing_courier::{
-    Courier, Name, PendingUpdate, Presence, UpdateError, UpdateId, UpdateOutcome, Visit,
-};
+use homing_courier::{Courier, Name, Presence, UpdateError, UpdateId, UpdateOutcome, Visit};
 use tokio::time::timeout;
 
 use crate::agent::{Host, MAX_MISSES};
-use crate::message::{BackendId, Message, Push, Revocation, Since, Verdict};
+use crate::message::{BackendId, Message, Overtaken, Push, Revocation, Since, Verdict};
 use crate::outbox::Letter;
 use crate::service::Shared;
+use crate::stranded::{Answer, Key, Stranded};
 
 /// How long a phone gets to read an update before the dispatcher is told `unknown`.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -32,15 +31,9 @@ pub struct Link {
     awaited_bytes: usize,
     /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
     /// for the same answer, so that an impatient dispatcher adds nothing to a slow phone's queue.
-    unanswered: HashMap<Key, (Since, Outcome)>,
-    /// The updates that were given up on a session whose phone may yet show them.
-    stranded: HashMap<Key, Since>,
-    /// Each ends when its phone answers, or its session ends.
-    strandings: FuturesUnordered<BoxFuture<'static, Key>>,
+    unanswered: HashMap<Key, (Since, Answer)>,
+    stranded: Stranded,
 }
-
-type Key = (String, u64, u64);
-type Outcome = futures_util::future::Shared<PendingUpdate>;
 
 /// An update, the session that it went on, and what came of it.
 type Try = (Push, Option<Visit>, Verdict);
@@ -58,8 +51,7 @@ impl Link {
             awaited: FuturesUnordered::new(),
             awaited_bytes: 0,
             unanswered: HashMap::new(),
-            stranded: HashMap::new(),
-            strandings: FuturesUnordered::new(),
+            stranded: Stranded::default(),
         }
     }
 
@@ -68,21 +60,14 @@ impl Link {
         loop {
             let (mut push, tried, verdict) = tokio::select! {
                 biased;
-                Some(key) = self.strandings.next() => {
-                    self.stranded.remove(&key);
-                    continue;
-                }
+                Some(()) = self.stranded.advance() => continue,
                 Some(tried) = self.awaited.next() => tried,
                 else => return None,
             };
             self.awaited_bytes -= push.weight();
             let key = key(&push);
-            if let Some((session, outcome)) = self.unanswered.remove(&key)
-                && outcome.peek().is_none()
-                && !self.stranded.contains_key(&key)
-            {
-                self.stranded.insert(key.clone(), session);
-                self.strandings.push(outcome.map(|_| key).boxed());
+            if let Some(copy) = self.unanswered.remove(&key) {
+                self.stranded.add(key, copy);
             }
             if let (Verdict::Unknown | Verdict::BackedUp, Ok(driver)) =
                 (verdict, push.driver.parse())
@@ -116,7 +101,7 @@ impl Link {
         error: Option<&str>,
     ) {
         #[derive(serde::Serialize)]
-        struct Answer<'a> {
+        struct Body<'a> {
             result: &'a str,
             #[serde(skip_serializing_if = "Option::is_none")]
             sequence: Option<u64>,
@@ -127,7 +112,7 @@ impl Link {
         }
         self.shared.answers[verdict as usize].fetch_add(1, Relaxed);
         if let Some(reply) = reply {
-            let answer = Answer {
+            let answer = Body {
                 result: verdict.name(),
                 sequence,
                 error,
@@ -145,18 +130,7 @@ impl Link {
         }
     }
 
-    /// Whether this try passes over a session that holds an earlier try of the same update.
-    fn passes_over_a_copy(&self, driver: &Name, push: &Push) -> bool {
-        let key = key(push);
-        let awaited = self.unanswered.get(&key).map(|it| &it.0);
-        let mut holders = awaited.into_iter().chain(self.stranded.get(&key));
-        holders.any(|holder| {
-            goes_elsewhere(&self.courier, driver, push)
-                || (self.session(&push.driver)).is_some_and(|it| holder.is_after(it))
-        })
-    }
-
-    fn send_to_phone(&mut self, driver: &Name, push: &Push) -> Result<Outcome, Verdict> {
+    fn send_to_phone(&mut self, driver: &Name, push: &Push) -> Result<Answer, Verdict> {
         if self.awaited_bytes > MAX_AWAITED_BYTES || goes_elsewhere(&self.courier, driver, push) {
             return Err(Verdict::BackedUp);
         }
@@ -175,8 +149,10 @@ impl Link {
             UpdateError::Backlog => Verdict::BackedUp,
             UpdateError::TooLarge => Verdict::Invalid,
         });
-        let outcome = sent?.shared();
-        self.unanswered.insert(key, (session, outcome.clone()));
+        let outcome = sent?.answer().boxed().shared();
+        if let Some(copy) = self.unanswered.insert(key, (session, outcome.clone())) {
+            self.stranded.add(self::key(push), copy);
+        }
         Ok(outcome)
     }
 }
@@ -229,7 +205,6 @@ impl Host for Link {
             return self.answer(push.reply.as_deref(), Verdict::Invalid, push.number());
         };
         let (courier, visit) = (self.courier.clone(), self.courier.visit(&driver));
-        push.sent |= !push.unnumbered && self.passes_over_a_copy(&driver, &push);
         // An update that is yet to be numbered found no session a moment ago.
         let sent = match push.unnumbered {
             true => Err(Verdict::Offline),
@@ -248,14 +223,23 @@ impl Host for Link {
             {
                 outcome = timeout(READ_PATIENCE - Courier::SILENCE, pending).await;
             }
-            let verdict = match outcome {
-                Ok(UpdateOutcome::Read) => Verdict::Read,
-                Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
-                Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
+            let answer = outcome.ok().flatten();
+            (push.answered_on, push.highest) = (visit.map(since), answer.and_then(|it| it.highest));
+            let verdict = match answer.map(|it| it.outcome) {
+                Some(UpdateOutcome::Read) => Verdict::Read,
+                Some(UpdateOutcome::Overtaken) => Verdict::Superseded,
+                Some(UpdateOutcome::Unknown) | None => Verdict::Unknown,
             };
             (push, visit, verdict)
         };
         self.awaited.push(outcome.boxed());
+    }
+
+    fn holds(&self, update: &Overtaken) -> bool {
+        let key = (update.driver.clone(), update.sender, update.sequence);
+        let awaited = self.unanswered.get(&key).map(|it| &it.0);
+        let mut sessions = awaited.into_iter().chain(self.stranded.sessions(&key));
+        sessions.any(|session| session.run() != update.run)
     }
 
     fn enforce(&mut self, revocation: &Revocation) {

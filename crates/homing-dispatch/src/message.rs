@@ -33,6 +33,9 @@ pub enum Message {
         number: u64,
         drivers: Vec<String>,
         revocations: Vec<Revocation>,
+        /// Say also which of these another phone may yet show.
+        #[serde(skip)]
+        overtaken: Vec<Overtaken>,
     },
     /// The answer to a call. `fleet` is how many backends live, if the sender can tell.
     Present {
@@ -50,28 +53,35 @@ pub enum Message {
         revocations: u64,
         clock_us: u64,
     },
-    /// In place of `Present`, where `contrary` revocations stand and undo some of the call's.
+    /// In place of `Present`, where `contrary` revocations stand and undo some of the call's,
+    /// or where another phone has been sent some of its overtaken updates, and `holds` them.
     Dissent {
         number: u64,
         drivers: Vec<(String, Since)>,
         fleet: Option<u32>,
         contrary: Vec<Revocation>,
+        holds: Vec<Overtaken>,
     },
     /// To a keeper: this driver's phone does not answer here, and may have another session.
     Unanswered(String),
     /// To a newcomer: the backends that have gone, with the oldest first.
     Estates(Vec<BackendId>),
+    /// From a keeper, with each heartbeat: these drivers have newer sessions on other backends.
+    Outranked(Vec<String>),
 }
 
 impl Message {
-    /// An update that is `unnumbered` is followed by its `came_us`. Release 0.2 neither writes nor
-    /// reads that, and takes the provisional sequence.
+    /// An update that is `unnumbered` is followed by its `came_us`, and a call by its `overtaken`.
+    /// Release 0.2 neither writes nor reads those, and takes the provisional sequence.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let mut bytes = postcard::to_allocvec(&(from, self)).expect("a Vec takes any write");
         if let Self::Route(push) | Self::Deliver(push) = self
             && push.unnumbered
         {
             bytes.extend(push.came_us.to_le_bytes());
+        }
+        if let Self::Call { overtaken, .. } = self {
+            bytes = postcard::to_extend(overtaken, bytes).expect("a Vec takes any write");
         }
         bytes
     }
@@ -82,6 +92,9 @@ impl Message {
             && let Some(&came_us) = rest.first_chunk()
         {
             (push.unnumbered, push.came_us) = (true, u64::from_le_bytes(came_us));
+        }
+        if let Self::Call { overtaken, .. } = &mut message {
+            *overtaken = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
@@ -153,12 +166,40 @@ pub struct Push {
     /// In one roll call of this keeper's, every backend has denied having the driver.
     #[serde(skip)]
     pub denied: bool,
+    /// This backend has picked its sequence, in this try.
+    #[serde(skip)]
+    pub picked: bool,
+    /// The session that has answered it here.
+    #[serde(skip)]
+    pub answered_on: Option<Since>,
+    /// The sequence that kept that session's phone from showing it.
+    #[serde(skip)]
+    pub highest: Option<u64>,
+}
+
+/// An update that one phone will not show, since it has read a later one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Overtaken {
+    pub driver: String,
+    pub sender: u64,
+    pub sequence: u64,
+    /// That phone's run.
+    pub run: Option<u64>,
 }
 
 impl Push {
     /// The sequence under which it may be tried again, once it has one.
     pub fn number(&self) -> Option<u64> {
         (!self.unnumbered).then_some(self.sequence)
+    }
+
+    pub fn overtaken(&self) -> Overtaken {
+        Overtaken {
+            driver: self.driver.clone(),
+            sender: self.sender,
+            sequence: self.sequence,
+            run: self.answered_on.and_then(Since::run),
+        }
     }
 
     /// About how much memory it holds.
@@ -177,6 +218,10 @@ pub struct Since {
 }
 
 impl Since {
+    pub fn run(self) -> Option<u64> {
+        self.origin.map(|(run, _)| run)
+    }
+
     pub fn is_after(self, other: Self) -> bool {
         match (self.origin, other.origin) {
             (Some(one), Some(other)) if one.0 == other.0 => one.1 > other.1,

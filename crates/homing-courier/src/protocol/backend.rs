@@ -17,7 +17,7 @@ use super::upload::{Sender, Upload};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
-use super::{Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateId, UpdateOutcome};
+use super::{Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
 use crate::token::KeyId;
 use crate::{Name, TokenError, TokenKey, token};
 
@@ -112,7 +112,7 @@ pub enum UpdateError {
 pub enum Report {
     Ping(Arc<[u8]>, Option<Mark>),
     /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
-    Answer(UpdateOutcome),
+    Answer(UpdateAnswer),
     /// A delivery's photo, of this size, is durable.
     Photo(Name, u64),
 }
@@ -422,11 +422,11 @@ impl BackendSession {
                 self.reports.push(Report::Ping(piece.bytes.into(), mark));
             }
             (kind::UPDATE_ANSWER, ..) => {
-                let outcome = UpdateOutcome::from_code(piece.bytes.try_get_u8()?);
+                let answer = UpdateAnswer::decode(piece.bytes)?;
                 if !self.unanswered.answered() {
                     return Err(Fault::Malformed);
                 }
-                self.reports.push(Report::Answer(outcome));
+                self.reports.push(Report::Answer(answer));
             }
             // A bad token changes nothing: the session lasts as long as the one that it has.
             (kind::TOKEN, Some(driver), _) => {

@@ -41,6 +41,15 @@ pub enum UpdateOutcome {
     Unknown = 2,
 }
 
+/// A phone's word on an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UpdateAnswer {
+    pub outcome: UpdateOutcome,
+    /// The sender's highest sequence that the phone has read, if that kept it from showing this
+    /// update. A phone of release 0.2 does not say.
+    pub highest: Option<u64>,
+}
+
 impl Origin {
     pub(super) fn encode(self) -> Vec<u8> {
         let mut body = Vec::new();
@@ -72,12 +81,26 @@ impl UpdateId {
     }
 }
 
-impl UpdateOutcome {
-    pub(super) fn from_code(code: u8) -> Self {
-        match code {
-            0 => Self::Read,
-            1 => Self::Overtaken,
-            _ => Self::Unknown,
-        }
+impl UpdateAnswer {
+    pub(super) fn encode(self) -> Vec<u8> {
+        let highest = self.highest.into_iter().flat_map(u64::to_be_bytes);
+        [self.outcome as u8].into_iter().chain(highest).collect()
+    }
+
+    pub(super) fn decode(mut body: &[u8]) -> Result<Self, Fault> {
+        let outcome = match body.try_get_u8()? {
+            0 => UpdateOutcome::Read,
+            1 => UpdateOutcome::Overtaken,
+            _ => UpdateOutcome::Unknown,
+        };
+        let highest = body.try_get_u64().ok();
+        Ok(Self { outcome, highest })
+    }
+}
+
+impl From<UpdateOutcome> for UpdateAnswer {
+    fn from(outcome: UpdateOutcome) -> Self {
+        let highest = None;
+        Self { outcome, highest }
     }
 }

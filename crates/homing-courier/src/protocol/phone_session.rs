@@ -8,7 +8,7 @@ use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
 };
-use super::{Fault, LoadPlan, Origin, Owner, Refusal, UpdateId, UpdateOutcome};
+use super::{Fault, LoadPlan, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
 use crate::{Name, token};
 
 /// The bytes of a ping or a photo.
@@ -147,8 +147,12 @@ impl PhoneSession {
     }
 
     /// Returns the offset at which the answer ends, for comparing with [`Self::acknowledged`].
-    pub fn answer_update(&mut self, session: &mut Connection, outcome: UpdateOutcome) -> u64 {
-        self.send_message(session, kind::UPDATE_ANSWER, &[outcome as u8]);
+    pub fn answer_update(
+        &mut self,
+        session: &mut Connection,
+        answer: impl Into<UpdateAnswer>,
+    ) -> u64 {
+        self.send_message(session, kind::UPDATE_ANSWER, &answer.into().encode());
         self.control.end()
     }
 

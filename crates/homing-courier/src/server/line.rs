@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::{Courier, Departure};
 use crate::protocol::BackendSession;
-use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
+use crate::{Fault, UpdateAnswer, UpdateError, UpdateId, UpdateOutcome};
 
 pub(super) struct Line {
     pub session: Session,
@@ -24,7 +24,7 @@ pub(super) struct Line {
 pub(super) struct State {
     pub protocol: BackendSession,
     /// Those who wait for the phone's answers, in the order of their updates.
-    waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
+    waiting: ThinVec<oneshot::Sender<UpdateAnswer>>,
     /// When the first update went that the phone has not been heard since, and the bytes heard by then.
     unheard: Option<Box<(u64, u64)>>,
     /// Why this end closed the session.
@@ -37,13 +37,19 @@ pub(super) struct State {
 #[derive(Debug)]
 pub struct PendingUpdate {
     id: UpdateId,
-    outcome: oneshot::Receiver<UpdateOutcome>,
+    outcome: oneshot::Receiver<UpdateAnswer>,
 }
 
 impl PendingUpdate {
     /// The ID under which to send it again after [`UpdateOutcome::Unknown`].
     pub fn id(&self) -> UpdateId {
         self.id
+    }
+
+    /// The phone's own word, or `None` if the session ends without it. The phone may then still
+    /// show the update.
+    pub async fn answer(self) -> Option<UpdateAnswer> {
+        self.outcome.await.ok()
     }
 }
 
@@ -58,7 +64,7 @@ impl Future for PendingUpdate {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<UpdateOutcome> {
         let outcome = Pin::new(&mut self.outcome).poll(cx);
-        outcome.map(|outcome| outcome.unwrap_or(UpdateOutcome::Unknown))
+        outcome.map(|answer| answer.map_or(UpdateOutcome::Unknown, |it| it.outcome))
     }
 }
 
@@ -116,12 +122,12 @@ impl Line {
         (self.session).with_connection(|session| session.stats().bytes_received)
     }
 
-    pub fn answer(&self, outcome: UpdateOutcome) {
+    pub fn answer(&self, answer: UpdateAnswer) {
         let State {
             waiting, unheard, ..
         } = &mut *self.state.lock();
         if !waiting.is_empty() {
-            _ = waiting.remove(0).send(outcome);
+            _ = waiting.remove(0).send(answer);
         }
         if waiting.is_empty() {
             waiting.shrink_to_fit();

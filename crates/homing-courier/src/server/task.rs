@@ -129,7 +129,7 @@ impl SessionTask {
     fn pass_on(&self, reports: impl IntoIterator<Item = Report>) {
         for report in reports {
             match report {
-                Report::Answer(outcome) => self.line.answer(outcome),
+                Report::Answer(answer) => self.line.answer(answer),
                 Report::Ping(ping, mark) => self.announce(ActivityKind::Ping { ping, mark }),
                 Report::Photo(delivery, bytes) => {
                     self.announce(ActivityKind::Photo { delivery, bytes })

@@ -379,9 +379,9 @@ impl Backend {
             seen.most_reports = seen.most_reports.max(count);
             match report {
                 Report::Ping(ping, mark) => seen.pings.push((mark.unwrap(), ping)),
-                Report::Answer(outcome) => {
+                Report::Answer(answer) => {
                     let id = served.unanswered.pop_front().unwrap();
-                    seen.outcomes.push((id, outcome));
+                    seen.outcomes.push((id, answer.outcome));
                 }
                 Report::Photo(..) => {}
             }

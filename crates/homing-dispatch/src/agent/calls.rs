@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::PAGE;
 use super::roster::Roster;
-use crate::message::{BackendId, Message, Push, Revocation};
+use crate::message::{BackendId, Message, Overtaken, Push, Revocation};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Calls are this far apart for each backend, so a caller gets at most 1,000 answers a second.
@@ -28,6 +28,8 @@ pub struct Call {
     pub pushes: BTreeMap<String, Vec<Push>>,
     /// Each revocation, with the subject that awaits its confirmation.
     pub revocations: Vec<(Revocation, String)>,
+    /// Updates that are `superseded` unless another phone may yet show them.
+    pub overtaken: Vec<Push>,
     number: u64,
     expires: Duration,
     /// The backends in the roster that have not answered.
@@ -58,6 +60,26 @@ impl Calls {
         None
     }
 
+    /// Has the next call ask who else holds this update. Gives it back if too many wait already.
+    pub fn check(&mut self, push: Push) -> Option<Push> {
+        if self.held_bytes + push.weight() > MAX_HELD_BYTES {
+            return Some(push);
+        }
+        self.held_bytes += push.weight();
+        self.with_room().overtaken.push(push);
+        None
+    }
+
+    /// Takes out the overtaken updates that a backend has found another phone to hold.
+    pub fn doubt(&mut self, number: u64, held: &[Overtaken]) -> Vec<Push> {
+        let held = BTreeSet::from_iter(held);
+        let calls = self.open.iter_mut().filter(|call| call.number == number);
+        let is_held = |push: &mut Push| held.contains(&push.overtaken());
+        let pushes = Vec::from_iter(calls.flat_map(|call| call.overtaken.extract_if(.., is_held)));
+        self.held_bytes -= pushes.iter().map(Push::weight).sum::<usize>();
+        pushes
+    }
+
     /// Has the next call ask where a driver is, though no update waits.
     pub fn ask(&mut self, driver: String) {
         self.with_room().pushes.entry(driver).or_default();
@@ -68,7 +90,8 @@ impl Calls {
     }
 
     fn with_room(&mut self) -> &mut Call {
-        let is_full = |call: &Call| call.pushes.len() + call.revocations.len() >= PAGE;
+        let is_full =
+            |call: &Call| call.pushes.len() + call.revocations.len() + call.overtaken.len() >= PAGE;
         if self.planned.back().is_none_or(is_full) {
             self.planned.push_back(Call::default());
         }
@@ -95,6 +118,7 @@ impl Calls {
             number: call.number,
             drivers: call.pushes.keys().cloned().collect(),
             revocations: call.revocations.iter().map(|it| it.0.clone()).collect(),
+            overtaken: call.overtaken.iter().map(Push::overtaken).collect(),
         };
         self.open.push_back(call);
         Some(message)
@@ -135,6 +159,7 @@ impl Calls {
             .pushes
             .values()
             .flatten()
+            .chain(&call.overtaken)
             .map(Push::weight)
             .sum::<usize>();
         call

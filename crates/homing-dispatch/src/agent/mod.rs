@@ -2,16 +2,19 @@
 //!
 //! An update comes to any backend, goes to the driver's keeper, and from there to the backend that
 //! has the driver. A keeper holds only hints. Where it has none it calls the roll, and it answers
-//! `offline` only once every backend has denied having the driver, twice. `read` is the phone's own word.
+//! `offline` only once every backend has denied having the driver, twice. `read` is the phone's own word, and
+//! so is `superseded`, once every backend has denied that another phone holds the update.
 //! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
 
 mod calls;
 mod clock;
 mod counter;
 mod estates;
+mod floors;
 mod footing;
 mod hints;
 mod numbering;
+mod ranks;
 mod revocations;
 mod revoking;
 mod roster;
@@ -27,13 +30,15 @@ use self::calls::{Call, Calls};
 use self::clock::Clock;
 use self::counter::Counter;
 use self::estates::Estates;
+use self::floors::Floors;
 use self::footing::Footing;
 use self::hints::Hints;
 use self::numbering::Numbering;
+use self::ranks::Outranked;
 use self::revocations::Revocations;
 use self::revoking::Readings;
 use self::roster::{Roster, SHARDS, shard};
-use crate::message::{BackendId, Heartbeat, Message, Push, Revocation, Since, Verdict};
+use crate::message::{BackendId, Heartbeat, Message, Overtaken, Push, Revocation, Since, Verdict};
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
 pub const PAGE: usize = 2000;
@@ -56,6 +61,8 @@ pub trait Host {
     fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>);
     /// Hands the update to the phone, and later calls [`Agent::delivered`].
     fn deliver(&mut self, push: Push);
+    /// Whether a phone other than the one that refused it was sent this update, and has not answered.
+    fn holds(&self, update: &Overtaken) -> bool;
     fn enforce(&mut self, revocation: &Revocation);
 }
 
@@ -71,6 +78,8 @@ pub struct Agent<H> {
     counter: Counter,
     estates: Estates,
     numbering: Numbering,
+    floors: Floors,
+    outranked: Outranked,
     readings: Readings,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
@@ -97,6 +106,8 @@ impl<H: Host> Agent<H> {
             counter: Counter::default(),
             estates: Estates::default(),
             numbering: Numbering::default(),
+            floors: Floors::default(),
+            outranked: Outranked::default(),
             readings: Readings::default(),
             leaving: false,
             told: [None; SHARDS],
@@ -136,7 +147,17 @@ impl<H: Host> Agent<H> {
     }
 
     /// Takes what became of an update here. `Offline` means only that there was no session.
-    pub fn delivered(&mut self, mut push: Push, verdict: Verdict) {
+    pub fn delivered(&mut self, now: Duration, push: Push, verdict: Verdict) {
+        let Some(mut push) = self.renumber(now, push) else {
+            return;
+        };
+        if verdict == Verdict::Superseded && !push.sent {
+            push.body = Default::default();
+            if let Some(refused) = self.calls.check(push) {
+                self.answer(&refused, Verdict::Unknown);
+            }
+            return;
+        }
         if !matches!(
             verdict,
             Verdict::Offline | Verdict::BackedUp | Verdict::Unknown
@@ -198,19 +219,22 @@ impl<H: Host> Agent<H> {
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
             Message::Estates(gone) => self.estates.learn(&gone),
+            Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
             Message::Here(drivers) => self.found(from, drivers),
             Message::Gone(driver) => self.hints.forget(&driver, from),
             Message::Call {
                 number,
                 drivers,
                 revocations,
+                overtaken: mut holds,
             } => {
                 self.merge(now, &revocations);
+                holds.retain(|it| self.host.holds(it));
                 let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
                 let drivers = drivers.into_iter().filter_map(here).collect();
                 let fleet = self.host.presence().and_then(|it| it.backends);
                 let answer = match self.contrary(&revocations) {
-                    contrary if contrary.is_empty() => Message::Present {
+                    contrary if contrary.is_empty() && holds.is_empty() => Message::Present {
                         number,
                         drivers,
                         fleet,
@@ -220,6 +244,7 @@ impl<H: Host> Agent<H> {
                         drivers,
                         fleet,
                         contrary,
+                        holds,
                     },
                 };
                 self.send(from, answer);
@@ -234,7 +259,11 @@ impl<H: Host> Agent<H> {
                 drivers,
                 fleet,
                 contrary,
+                holds,
             } => {
+                for push in self.calls.doubt(number, &holds) {
+                    self.answer(&push, Verdict::Unknown);
+                }
                 self.merge(now, &contrary);
                 for reply in self.calls.withdraw(number, &contrary) {
                     self.host.answer(Some(&reply), Verdict::Unknown, None);
@@ -299,6 +328,7 @@ impl<H: Host> Agent<H> {
     fn found(&mut self, backend: BackendId, drivers: Vec<(String, Since)>) {
         for (driver, since) in drivers {
             self.hints.note(&driver, backend, since);
+            self.tell_outranked([driver.as_str()]);
             for push in self.calls.release(&driver) {
                 self.send(backend, Message::Deliver(push));
             }
@@ -319,11 +349,13 @@ impl<H: Host> Agent<H> {
     }
 
     fn conclude(&mut self, call: Call) {
-        let (absent, revoked) = if call.reached_everyone() {
-            (Verdict::Offline, Verdict::Revoked)
-        } else {
-            (Verdict::Unknown, Verdict::Unknown)
+        let [absent, revoked, superseded] = match call.reached_everyone() {
+            true => [Verdict::Offline, Verdict::Revoked, Verdict::Superseded],
+            false => [Verdict::Unknown; 3],
         };
+        for push in &call.overtaken {
+            self.answer(push, superseded);
+        }
         for mut push in call.pushes.into_values().flatten() {
             // The backends answer at different times, so one call can miss a driver who is moving.
             if absent == Verdict::Offline && !std::mem::replace(&mut push.denied, true) {
@@ -394,11 +426,14 @@ impl<H: Host> Agent<H> {
         self.roster.expire(now);
         self.counter.expire(now, self.host.unix_micros());
         self.tell_new_keepers();
+        self.review_ranks(now);
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;
             let (roster, own) = (&self.roster, self.id);
             self.hints
                 .retain(|driver, place| roster.keeper(driver) == own && roster.contains(place));
+            let (host, count) = (&self.host, self.counter.read(now, self.host.unix_micros()));
+            (self.floors).sweep(count, |driver| host.session(driver).is_some());
         }
     }
 

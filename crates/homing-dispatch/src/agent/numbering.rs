@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::{Agent, Host};
-use crate::message::{Push, Verdict};
+use crate::message::{Message, Push, Verdict};
 
 /// An update may wait this long to be taken from NATS, and again on its way to the phone's backend.
 /// Together they stay under the second after which a dispatcher may move on.
@@ -38,6 +38,10 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update for a driver who may be here.
     pub fn deliver(&mut self, now: Duration, mut push: Push) {
+        if push.direct && self.outranked.contains_key(&push.driver) {
+            push.direct = false;
+            return self.push(push);
+        }
         if push.unnumbered && self.host.session(&push.driver).is_some() {
             if self.fleet_micros(now).saturating_sub(push.came_us) > MAX_WAIT.as_micros() as u64 {
                 return self.answer(&push, Verdict::Unknown);
@@ -47,9 +51,32 @@ impl<H: Host> Agent<H> {
             if is_news {
                 self.host.send(None, &self.tick(now));
             }
-            (push.sequence, push.unnumbered) = (sequence, false);
+            push.sequence = self.floors.lift(&push.driver, push.sender, sequence);
+            (push.unnumbered, push.picked) = (false, true);
         }
         self.host.deliver(push);
+    }
+
+    /// Numbers an update again if the phone refused it for an earlier one's sequence. Otherwise it
+    /// gives the update back.
+    pub(super) fn renumber(&mut self, now: Duration, mut push: Push) -> Option<Push> {
+        let is_higher = |&highest: &u64| push.picked && highest > push.sequence;
+        let Some(highest) = push.highest.take().filter(is_higher) else {
+            return Some(push);
+        };
+        // A later update would have followed this one on the newest session, and not be ahead of time.
+        let is_newest = push.answered_on == self.host.session(&push.driver)
+            && !self.outranked.contains_key(&push.driver);
+        let count = self.counter.read(now, self.host.unix_micros());
+        if !(is_newest || highest > count)
+            || !self.floors.raise(&push.driver, push.sender, highest, count)
+            || push.sent
+        {
+            return Some(push);
+        }
+        (push.unnumbered, push.picked) = (true, false);
+        self.send(self.id, Message::Deliver(push));
+        None
     }
 
     /// Whether NATS has delivered all that waited during a hang. Call [`Agent::recovered`] once

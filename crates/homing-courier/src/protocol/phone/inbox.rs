@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::Sessions;
 use super::link::Link;
 use super::memory::Memory;
-use crate::protocol::{UpdateId, UpdateOutcome};
+use crate::protocol::{UpdateAnswer, UpdateId, UpdateOutcome};
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
@@ -70,8 +70,8 @@ impl Inbox {
         sessions: &mut impl Sessions,
         links: &mut [Link],
     ) -> Option<(Option<UpdateId>, &[u8])> {
-        while let Some(outcome) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
-            self.answer(sessions, links, outcome);
+        while let Some(answer) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
+            self.answer(sessions, links, answer);
         }
         let next = self.unread.front()?;
         Some((next.id, &next.bytes))
@@ -79,26 +79,28 @@ impl Inbox {
 
     pub fn finish(&mut self, sessions: &mut impl Sessions, links: &mut [Link], was_read: bool) {
         if !was_read {
-            return self.answer(sessions, links, UpdateOutcome::Unknown);
+            return self.answer(sessions, links, UpdateOutcome::Unknown.into());
         }
         if let Some(id) = self.unread.front().and_then(|update| update.id) {
             self.read.remember(id);
         }
-        self.answer(sessions, links, UpdateOutcome::Read);
+        self.answer(sessions, links, UpdateOutcome::Read.into());
     }
 
-    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
+    fn recall(&self, id: UpdateId) -> Option<UpdateAnswer> {
         let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
-        doubt.or_else(|| self.read.recall(id))
+        let outcome = doubt.or_else(|| self.read.recall(id))?;
+        let highest = (self.read.highest(id.sender)).filter(|_| outcome != UpdateOutcome::Read);
+        Some(UpdateAnswer { outcome, highest })
     }
 
     /// Removes the first update, and tells its backend.
-    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], outcome: UpdateOutcome) {
+    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], answer: UpdateAnswer) {
         if let Some(update) = self.unread.pop_front()
             && update.id.is_some()
             && let Some(link) = (links.iter_mut()).find(|it| Some(it.session) == update.session)
         {
-            link.answer_update(sessions, outcome);
+            link.answer_update(sessions, answer);
         }
     }
 

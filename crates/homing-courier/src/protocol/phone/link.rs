@@ -4,7 +4,7 @@ use homing::quic::Connection;
 
 use super::Sessions;
 use crate::Name;
-use crate::protocol::{PhoneSession, UpdateOutcome};
+use crate::protocol::{PhoneSession, UpdateAnswer};
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -49,8 +49,8 @@ impl Link {
         (self.session, number)
     }
 
-    pub fn answer_update(&mut self, sessions: &mut impl Sessions, outcome: UpdateOutcome) {
-        self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, outcome));
+    pub fn answer_update(&mut self, sessions: &mut impl Sessions, answer: UpdateAnswer) {
+        self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, answer));
     }
 
     pub fn carries(&self, delivery: &Name) -> bool {

@@ -32,6 +32,12 @@ impl Memory {
         forgotten
     }
 
+    /// The sender's highest sequence, which is that of its last update.
+    pub fn highest(&self, sender: u64) -> Option<u64> {
+        let mut ids = self.older.iter().chain(&self.latest);
+        Some(ids.rfind(|it| it.sender == sender)?.sequence)
+    }
+
     /// The outcome of an update that the application must not be shown.
     pub fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
         let reaches = |it: &&UpdateId| it.sender == id.sender && it.sequence >= id.sequence;

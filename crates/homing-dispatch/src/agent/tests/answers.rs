@@ -57,6 +57,10 @@ struct World {
     phones: [[Phone; 2]; DRIVERS],
     /// Updates that a slow phone has yet to take: when, which phone, and the update.
     late: Vec<(Duration, usize, Push)>,
+    /// Each driver and update that was called superseded while a living backend knew of its copies.
+    superseded: BTreeSet<(usize, u64)>,
+    /// The backend that sent each slow phone its copy, by driver and update.
+    senders: BTreeMap<(usize, u64), Vec<BackendId>>,
     errands: [Errand; DRIVERS],
     tries: Vec<Try>,
     seen: BTreeSet<&'static str>,
@@ -84,7 +88,10 @@ impl World {
                 if !stays {
                     self.disconnect(driver);
                 }
-                let (micros, origin) = (self.now.as_micros() as u64, None);
+                let (micros, origin) = (
+                    self.now.as_micros() as u64,
+                    Some((phone as u64, self.tries.len() as u32)),
+                );
                 let node = &mut self.nodes[at];
                 node.phones.insert(driver, phone);
                 (node.agent.host.sessions).insert(driver.to_string(), Since { micros, origin });
@@ -152,16 +159,20 @@ impl World {
         }
     }
 
-    fn show(&mut self, phone: usize, push: &Push) -> Verdict {
+    fn show(&mut self, phone: usize, push: &mut Push) -> Verdict {
         let request = &self.tries[push.reply.as_ref().unwrap().parse::<usize>().unwrap()];
         let phone = &mut self.phones[request.driver][phone];
         let (sender, sequence) = (push.sender, push.sequence);
+        push.highest = phone.memory.highest(sender);
         match phone.memory.recall(UpdateId { sender, sequence }) {
-            Some(UpdateOutcome::Read) => {}
+            Some(UpdateOutcome::Read) => push.highest = None,
             Some(UpdateOutcome::Overtaken) => return Verdict::Superseded,
             Some(UpdateOutcome::Unknown) => return Verdict::Unknown,
             None => {
                 assert!(phone.shown.last() < Some(&request.update), "shown late");
+                let was_superseded = self.superseded.contains(&(request.driver, request.update));
+                assert!(!was_superseded, "shown after `superseded`");
+                push.highest = None;
                 phone.memory.remember(UpdateId { sender, sequence });
                 phone.shown.push(request.update);
             }
@@ -194,21 +205,26 @@ impl World {
             node.agent.recovered();
         }
         node.agent.poll(now);
-        for push in take(&mut node.agent.host.arriving) {
+        for mut push in take(&mut node.agent.host.arriving) {
             let number: usize = push.reply.as_ref().unwrap().parse().unwrap();
             let phone = self.nodes[at].phones.get(&self.tries[number].driver);
+            push.answered_on = self.nodes[at].agent.host.session(&push.driver);
             let verdict = match (phone.copied(), self.rng.u8(..20)) {
                 (None, _) => Verdict::Offline,
                 (_, 0) => Verdict::BackedUp,
                 (Some(phone), 1) => {
                     let when = self.now + STEP * self.rng.u32(..300);
                     self.late.push((when, phone, push.clone()));
+                    let (request, agent) = (&self.tries[number], &mut self.nodes[at].agent);
+                    agent.host.unanswered.push(push.overtaken());
+                    let senders = self.senders.entry((request.driver, request.update));
+                    senders.or_default().push(agent.id);
                     Verdict::Unknown
                 }
-                (Some(phone), _) => self.show(phone, &push),
+                (Some(phone), _) => self.show(phone, &mut push),
             };
             self.tries[number].was_sent |= !matches!(verdict, Verdict::Offline | Verdict::BackedUp);
-            self.nodes[at].agent.delivered(push, verdict);
+            self.nodes[at].agent.delivered(now, push, verdict);
         }
         let node = &mut self.nodes[at];
         let (own, host) = (node.agent.id, &mut node.agent.host);
@@ -242,6 +258,13 @@ impl World {
             other => other == Verdict::Unknown,
         };
         assert!(is_true, "a false {verdict:?}");
+        let update = (request.driver, request.update);
+        let lives = |id: &BackendId| self.nodes.iter().any(|it| it.agent.id == *id);
+        if verdict == Verdict::Superseded
+            && self.senders.get(&update).into_iter().flatten().all(lives)
+        {
+            self.superseded.insert(update);
+        }
         self.seen.insert(verdict.name());
         let errand = &mut self.errands[request.driver];
         if errand.awaited == number {
@@ -266,8 +289,15 @@ fn every_answer_is_true_and_each_phone_shows_its_updates_once_and_in_order() {
             world.upset();
             (0..DRIVERS).for_each(|driver| world.dispatch(driver));
             let now = world.now;
-            for (_, phone, push) in Vec::from_iter(world.late.extract_if(.., |it| it.0 <= now)) {
-                world.show(phone, &push);
+            for (_, phone, mut push) in Vec::from_iter(world.late.extract_if(.., |it| it.0 <= now))
+            {
+                world.show(phone, &mut push);
+                for node in &mut world.nodes {
+                    node.agent
+                        .host
+                        .unanswered
+                        .retain(|it| *it != push.overtaken());
+                }
             }
             for at in 0..BACKENDS {
                 if world.nodes[at].hung_until <= now {

@@ -70,3 +70,30 @@ fn sequences_go_on_rising_through_a_rolling_restart_while_a_lead_fades() {
     fleet.run_clocks(60, None);
     assert!((last..=fleet.wall_us()).contains(&fleet.pick(0)));
 }
+
+#[test]
+fn updates_pass_a_lead_that_only_the_phone_remembers_and_it_fades() {
+    let mut fleet = Fleet::new(4, 1);
+    fleet.run_clocks(2, None);
+    let highest = fleet.wall_us() + LEAD_US;
+    let refused = Push {
+        driver: "ann".into(),
+        sequence: fleet.pick(0),
+        came_us: fleet.wall_us(),
+        picked: true,
+        highest: Some(highest),
+        ..Push::default()
+    };
+    let agent = &mut fleet.agents[0];
+    agent.delivered(fleet.now, refused, Verdict::Superseded);
+    agent.poll(fleet.now);
+    let mut last = agent.host.arriving.pop().unwrap().sequence;
+    assert!(last > highest && agent.host.answers.is_empty());
+    for _ in 0..80 {
+        fleet.run_clocks(2, None);
+        let next = fleet.pick(0);
+        assert!(next > last);
+        last = next;
+    }
+    assert!(last <= fleet.wall_us());
+}

@@ -22,6 +22,8 @@ struct Backend {
     sequences: Vec<Option<u64>>,
     arriving: Vec<Push>,
     revoked: BTreeMap<String, u64>,
+    /// Updates that a phone has been sent and has not answered, each with that phone's run.
+    unanswered: Vec<Overtaken>,
 }
 
 impl Host for Backend {
@@ -52,6 +54,12 @@ impl Host for Backend {
 
     fn deliver(&mut self, push: Push) {
         self.arriving.push(push);
+    }
+
+    fn holds(&self, update: &Overtaken) -> bool {
+        let is_copy =
+            |it: &&Overtaken| (&it.driver, it.sequence) == (&update.driver, update.sequence);
+        (self.unanswered.iter().filter(is_copy)).any(|it| it.run != update.run)
     }
 
     fn enforce(&mut self, revocation: &Revocation) {
@@ -167,7 +175,7 @@ impl Fleet {
                     Some(_) if self.silent.contains(&agent.id) => Verdict::Unknown,
                     Some(_) => Verdict::Read,
                 };
-                agent.delivered(push, verdict);
+                agent.delivered(self.now, push, verdict);
             }
             agent.poll(self.now);
             for (reply, verdict) in agent.host.answers.drain(..) {
@@ -364,7 +372,7 @@ fn an_update_that_a_silent_phone_may_yet_show_is_not_called_superseded() {
         sent: true,
         ..Push::default()
     };
-    fleet.agents[0].delivered(push, Verdict::Superseded);
+    fleet.agents[0].delivered(fleet.now, push, Verdict::Superseded);
     fleet.step();
     assert_eq!(fleet.answers["1"], Verdict::Unknown);
 }
@@ -400,4 +408,55 @@ fn backends_that_have_gone_have_heirs_after_a_rolling_restart() {
     for agent in &mut fleet.agents {
         assert_eq!(agent.gone(), first);
     }
+}
+
+#[test]
+fn an_overtaken_update_is_superseded_only_if_every_backend_denies_that_another_phone_has_it() {
+    let mut fleet = Fleet::new(11, 3);
+    let push = Push {
+        driver: "ann".into(),
+        reply: Some("1".into()),
+        ..Push::default()
+    };
+    let ask = |fleet: &mut Fleet| {
+        fleet.agents[0].delivered(fleet.now, push.clone(), Verdict::Superseded);
+        fleet.run(2);
+        fleet.answers.remove("1").unwrap()
+    };
+    assert_eq!(ask(&mut fleet), Verdict::Superseded);
+    let run = Some(7);
+    (fleet.agents[2].host.unanswered).push(Overtaken {
+        run,
+        ..push.overtaken()
+    });
+    assert_eq!(ask(&mut fleet), Verdict::Unknown);
+    fleet.cut.insert(fleet.agents[2].id);
+    fleet.run(10);
+    assert_eq!(ask(&mut fleet), Verdict::Unknown);
+}
+
+#[test]
+fn an_update_that_comes_straight_to_an_older_session_goes_to_the_newest() {
+    let mut fleet = Fleet::new(12, 3);
+    let is_served_here = |fleet: &mut Fleet| {
+        let push = Push {
+            driver: "ann".into(),
+            reply: Some(fleet.now.as_millis().to_string()),
+            direct: true,
+            ..Push::default()
+        };
+        fleet.agents[1].deliver(fleet.now, push);
+        !fleet.agents[1].host.arriving.is_empty()
+    };
+    fleet.connect("ann", 1);
+    fleet.run(1);
+    assert!(is_served_here(&mut fleet));
+    fleet.connect("ann", 2);
+    for _ in 0..30 {
+        fleet.run(1);
+        assert!(!is_served_here(&mut fleet));
+    }
+    fleet.agents.pop();
+    fleet.run(20);
+    assert!(is_served_here(&mut fleet));
 }
