@@ -12,6 +12,12 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     fn names(&self) -> impl Future<Output = io::Result<Vec<String>>> + Send;
 }
 
+pub(crate) async fn read(ledger: &impl Ledger) -> io::Result<Vec<Revocation>> {
+    let names = ledger.names().await?;
+    let revocations = names.iter().filter_map(|name| Revocation::from_name(name));
+    Ok(revocations.collect())
+}
+
 impl Revocation {
     pub(crate) fn to_name(&self) -> String {
         format!("{}.{}.{}", escape(&self.driver), self.stamp, self.until_s)

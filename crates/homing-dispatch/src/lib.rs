@@ -8,6 +8,7 @@ mod agent;
 mod allowance;
 mod backlog;
 mod events;
+mod follower;
 mod heirs;
 mod ledger;
 mod link;
@@ -21,6 +22,7 @@ mod subject;
 mod switchboard;
 
 pub use async_nats::{ConnectOptions, ServerAddr};
+pub use follower::follow;
 pub use ledger::Ledger;
 pub use service::{Dispatch, Settings, Stats};
 pub use subject::{Prefix, escape};

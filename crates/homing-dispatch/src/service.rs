@@ -99,6 +99,7 @@ impl Dispatch {
             overruns: 0.into(),
         });
 
+        courier.serve_until(Some(Instant::now()));
         let (moved, moves) = mpsc::channel(MAX_MOVES);
         let observed = Arc::clone(&shared);
         courier.set_observer(move |activity| {
@@ -156,7 +157,7 @@ impl Dispatch {
         *self.0.caught_up_until.borrow() > Some(Instant::now())
     }
 
-    /// Await this before serving a session, or a revoked driver may get in.
+    /// The courier serves no session until then.
     pub async fn caught_up(&self) {
         let mut until = self.0.caught_up_until.subscribe();
         let _ = until.wait_for(|&it| it > Some(Instant::now())).await;

@@ -20,7 +20,7 @@ use crate::heirs::{GROUP, Heirs};
 use crate::link::Link;
 use crate::message::{self, BackendId, Push, Revocation, Verdict};
 use crate::service::Shared;
-use crate::{Ledger, request};
+use crate::{Ledger, ledger, request};
 
 const STORE_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_STORING: usize = 1024;
@@ -86,6 +86,7 @@ impl<L: Ledger> Switchboard<L> {
             *shared.figures.lock() = self.agent.figures();
             let until = self.agent.caught_up_until().map(|it| self.started + it);
             if until != *shared.caught_up_until.borrow() {
+                (self.agent.host.courier).serve_until(until.or(Some(self.started)));
                 shared.caught_up_until.send_replace(until);
             }
             tokio::select! {
@@ -252,11 +253,9 @@ async fn subscribe(
 }
 
 async fn read(ledger: impl Ledger) -> Option<Vec<Revocation>> {
-    let names = (ledger.names().await)
+    (ledger::read(&ledger).await)
         .inspect_err(|error| tracing::error!(%error, "cannot read the revocations in the store"))
-        .ok()?;
-    let revocations = names.iter().filter_map(|name| Revocation::from_name(name));
-    Some(revocations.collect())
+        .ok()
 }
 
 /// Says whether it worked.

@@ -51,10 +51,18 @@ impl CourierSlot {
         let dispatch = dispatch.map(|settings| {
             let server = Arc::clone(&self.server);
             let fleet = move || server.get()?.upgrade()?.presence();
-            Dispatch::start(settings, courier.clone(), Revoked(store), fleet)
+            Dispatch::start(settings, courier.clone(), Revoked(store.clone()), fleet)
         });
         let dispatch = dispatch.transpose()?;
-        if let Some(setup) = &Program::running().courier {
+        let setup = &Program::running().courier;
+        if dispatch.is_none() {
+            tokio::spawn(homing_dispatch::follow(
+                courier.clone(),
+                Revoked(store),
+                setup.is_some(),
+            ));
+        }
+        if let Some(setup) = setup {
             setup(courier.clone());
         }
         let service = Arc::new(CourierService { courier, dispatch });

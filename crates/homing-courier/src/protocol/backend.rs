@@ -101,7 +101,7 @@ impl Desk for () {}
 pub enum UpdateError {
     #[error("a route update may be at most {MAX_MESSAGE_BYTES} bytes")]
     TooLarge,
-    #[error("the phone has not read its earlier route updates")]
+    #[error("the phone has not read its earlier route updates, or the backend is catching up")]
     Backlog,
     #[error("the driver has no session on this backend")]
     NoSession,

@@ -1,15 +1,18 @@
 //! Hands one session's photos to the store.
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use homing::StreamId;
 use homing_store::{StoreError, Upload};
 
+use super::Shared;
+use super::vetting::Wait;
 use crate::protocol::Desk;
-use crate::{Name, PhotoStore, Refusal};
+use crate::{Name, Refusal};
 
 pub(super) struct Clerk {
-    store: Option<PhotoStore>,
+    shared: Arc<Shared>,
     photos: Vec<Photo>,
 }
 
@@ -22,18 +25,38 @@ pub(super) enum Progress {
 struct Photo {
     stream: StreamId,
     upload: Upload,
+    /// Set while it is whole, and waits to hear whether it may be stored.
+    clearance: Option<Wait<bool>>,
 }
 
 impl Clerk {
-    pub fn new(store: Option<PhotoStore>) -> Self {
+    pub fn new(shared: Arc<Shared>) -> Self {
         Self {
-            store,
+            shared,
             photos: Vec::new(),
         }
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
-        for Photo { stream, upload } in &mut self.photos {
+        for Photo {
+            stream,
+            upload,
+            clearance,
+        } in &mut self.photos
+        {
+            match clearance.as_mut().map(|it| it.as_mut().poll(cx)) {
+                Some(Poll::Ready(true)) => {
+                    *clearance = None;
+                    upload.finish();
+                }
+                Some(Poll::Ready(false)) => {
+                    let error = std::io::Error::other("cannot read the revocations in the store");
+                    let (stream, refusal) = (*stream, refuse(upload, &error.into()));
+                    self.abandon_photo(stream);
+                    return Poll::Ready((stream, Progress::Done(Err(refusal))));
+                }
+                Some(Poll::Pending) | None => {}
+            }
             let (stream, Poll::Ready(progress)) = (*stream, upload.poll(cx)) else {
                 continue;
             };
@@ -71,9 +94,13 @@ impl Desk for Clerk {
         driver: &Name,
         delivery: &Name,
     ) -> Result<(), Refusal> {
-        let store = self.store.as_ref().ok_or(Refusal::StoreFailed)?;
+        let store = self.shared.store.as_ref().ok_or(Refusal::StoreFailed)?;
         let upload = store.upload(driver.as_str(), delivery.as_str());
-        self.photos.push(Photo { stream, upload });
+        self.photos.push(Photo {
+            stream,
+            upload,
+            clearance: None,
+        });
         Ok(())
     }
 
@@ -88,8 +115,11 @@ impl Desk for Clerk {
     }
 
     fn end_photo(&mut self, stream: StreamId) {
-        if let Some(upload) = self.upload(stream) {
-            upload.finish();
+        if let Some(photo) = self.photos.iter_mut().find(|photo| photo.stream == stream) {
+            photo.clearance = self.shared.vetting.clearance();
+            if photo.clearance.is_none() {
+                photo.upload.finish();
+            }
         }
     }
 

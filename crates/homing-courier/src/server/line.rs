@@ -1,6 +1,7 @@
 //! The part of a session that both its task and the operator's code reach.
 
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +20,7 @@ pub(super) struct Line {
     pub session: Session,
     pub clock: Clock,
     pub state: Mutex<State>,
+    is_revoked: AtomicBool,
 }
 
 pub(super) struct State {
@@ -81,6 +83,7 @@ impl Line {
             session,
             clock,
             state,
+            is_revoked: false.into(),
         }
     }
 
@@ -139,7 +142,13 @@ impl Line {
         self.close(fault, Departure::Refused(fault));
     }
 
+    /// Nothing more is then read from it, even if it had closed before.
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Acquire)
+    }
+
     pub fn revoke(&self) {
+        self.is_revoked.store(true, Ordering::Release);
         self.close(Fault::InvalidToken, Departure::Revoked);
     }
 

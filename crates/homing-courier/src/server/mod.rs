@@ -5,6 +5,7 @@ mod clerk;
 mod line;
 mod roster;
 mod task;
+mod vetting;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +15,14 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
+use tokio::time::Instant;
 
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
 pub use self::line::PendingUpdate;
 use self::line::{Clock, Line};
 use self::roster::Roster;
 use self::task::SessionTask;
+use self::vetting::Vetting;
 use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
@@ -36,6 +39,7 @@ struct Shared {
     observer: ArcSwapOption<Observer>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
+    vetting: Arc<Vetting>,
     /// The sender and the next sequence number of the updates that this backend numbers itself.
     sender: u64,
     next_sequence: AtomicU64,
@@ -53,6 +57,7 @@ impl Courier {
             observer: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
+            vetting: Arc::new(Vetting::new()),
             sender: crate::random_number(),
             next_sequence: AtomicU64::new(0),
         }))
@@ -133,6 +138,19 @@ impl Courier {
         sessions.len()
     }
 
+    /// Says until when every revocation is sure to have been passed to [`Self::revoke`]. From then
+    /// until the next call, what phones send waits unread, and updates get `Backlog`. `None`, as at
+    /// the start, sets no limit.
+    pub fn serve_until(&self, until: Option<Instant>) {
+        self.0.vetting.serve_until(until);
+    }
+
+    /// After `false`, a whole photo waits for the next call, and is refused for now if that is
+    /// `false` too. It is for a backend that has yet to read the revocations in its store.
+    pub fn allow_photos(&self, allowed: bool) {
+        self.0.vetting.allow_photos(allowed);
+    }
+
     /// Serves a session until it ends.
     pub fn serve(self, session: Session) -> impl Future<Output = ()> + Send + 'static {
         // An `async fn` would keep its arguments beside the task, for as long as the session lasts.
@@ -141,7 +159,8 @@ impl Courier {
     }
 
     fn line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
-        Ok(self.session(driver).ok_or(UpdateError::NoSession)?.1)
+        let (_, line) = self.session(driver).ok_or(UpdateError::NoSession)?;
+        (self.0.vetting.is_serving().then_some(line)).ok_or(UpdateError::Backlog)
     }
 
     fn session(&self, driver: &Name) -> Option<(Visit, Arc<Line>)> {

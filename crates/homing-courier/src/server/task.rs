@@ -10,6 +10,7 @@ use homing::quic::Event;
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
+use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
 use crate::{Fault, Name};
@@ -25,6 +26,8 @@ pub(super) struct SessionTask {
     listed: Option<(Name, Visit)>,
     /// The deadline that the session's alarm is set for.
     armed_us: Option<NonZeroU64>,
+    /// Set while the backend cannot tell whether the driver is revoked.
+    held: Option<Wait<()>>,
 }
 
 impl SessionTask {
@@ -32,10 +35,11 @@ impl SessionTask {
         let line = Arc::new(Line::new(session));
         line.session.load_with_events(&*line);
         let mut task = Self {
-            clerk: Clerk::new(shared.store.clone()),
+            clerk: Clerk::new(shared.clone()),
             line,
             listed: None,
             armed_us: None,
+            held: None,
             shared,
         };
         _ = task.handle(Event::Connected);
@@ -56,6 +60,15 @@ impl SessionTask {
 
     fn serve(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Fault>> {
         loop {
+            while !self.shared.vetting.is_serving() {
+                let serving = || Box::pin(self.shared.vetting.clone().serving()) as _;
+                ready!(self.held.get_or_insert_with(serving).as_mut().poll(cx));
+                self.held = None;
+            }
+            self.held = None;
+            if self.line.is_revoked() {
+                return Poll::Ready(Ok(()));
+            }
             if let Poll::Ready(event) = self.line.session.poll_event(cx) {
                 match event {
                     Event::Closed => return Poll::Ready(self.handle(event)),

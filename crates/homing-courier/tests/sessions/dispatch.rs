@@ -116,3 +116,38 @@ async fn a_revoked_driver_is_closed_and_kept_out_until_a_later_token() {
     courier.set_token(&token(expiry_s + 1)).await.unwrap();
     assert_eq!(soon(courier.upload(1.into(), vec![0])).await, Ok(()));
 }
+
+#[tokio::test]
+async fn what_a_driver_sends_waits_while_the_backend_cannot_tell_who_is_revoked() {
+    for is_revoked in [false, true] {
+        let (depot, _server) = Depot::start(config()).await;
+        let mut activities = observe(&depot.courier);
+        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        soon(courier.ping_confirmed(b"before")).await.unwrap();
+        for _ in ["arrival", "ping"] {
+            next(&mut activities).await;
+        }
+        depot.courier.serve_until(Some(tokio::time::Instant::now()));
+        soon(courier.ping_confirmed(b"meanwhile")).await.unwrap();
+        let sent = depot.courier.send_update(&driver(), b"route");
+        assert_eq!(sent, Err(UpdateError::Backlog));
+        if is_revoked {
+            depot.courier.revoke(&driver(), u64::MAX);
+        }
+        depot.courier.serve_until(None);
+        let is_ping = matches!(next(&mut activities).await, ActivityKind::Ping { .. });
+        assert_eq!(is_ping, !is_revoked);
+    }
+}
+
+#[tokio::test]
+async fn a_photo_is_not_stored_before_the_revocations_have_been_read() {
+    let (depot, _server) = Depot::start(config()).await;
+    depot.courier.allow_photos(false);
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    let mut upload = std::pin::pin!(courier.upload(1.into(), vec![0]));
+    let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut upload);
+    assert!(early.await.is_err() && depot.stored(1).is_none());
+    depot.courier.allow_photos(true);
+    assert_eq!(soon(upload).await, Ok(()));
+}

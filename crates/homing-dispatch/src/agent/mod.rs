@@ -35,8 +35,9 @@ use self::footing::Footing;
 use self::hints::Hints;
 use self::numbering::Numbering;
 use self::ranks::Outranked;
-use self::revocations::Revocations;
+pub use self::revocations::Revocations;
 use self::revoking::Readings;
+pub use self::revoking::{REREAD, RETRY};
 use self::roster::{Roster, SHARDS, shard};
 use crate::message::{BackendId, Heartbeat, Message, Overtaken, Push, Revocation, Since, Verdict};
 

@@ -7,8 +7,8 @@ use super::{Agent, Host};
 use crate::message::{BackendId, Message, Revocation, Tick, Verdict};
 
 /// Between readings of the ledger, where they are needed.
-const REREAD: Duration = Duration::from_secs(5);
-const RETRY: Duration = Duration::from_secs(1);
+pub const REREAD: Duration = Duration::from_secs(5);
+pub const RETRY: Duration = Duration::from_secs(1);
 /// Between looks at the balancers' word.
 const REVIEW: Duration = Duration::from_millis(100);
 
