@@ -119,3 +119,30 @@ def clock_lead_outlives_the_fleet(control: bool) -> None:
         need(result == "read", f"the second is {result}")
 
     asyncio.run(story())
+
+
+@case()
+def arrival_dies_with_a_link(control: bool) -> None:
+    """A driver arrives, and the link to NATS breaks while that event is on its way. In the control it holds."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        backend = fleet.backends[0]
+        arrivals = await dispatcher.subscribe("homing.arrived.*")
+        await dispatcher.flush()
+        # Only the event is large enough to be dropped, so the backend sees the link work just before.
+        large = f"ip daddr {BACKENDS_WAY} meta l4proto tcp meta length > 400"
+        mend = (lambda: None) if control else drop(large)
+        Probe("courier", PUBLIC, fleet.ca, fleet.token("~" * 64)).do("ping")
+        if not control:
+            is_lost = until(lambda: "lost NATS" in backend.process.log(), 30)
+            need(is_lost, "the link did not break")
+        mend()
+        try:
+            await arrivals.next_msg(30)
+        except nats.errors.TimeoutError:
+            dropped = backend.metric('homing_dispatch_dropped_total{kind="event"}')
+            need(dropped, "the loss is not counted")
+            expect(False, "an arrival is never published")
+
+    asyncio.run(story())

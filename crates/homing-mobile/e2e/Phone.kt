@@ -59,7 +59,10 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val settings = Settings(address, serverName = "localhost")
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
-    untilShutdown { println("update ${courier.nextUpdate().decodeToString()}") }
+    untilShutdown {
+        println("update ${courier.peekUpdate().decodeToString()}")
+        courier.confirmUpdate()
+    }
     untilShutdown {
         val (delivery, refusal) = courier.nextPhotoOutcome()
         println(if (refusal == null) "receipt $delivery" else "refused $delivery ${refusal.name.lowercase()}")

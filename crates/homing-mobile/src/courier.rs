@@ -82,7 +82,8 @@ impl Courier {
     }
 
     /// The next route update. Once this has returned it, dispatch is told that it was read, at the
-    /// next call or within 200 ms. It is not returned again, even by a later run.
+    /// next call or within 200 ms. It is not returned again, even by a later run, unless the disk fails.
+    /// A call that is cancelled can lose an update, so prefer `peek_update`.
     pub async fn next_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
             .run(async {
@@ -90,6 +91,25 @@ impl Courier {
                 updates.recv().await.ok_or(HomingError::ShutDown)
             })
             .await
+    }
+
+    /// The next route update, which it gives again until `confirm_update`. So it is safe to cancel.
+    /// If the app ends before confirming, dispatch gets `unknown`, and no later run shows the update.
+    pub async fn peek_update(&self) -> Result<Vec<u8>, HomingError> {
+        self.link
+            .run(async {
+                let mut updates = self.updates.lock().await;
+                updates.peek().await.ok_or(HomingError::ShutDown)
+            })
+            .await
+    }
+
+    /// Tells dispatch that the update which `peek_update` gave was read.
+    pub fn confirm_update(&self) -> Result<(), HomingError> {
+        self.link.client()?;
+        let is_busy = |_| HomingError::invalid("another call is reading updates");
+        self.updates.try_lock().map_err(is_busy)?.confirm();
+        Ok(())
     }
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has it.

@@ -29,6 +29,23 @@ pub(super) struct Logged {
 }
 
 #[derive(Debug)]
+struct HandOver {
+    offset: u64,
+    /// The update's record once it has been read.
+    record: Record,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// The application has not been given it, so the next run may show it.
+    Recorded,
+    /// The application has it, and has yet to confirm that.
+    Shown,
+    HandedOver,
+}
+
+#[derive(Debug)]
 pub(super) struct UpdateLog {
     /// A record survives the application at once, and a loss of power once this is synced.
     pub file: Arc<File>,
@@ -37,8 +54,7 @@ pub(super) struct UpdateLog {
     offsets: HashMap<UpdateId, u64>,
     free: Vec<u64>,
     end: u64,
-    /// The record of the update that is being handed over, and its offset.
-    handing_over: Option<(u64, Record)>,
+    handing_over: Option<HandOver>,
     /// Records that the disk has not taken, by offset. Each write tries them again.
     unwritten: BTreeMap<u64, Record>,
 }
@@ -94,15 +110,39 @@ impl UpdateLog {
         let mut record = [0; RECORD_BYTES];
         let fields = [&self.count.to_be_bytes()[..], &id.encode()].concat();
         record[..fields.len()].copy_from_slice(&fields);
-        self.handing_over = Some((offset, record));
+        self.handing_over = Some(HandOver {
+            offset,
+            record,
+            stage: Stage::Recorded,
+        });
         record[RECORD_BYTES - 1] = 1;
         self.unwritten.insert(offset, record);
         self.write();
     }
 
-    /// Says that the application has outlived the hand-over, so that a later run calls it read.
+    pub fn shown(&mut self) {
+        self.reach(Stage::Shown);
+    }
+
+    pub fn handed_over(&mut self) {
+        self.reach(Stage::HandedOver);
+    }
+
+    fn reach(&mut self, stage: Stage) {
+        if let Some(update) = &mut self.handing_over {
+            update.stage = stage;
+        }
+    }
+
+    /// Says that the application has outlived the hand-over, so that a later run calls it read. Or
+    /// else that the client is closing, however far the hand-over got.
     pub fn finish(&mut self) {
-        self.unwritten.extend(self.handing_over.take());
+        let last_word = self.handing_over.take().and_then(|it| match it.stage {
+            Stage::Recorded => Some((it.offset, [0; RECORD_BYTES])),
+            Stage::Shown => None,
+            Stage::HandedOver => Some((it.offset, it.record)),
+        });
+        self.unwritten.extend(last_word);
         self.write();
     }
 
@@ -143,6 +183,7 @@ mod tests {
             sequence: 2,
         };
         log.begin(id);
+        log.handed_over();
         log.finish();
         assert_eq!(UpdateLog::open(&path).unwrap().1, []);
         log.file = writable;
@@ -170,6 +211,7 @@ mod tests {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
                     log.begin(id);
+                    log.handed_over();
                     log.finish();
                     unbroken.remember(id);
                 }

@@ -4,12 +4,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, error::TryRecvError};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::JoinHandle;
 
 use super::folder::Folder;
 use super::gate::Gate;
+use super::update_log::UpdateLog;
 use crate::UpdateId;
 
 /// An application may die between taking an update and seeing it. It has surely seen it once it asks
@@ -27,8 +29,19 @@ pub struct Updates {
     offers: mpsc::Receiver<Offer>,
     taken: mpsc::Sender<Absence>,
     away: Option<oneshot::Sender<()>>,
+    next: Option<Next>,
     gate: Arc<Gate>,
     folder: Option<Arc<Folder>>,
+    runtime: Handle,
+}
+
+/// An update that is in the log, and has yet to be called read.
+#[derive(Debug, Default)]
+struct Next {
+    update: Vec<u8>,
+    syncing: Option<JoinHandle<()>>,
+    is_synced: bool,
+    was_shown: bool,
 }
 
 /// The end of [`Updates`] that the client's task holds.
@@ -54,8 +67,10 @@ pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, U
         offers: offered,
         taken: taking,
         away: None,
+        next: None,
         gate,
         folder,
+        runtime: Handle::current(),
     };
     (hatch, updates)
 }
@@ -64,29 +79,89 @@ impl Updates {
     /// The next update, or `None` once the client is gone. Once this has returned it, its sender is
     /// told that it was read, at the next call or within 200 ms. It is cancel-safe.
     pub async fn recv(&mut self) -> Option<Vec<u8>> {
-        self.away = None;
-        let offer = self.offers.recv().await?;
-        self.take(offer)
+        self.prepare().await?;
+        self.hand_over()
     }
 
-    /// Like [`Self::recv`], but it does not wait.
+    /// Like [`Self::recv`], but it waits for nothing except the disk.
     pub fn try_recv(&mut self) -> Result<Vec<u8>, TryRecvError> {
         self.away = None;
-        let offer = self.offers.try_recv()?;
-        self.take(offer).ok_or(TryRecvError::Disconnected)
+        if self.next.is_none() {
+            let offer = self.offers.try_recv()?;
+            self.record(offer).ok_or(TryRecvError::Disconnected)?;
+        }
+        self.folder.as_deref().map(sync);
+        self.hand_over().ok_or(TryRecvError::Disconnected)
     }
 
-    fn take(&mut self, (id, update): Offer) -> Option<Vec<u8>> {
-        self.gate.pass(|| {
-            if let (Some(id), Some(folder)) = (id, &self.folder) {
-                folder.update_log.lock().begin(id);
-            }
-        })?;
+    /// Like [`Self::recv`], but the update is not called read, and stays the next, until
+    /// [`Self::confirm`]. If the application ends first, its outcome stays unknown.
+    pub async fn peek(&mut self) -> Option<Vec<u8>> {
+        self.prepare().await?;
+        self.log(UpdateLog::shown)?;
+        let next = self.next.as_mut()?;
+        next.was_shown = true;
+        Some(next.update.clone())
+    }
+
+    /// Says that the application has dealt with the update that [`Self::peek`] gave, if any.
+    pub fn confirm(&mut self) {
+        if self.next.as_ref().is_some_and(|next| next.was_shown) {
+            self.hand_over();
+            self.log(UpdateLog::finish);
+            self.away = None;
+        }
+    }
+
+    /// Waits until there is a next update, and a loss of power can no longer have it shown again.
+    async fn prepare(&mut self) -> Option<()> {
+        self.away = None;
+        if self.next.is_none() {
+            let offer = self.offers.recv().await?;
+            self.record(offer)?;
+        }
+        if let (Some(next), Some(folder)) = (&mut self.next, &self.folder)
+            && !next.is_synced
+        {
+            let folder = folder.clone();
+            let begin = || self.runtime.spawn_blocking(move || sync(&folder));
+            _ = next.syncing.get_or_insert_with(begin).await;
+            next.is_synced = true;
+        }
+        Some(())
+    }
+
+    fn record(&mut self, (id, update): Offer) -> Option<()> {
+        self.log(|log| id.into_iter().for_each(|id| log.begin(id)))?;
+        self.next = Some(Next {
+            update,
+            ..Next::default()
+        });
+        Some(())
+    }
+
+    fn hand_over(&mut self) -> Option<Vec<u8>> {
+        self.log(UpdateLog::handed_over)?;
         let (away, absence) = oneshot::channel();
         self.away = Some(away);
         _ = self.taken.try_send(absence);
-        Some(update)
+        Some(self.next.take()?.update)
     }
+
+    /// Gives `None` if the client has closed.
+    fn log(&self, note: impl FnOnce(&mut UpdateLog)) -> Option<()> {
+        (self.gate).pass(|| {
+            _ = self
+                .folder
+                .as_ref()
+                .map(|it| note(&mut it.update_log.lock()))
+        })
+    }
+}
+
+fn sync(folder: &Folder) {
+    let file = folder.update_log.lock().file.clone();
+    _ = folder.gate.pass(|| file.sync_data());
 }
 
 impl Hatch {
@@ -99,8 +174,7 @@ impl Hatch {
         _ = self.offers.try_send((id, update.to_vec()));
     }
 
-    /// Waits for the update on offer to go, and says whether the application read it. With a folder,
-    /// that is said only once a loss of power can no longer undo it. It is cancel-safe.
+    /// Waits for the update on offer to go, and says whether the application read it. It is cancel-safe.
     pub async fn emptied(&mut self) -> bool {
         if !self.is_occupied {
             return std::future::pending().await;
@@ -120,13 +194,7 @@ impl Hatch {
 
 /// Waits until the update that was taken can be called read, and lets later runs call it so too.
 async fn confirm(absence: Absence, folder: Option<Arc<Folder>>) {
-    let seen = tokio::time::timeout(HAND_OVER, absence);
-    let Some(folder) = folder else {
-        return drop(seen.await);
-    };
-    let (gate, file) = (folder.gate.clone(), folder.update_log.lock().file.clone());
-    _ = spawn_blocking(move || gate.pass(|| file.sync_data())).await;
-    _ = seen.await;
+    _ = tokio::time::timeout(HAND_OVER, absence).await;
     // If a loss of power undoes this, a retry is called unknown, and is still not shown.
-    folder.gate.pass(|| folder.update_log.lock().finish());
+    folder.map(|folder| folder.gate.pass(|| folder.update_log.lock().finish()));
 }

@@ -289,6 +289,57 @@ async fn an_update_that_was_being_handed_over_when_the_application_died_is_unkno
 }
 
 #[tokio::test]
+async fn an_update_that_is_peeked_at_is_read_only_once_it_is_confirmed() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let send = |it| (depot.courier).send_numbered_update(&driver(), id(it), &[it as u8]);
+    let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    soon(courier.upload(0.into(), vec![0])).await.unwrap();
+    let (mut first, second) = (send(1).unwrap(), send(2).unwrap());
+    assert_eq!(soon(updates.peek()).await, Some(vec![1]));
+    let stall = tokio::time::timeout(Duration::from_millis(500), &mut first);
+    assert!(stall.await.is_err());
+    assert_eq!(soon(updates.peek()).await, Some(vec![1]));
+    updates.confirm();
+    assert_eq!(soon(first).await, UpdateOutcome::Read);
+    assert_eq!(soon(updates.peek()).await, Some(vec![2]));
+    drop(courier);
+    assert_eq!(soon(second).await, UpdateOutcome::Unknown);
+
+    until(|| depot.courier.present().is_empty()).await;
+    let (courier, _updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    soon(courier.upload(0.into(), vec![0])).await.unwrap();
+    assert_eq!(soon(send(1).unwrap()).await, UpdateOutcome::Read);
+    assert_eq!(soon(send(2).unwrap()).await, UpdateOutcome::Unknown);
+}
+
+#[test]
+fn an_update_is_not_shown_until_its_record_is_synced_and_a_close_before_then_keeps_it() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.max_blocking_threads(1).enable_all().build();
+    runtime.unwrap().block_on(async {
+        let (depot, _server) = Depot::start(config()).await;
+        let folder = tempfile::tempdir().unwrap();
+        let send = || (depot.courier).send_numbered_update(&driver(), id(1), b"route");
+        let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        // The one thread that could sync is kept busy.
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || released.recv());
+        send().unwrap();
+        let early = tokio::time::timeout(Duration::from_millis(500), updates.recv());
+        assert!(early.await.is_err());
+        drop((courier, release));
+
+        until(|| depot.courier.present().is_empty()).await;
+        let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        send().unwrap();
+        assert_eq!(soon(updates.recv()).await.unwrap(), b"route");
+    });
+}
+
+#[tokio::test]
 async fn an_update_is_not_called_read_before_the_application_can_have_seen_it() {
     let (depot, _server) = Depot::start(config()).await;
     let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));

@@ -109,6 +109,45 @@ async fn via_works_after_the_app_was_killed_and_came_back_elsewhere() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
+async fn via_reaches_a_newer_phone_on_another_backend() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut arrivals = dispatcher.follow("homing.arrived.*").await;
+    let mut old = Phone::of(&fleet, "ann").await;
+    let first = backend_of_next(&mut arrivals).await;
+    let mut new = phone_elsewhere(&fleet, &mut arrivals, &first).await;
+    // By then the keeper has heard of both.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::select! {
+        () = is_read_via(&dispatcher, &first, &mut new) => {}
+        shown = old.updates.recv() => panic!("the old phone showed {shown:?}"),
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn an_update_that_an_older_phone_may_yet_show_is_not_called_superseded() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 2).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut arrivals = dispatcher.follow("homing.arrived.*").await;
+    assert_eq!(dispatcher.push("ann", 1).await, "offline");
+    let mut old = Phone::of(&fleet, "ann").await;
+    let first = backend_of_next(&mut arrivals).await;
+    assert_eq!(dispatcher.push_once("ann", 3, 10).await, "unknown");
+    let mut new = phone_elsewhere(&fleet, &mut arrivals, &first).await;
+    tokio::spawn(async move { while new.updates.recv().await.is_some() {} });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(dispatcher.push("ann", 4).await, "read");
+    assert_eq!(dispatcher.push("ann", 2).await, "superseded");
+    assert_eq!(dispatcher.push_once("ann", 3, 10).await, "unknown");
+    assert_eq!(old.updates.recv().await, Some(update("ann", 3)));
+    assert_eq!(dispatcher.push("ann", 3).await, "superseded");
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
 async fn via_works_after_its_backend_has_drained() {
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 2).await;
