@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import json
+import signal
+from pathlib import Path
 
 import nats
 from nats.aio.client import Client
@@ -144,5 +146,45 @@ def arrival_dies_with_a_link(control: bool) -> None:
             dropped = backend.metric('homing_dispatch_dropped_total{kind="event"}')
             need(dropped, "the loss is not counted")
             expect(False, "an arrival is never published")
+
+    asyncio.run(story())
+
+
+@case()
+def copy_outlives_its_backend(control: bool) -> None:
+    """One phone holds an unread update when the backend restarts, and another then reads a later one. In the control the backend lives."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+
+        async def push(sequence: int) -> str:
+            headers = {"Homing-Sequence": str(sequence)}
+            answer = await dispatcher.request(
+                "homing.update.ann", b"", 10, headers=headers
+            )
+            return str(json.loads(answer.data)["result"])
+
+        old = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        old.do("ping")
+        need(await push(1) == "unknown", "the old phone has answered")
+        old.child.send_signal(signal.SIGSTOP)
+        if not control:
+            fleet.backends[0].process.kill()
+            wait_ready(fleet.backends[0].start())
+        Path("queue").rename("old-queue")
+        new = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        new.do("ping")
+        new.tell("update")
+        need(await push(2) == "read", "the new phone has not read its update")
+        # The answer is `unknown` until the fleet has settled, so the dispatcher retries.
+        for _ in range(15):
+            if (result := await push(1)) != "unknown":
+                break
+            await asyncio.sleep(1)
+        old.child.send_signal(signal.SIGCONT)
+        is_shown = old.does("update", 10)
+        expect(
+            not (result == "superseded" and is_shown), "a superseded update is shown"
+        )
 
     asyncio.run(story())

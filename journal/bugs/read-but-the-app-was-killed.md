@@ -1,6 +1,6 @@
 # An update was answered `read` though the app was killed before it saw it
 
-Status: partly fixed
+Status: fixed
 
 The audit's `depot` story found it, and its checker exempted it.
 
@@ -17,7 +17,9 @@ has resumed its caller.
 **Cost.** `read` comes up to 200 ms later from an app that stays busy with the update. A doubtful update stays `unknown` for good,
 so a dispatcher must give it up.
 
-**What is left.** The answer is still false if the caller's thread alone stalls for 200 ms inside the hand-over and the app is
-then killed, or if Kotlin drops the result of a cancelled call. Only an acknowledgement from the app would close that. A loss of
-power between the hand-over and its sync can show the update again, though its sender was never told `read`. Syncing first would
-block the caller's thread at every update.
+**An app that stalls, or cancels.** With one call, the library sees the same from an app that is busy with the update as from one that stalled just before seeing it, or whose
+Kotlin runtime dropped the result. Only the app can tell them apart, so `peek` gives the update, and gives it again, until `confirm`. The manual's Kotlin sample uses those. `recv` keeps
+its meaning for the apps that are written for it. The test is `an_update_that_is_peeked_at_is_read_only_once_it_is_confirmed`.
+
+**A power cut.** The record was synced after the hand-over, so a cut between them showed the update again. It is now synced first, off the caller's thread, and is withdrawn if the client closes before the app
+gets the update. The test is `an_update_is_not_shown_until_its_record_is_synced_and_a_close_before_then_keeps_it`. An app with a folder sees each update one sync later.

@@ -1,12 +1,23 @@
-# An update is `superseded`, and a driver's older phone then shows it
+# An update was `superseded`, and a driver's older phone then showed it
 
-Status: open
+Status: partly fixed
 
 The independent test of dispatch's second fixes found it. Two phones of one driver, on two backends, lose coverage. Update 3 passes over the newer and
-is sent to the older. The newer returns and reads 4, so a retry of 3 is `superseded`. The older returns and shows 3. In random runs with two phones,
-24 of 39 such answers were false, and 69 of 93 on 0.2.0.
+is sent to the older. The newer returns and reads 4, so a retry of 3 is `superseded`. The older returns and shows 3.
 
-`passes_over_a_copy` sees only the backends that this try visits, and the retry ends at the newest session. The fix that is left to try is to ask the
-driver's other backends whether they hold the update, before answering.
+**Cause.** One phone's word was taken for every phone's. Only the backends that a try visited were asked for copies.
 
-No case shows it yet.
+**Fix.** Each backend remembers the updates that a phone was sent and has not answered, even after the session's end. An overtaken update goes into a roll call,
+and is `superseded` only if every backend that the balancers know of denies that another phone has it. That replaces the check along the way.
+We first waited for the balancers' complete count, as `offline` does. That gave `unknown` for a fleet's first 12 s, and gained nothing, since a backend that stays unheard is then taken for dead.
+
+**Tests.** `an_update_that_an_older_phone_may_yet_show_is_not_called_superseded`, and the seeded test of answers, which now checks that no phone shows an update after `superseded`.
+
+**Cost.** `superseded` takes a roll call, and becomes `unknown` while a living backend has no NATS.
+
+**What is left.** The memory dies with its backend. A phone that holds an unread update, out of everyone's reach, then looks the same as no phone at all,
+so only a durable record of each update before it is sent could tell. `faults/run copy-outlives-its-backend` shows it.
+
+**Two phones cannot share "at most once".** A phone that falls silent after it was sent an update has either shown it or died first, and the backends see the same in both cases.
+Withholding the retry from the other phone loses it in the second case, and sending it shows it twice in the first. So the promise holds for each phone. For the same reason an older phone's `read` is the
+answer while the newest is silent: the alternative is no `read` for 180 s after each killed app.

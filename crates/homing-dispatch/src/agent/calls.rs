@@ -34,6 +34,8 @@ pub struct Call {
     expires: Duration,
     /// The backends in the roster that have not answered.
     awaited: BTreeSet<BackendId>,
+    /// How many backends have answered.
+    answers: usize,
     /// The backends that have answered, and that a balancer hears.
     counted: BTreeSet<BackendId>,
     /// The most backends that any of those knows the fleet to have.
@@ -73,9 +75,29 @@ impl Calls {
     /// Takes out the overtaken updates that a backend has found another phone to hold.
     pub fn doubt(&mut self, number: u64, held: &[Overtaken]) -> Vec<Push> {
         let held = BTreeSet::from_iter(held);
-        let calls = self.open.iter_mut().filter(|call| call.number == number);
-        let is_held = |push: &mut Push| held.contains(&push.overtaken());
-        let pushes = Vec::from_iter(calls.flat_map(|call| call.overtaken.extract_if(.., is_held)));
+        self.take_overtaken(
+            |call| call.number == number,
+            |push| held.contains(&push.overtaken()),
+        )
+    }
+
+    /// Takes out the rest, once enough backends have answered to be all that the balancers know of.
+    /// One that they do not know of is like a dead one, whose word never comes.
+    pub fn undisputed(&mut self, number: u64, is_everyone: impl Fn(usize) -> bool) -> Vec<Push> {
+        let is_done = |call: &Call| {
+            call.number == number && call.awaited.is_empty() && is_everyone(call.answers)
+        };
+        self.take_overtaken(is_done, |_| true)
+    }
+
+    fn take_overtaken(
+        &mut self,
+        from: impl Fn(&Call) -> bool,
+        pick: impl Fn(&Push) -> bool,
+    ) -> Vec<Push> {
+        let calls = self.open.iter_mut().filter(|call| from(call));
+        let pushes = calls.flat_map(|call| call.overtaken.extract_if(.., |push| pick(push)));
+        let pushes = Vec::from_iter(pushes);
         self.held_bytes -= pushes.iter().map(Push::weight).sum::<usize>();
         pushes
     }
@@ -141,7 +163,7 @@ impl Calls {
     pub fn answer(&mut self, number: u64, from: BackendId, fleet: Option<u32>) -> Option<Call> {
         let index = self.open.iter().position(|call| call.number == number)?;
         let call = &mut self.open[index];
-        call.awaited.remove(&from);
+        call.answers += usize::from(call.awaited.remove(&from));
         if let Some(fleet) = fleet {
             call.counted.insert(from);
             call.fleet = call.fleet.max(fleet);

@@ -347,6 +347,10 @@ impl<H: Host> Agent<H> {
         if let Some(call) = self.calls.answer(number, from, fleet) {
             self.conclude(call);
         }
+        let is_everyone = |answers| self.footing.is_everyone(answers);
+        for push in self.calls.undisputed(number, is_everyone) {
+            self.answer(&push, Verdict::Superseded);
+        }
     }
 
     fn conclude(&mut self, call: Call) {

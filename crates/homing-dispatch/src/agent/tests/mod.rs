@@ -460,3 +460,17 @@ fn an_update_that_comes_straight_to_an_older_session_goes_to_the_newest() {
     fleet.run(20);
     assert!(is_served_here(&mut fleet));
 }
+
+#[test]
+fn superseded_does_not_wait_for_new_balancers_to_be_sure_of_their_count() {
+    let mut fleet = Fleet::new(13, 1);
+    let (now, agent) = (fleet.now, &mut fleet.agents[0]);
+    agent.host.presence.as_mut().unwrap().backends = None;
+    let push = Push {
+        reply: Some("1".into()),
+        ..Push::default()
+    };
+    agent.delivered(now, push, Verdict::Superseded);
+    agent.poll(now);
+    assert_eq!(agent.host.answers, [("1".into(), Verdict::Superseded)]);
+}

@@ -1,0 +1,11 @@
+# An arrival or a departure is lost if the link to NATS breaks under it
+
+Status: proven impossible
+
+It is what remains of [events lost in a cut of NATS](events-lost-in-a-nats-cut.md). Each arrival and departure is promised at most once, and programs count on that.
+When a connection breaks after the event was written, the backend sees the same whether the event or the server's next word was lost. Sending it again repeats it in the second case, and
+not sending it loses it in the first. Core NATS keeps nothing that could be asked afterwards. So it is counted as dropped, and leaves a gap in `number`.
+
+A NATS server that is cut from its cluster takes an event and tells its own subscribers, and core NATS never passes it on later. Sending it again elsewhere would repeat it to those subscribers.
+
+**Test.** `faults/run arrival-dies-with-a-link` shows it, and that the loss is counted.
