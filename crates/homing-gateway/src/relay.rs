@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use homing::quic::Inflow;
-use homing::{RecvStream, SendStream, Session, StreamId};
+use homing::{RecvStream, SendStream};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
@@ -74,20 +74,45 @@ pub(crate) async fn relay(
 ) -> io::Result<()> {
     let mut stream = Stream(send, recv);
     let Stream(send, recv) = &mut stream;
-    let socket = Socket {
-        tcp,
-        tab,
-        written: AtomicU64::new(0),
-        is_written: AtomicBool::new(false),
-        read_by: Mutex::new(Instant::now()),
-        must_fail: AtomicBool::new(owner == Owner::Application),
-        has_discarded: AtomicBool::new(false),
-    };
+    let socket = Socket::new(tcp, owner, tab, ReadBy::now());
     socket.carry(send, recv).await?;
     SockRef::from(&socket.tcp).set_linger(None)?;
     drop(socket);
     _ = send.stopped().await;
     Ok(())
+}
+
+/// For a service that has been written all of an upload, and whose answer nobody wants. Keeps its
+/// socket open while a close could still cost it some of the upload.
+pub(crate) async fn see_off_service(tcp: TcpStream, read_by: ReadBy) -> io::Result<()> {
+    prepare(&tcp)?;
+    _ = SockRef::from(&tcp).shutdown(std::net::Shutdown::Write);
+    let socket = Socket::new(tcp, Owner::Service, None, read_by);
+    socket.is_written.store(true, Relaxed);
+    tokio::select! {
+        outcome = socket.discard() => outcome?,
+        outcome = socket.see_off(|| false) => outcome?,
+    }
+    SockRef::from(&socket.tcp).set_linger(None)
+}
+
+/// When a slow reader would have read what was written to a socket.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadBy(Instant);
+
+impl ReadBy {
+    pub fn now() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn add(&mut self, bytes: usize) {
+        let now = Instant::now();
+        self.0 = (self.0.max(now) + time_to_read(bytes as u64)).min(now + STALL);
+    }
+
+    pub fn left(self) -> Duration {
+        self.0 - Instant::now()
+    }
 }
 
 pub(crate) fn abort(send: &mut SendStream, recv: &mut RecvStream, code: StreamCode) {
@@ -117,8 +142,7 @@ struct Socket {
     written: AtomicU64,
     /// Nothing more will be written.
     is_written: AtomicBool,
-    /// When a slow reader would have read what was written.
-    read_by: Mutex<Instant>,
+    read_by: Mutex<ReadBy>,
     /// If nobody listens, that is a failure, and the owner's writes must fail too.
     must_fail: AtomicBool,
     has_discarded: AtomicBool,
@@ -131,6 +155,18 @@ enum End {
 }
 
 impl Socket {
+    fn new(tcp: TcpStream, owner: Owner, tab: Option<Tab>, read_by: ReadBy) -> Self {
+        Self {
+            tcp,
+            tab,
+            written: AtomicU64::new(0),
+            is_written: AtomicBool::new(false),
+            read_by: Mutex::new(read_by),
+            must_fail: AtomicBool::new(owner == Owner::Application),
+            has_discarded: AtomicBool::new(false),
+        }
+    }
+
     async fn carry(&self, send: &mut SendStream, recv: &mut RecvStream) -> io::Result<()> {
         let (session, id, cut_off) = (recv.session().clone(), recv.id(), recv.cut_off());
         let unwanted = Notify::new();
@@ -155,7 +191,8 @@ impl Socket {
                 () = unwanted.notified() => {}
                 _ = session.closed() => {}
             }
-            Box::pin(self.see_off(&session, id)).await
+            let is_arriving = || session.with_connection(|it| it.inflow(id)) == Inflow::Open;
+            Box::pin(self.see_off(is_arriving)).await
         };
         tokio::select! {
             biased;
@@ -198,9 +235,7 @@ impl Socket {
             self.tcp.writable().await?;
             let length = unless_blocked(self.tcp.try_write(bytes))?.unwrap_or(0);
             self.written.fetch_add(length as u64, Relaxed);
-            let (now, mut read_by) = (Instant::now(), self.read_by.lock());
-            *read_by = (*read_by).max(now) + time_to_read(length as u64);
-            *read_by = (*read_by).min(now + STALL);
+            self.read_by.lock().add(length);
             bytes = &bytes[length..];
         }
         Ok(())
@@ -263,7 +298,7 @@ impl Socket {
     }
 
     /// Bounds the life of a socket that nobody listens to. `Ok` if it may be closed in good order.
-    async fn see_off(&self, session: &Session, id: StreamId) -> io::Result<()> {
+    async fn see_off(&self, is_arriving: impl Fn() -> bool) -> io::Result<()> {
         let (mut progress, mut since) = (None, Instant::now());
         let (mut reading, mut pause) = (Duration::ZERO, FIRST_CHECK);
         loop {
@@ -271,7 +306,7 @@ impl Socket {
             if progress.replace((written, queued)) != Some((written, queued)) {
                 since = Instant::now();
             }
-            let backlog = *self.read_by.lock() - Instant::now();
+            let backlog = self.read_by.lock().left();
             reading = reading.max(backlog).max(time_to_read(queued as u64));
             if self.is_written.load(Relaxed) && queued == 0 {
                 if !self.must_fail.load(Relaxed) {
@@ -284,7 +319,7 @@ impl Socket {
             }
             if since.elapsed() >= STALL {
                 // A peer that is still sending can give up for itself.
-                if session.with_connection(|session| session.inflow(id)) != Inflow::Open {
+                if !is_arriving() {
                     return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
                 }
                 since = Instant::now();

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use http::{Extensions, Uri};
@@ -13,7 +13,6 @@ use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::client::legacy::Error;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tower_service::Service;
 
 use super::outlet::{Outlet, Socket};
@@ -126,12 +125,10 @@ impl Link {
     }
 }
 
-/// An abandoned upload ends in a reset, which frees what the kernel holds too.
 impl Drop for Link {
     fn drop(&mut self) {
-        let cx = Context::from_waker(Waker::noop());
-        if (self.carrying.0.lock().as_ref()).is_some_and(|it| it.is_abandoned(&cx)) {
-            _ = SockRef::from(self.tcp.lock().inner()).set_linger(Some(Duration::ZERO));
+        if let Some(upload) = &*self.carrying.0.lock() {
+            upload.let_go(self.tcp.lock().inner());
         }
     }
 }
@@ -177,7 +174,7 @@ impl Write for Link {
             let written = Pin::new(&mut *self.tcp.lock()).poll_write_vectored(cx, pieces);
             match written {
                 Poll::Ready(Ok(length)) => {
-                    upload.inspect(|it| it.note_progress());
+                    upload.inspect(|it| it.note_written(length));
                     return Poll::Ready(Ok(length));
                 }
                 Poll::Ready(Err(error)) => {

@@ -55,6 +55,7 @@ pub(super) async fn run(
     let tab = charge.tab();
     let (mut send, recv) = stream.split();
     let upload = Upload::new(recv);
+    let heir = upload.outlet.heir();
     let mut upload_over = pin!(async {
         tokio::select! {
             biased;
@@ -75,6 +76,7 @@ pub(super) async fn run(
     };
     match &outcome {
         Ok(accepted) => {
+            drop(heir);
             // After a success, the service may still be reading the request.
             if accepted.is_some() {
                 upload_over.await;
@@ -84,10 +86,14 @@ pub(super) async fn run(
             _ = watch.stopped().await;
         }
         Err(failure) => {
+            send.stop_stream(Code::H3_INTERNAL_ERROR);
+            upload.stop();
             if let Failure::Service(_) | Failure::Stalled = failure {
                 tracing::warn!(service = %gateway.service, %failure, "reset a response");
+            } else if upload.outlet.has_connection() {
+                drop((send, watch));
+                Box::pin(upload.outlet.see_off(heir)).await;
             }
-            send.stop_stream(Code::H3_INTERNAL_ERROR);
         }
     }
 }
@@ -263,13 +269,15 @@ async fn send_request(
     upload: &Upload,
 ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
     let mut connection = capture_connection(&mut request);
-    let response = if request.body().is_empty() {
-        gateway.pool().request(request).await?
-    } else {
+    let has_body = !request.body().is_empty();
+    let response = if has_body {
         send_upload(gateway, request, upload, &mut connection).await?
+    } else {
+        gateway.pool().request(request).await?
     };
     // hyper would send the connection's next request as HTTP/1.0, without a body of unknown length.
-    if response.version() == Version::HTTP_10
+    // And a request that followed an unread upload would wait for it, and could reset it.
+    if (response.version() == Version::HTTP_10 || (has_body && upload.outlet.is_on_its_way()))
         && let Some(connected) = &*connection.connection_metadata()
     {
         connected.poison();

@@ -3,16 +3,21 @@
 use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::half_close::HalfClose;
-use crate::relay::queued;
+use crate::relay::{self, ReadBy, queued};
 
 pub(super) type Socket = Mutex<TokioIo<TcpStream>>;
+
+/// hyper lets go of an unwanted response's connection at once, unless it has already pooled it.
+const HANDOVER: Duration = Duration::from_secs(1);
 
 pub(super) struct Outlet {
     /// The body has a receiver, as has each piece that hyper has yet to write.
@@ -26,7 +31,12 @@ pub(super) struct Outlet {
     /// Told when the socket will take no more.
     pub broken: Notify,
     writer: Mutex<Writer>,
+    read_by: Mutex<ReadBy>,
+    heir: Mutex<Option<oneshot::Sender<socket2::Socket>>>,
 }
+
+/// Gets the connection that hyper lets go of. Dropping it lets that close.
+pub(super) struct Heir(oneshot::Receiver<socket2::Socket>);
 
 #[derive(Default)]
 struct Writer {
@@ -45,6 +55,8 @@ impl Outlet {
             queued: AtomicI32::new(0),
             broken: Notify::new(),
             writer: Mutex::default(),
+            read_by: Mutex::new(ReadBy::now()),
+            heir: Mutex::default(),
         }
     }
 
@@ -59,9 +71,59 @@ impl Outlet {
     /// Whether there was progress since the last call. The kernel takes megabytes at once, and the
     /// service's reading of those shows only in the socket's queue.
     pub fn take_progress(&self) -> bool {
-        let socket = self.socket.lock().upgrade();
-        let queued = socket.map_or(0, |it| queued(it.lock().inner()).unwrap_or(0));
+        let queued = self.unsent();
         self.progress.swap(false, Relaxed) | (self.queued.swap(queued, Relaxed) != queued)
+    }
+
+    pub fn note_written(&self, bytes: usize) {
+        self.note_progress();
+        self.read_by.lock().add(bytes);
+    }
+
+    /// Whether some of the body has yet to reach the service's socket.
+    pub fn is_on_its_way(&self) -> bool {
+        self.is_underway() || self.unsent() > 0
+    }
+
+    fn unsent(&self) -> libc::c_int {
+        let socket = self.socket.lock().upgrade();
+        socket.map_or(0, |it| queued(it.lock().inner()).unwrap_or(0))
+    }
+
+    /// Whether the request had a body, and was given a connection.
+    pub fn has_connection(&self) -> bool {
+        !self.socket.lock().ptr_eq(&Weak::new())
+    }
+
+    pub fn heir(&self) -> Heir {
+        let (sender, receiver) = oneshot::channel();
+        *self.heir.lock() = Some(sender);
+        Heir(receiver)
+    }
+
+    /// For the connection, as it is dropped. An abandoned upload ends in a reset, which frees what
+    /// the kernel holds too.
+    pub fn let_go(&self, tcp: &TcpStream) {
+        let heir = self.heir.lock().take().filter(|it| !it.is_closed());
+        if self.writer.lock().is_abandoned {
+            _ = SockRef::from(tcp).set_linger(Some(Duration::ZERO));
+        } else if let Some(heir) = heir
+            && (!self.read_by.lock().left().is_zero() || queued(tcp).is_ok_and(|it| it > 0))
+            && let Ok(socket) = SockRef::from(tcp).try_clone()
+        {
+            _ = heir.send(socket);
+        }
+    }
+
+    /// For a response that nobody wants. If its connection just closed, the service's next write
+    /// would draw a reset, which drops the part of the upload that it has yet to read.
+    pub async fn see_off(&self, heir: Heir) {
+        if let Ok(Ok(socket)) = tokio::time::timeout(HANDOVER, heir.0).await
+            && let Ok(tcp) = TcpStream::from_std(socket.into())
+        {
+            let read_by = *self.read_by.lock();
+            _ = relay::see_off_service(tcp, read_by).await;
+        }
     }
 
     /// Gives up what is still unwritten, if anything is.

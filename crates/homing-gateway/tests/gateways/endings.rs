@@ -338,7 +338,77 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
         frames * 10_000
     );
     assert!(bytes.ends_with(b"\r\n0\r\n\r\n"));
+    drop(service);
     assert_nothing_is_left(&browser.rig).await;
+}
+
+/// More than a small socket takes, and less than the gateway's.
+const QUEUED: usize = 150_000;
+
+/// What the kernel holds for the service, in its socket and in the gateway's.
+fn unread(service: &TcpStream) -> usize {
+    let [near, far] = [service.local_addr(), service.peer_addr()]
+        .map(|it| format!("0100007F:{:04X}", it.unwrap().port()));
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let queue = |ends: String, side: usize| {
+        let queues = sockets.split_once(&ends)?.1.split_whitespace().nth(1)?;
+        usize::from_str_radix(queues.split(':').nth(side)?, 16).ok()
+    };
+    queue(format!("{far} {near}"), 0).unwrap_or(0) + queue(format!("{near} {far}"), 1).unwrap_or(0)
+}
+
+/// An upload that the service has answered with `head` and not read. The gateway has written it all.
+async fn accepted_upload(browser: &mut Browser, head: &str) -> (Stream, TcpStream) {
+    let listener = SockRef::from(browser.rig.service.as_ref().unwrap());
+    listener.set_recv_buffer_size(4096).unwrap();
+    let length = (QUEUED + 3).to_string();
+    let headers = [("content-length", &length[..])];
+    let mut stream = browser.begin("POST", &headers, &["one"]).await;
+    let mut service = browser.rig.accept().await;
+    read_until(&mut service, "\r\n\r\none").await;
+    stream.send_data(contents(QUEUED).into()).await.unwrap();
+    stream.finish().await.unwrap();
+    soon(async {
+        while unread(&service) != QUEUED {
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+    service.write_all(head.as_bytes()).await.unwrap();
+    assert_eq!(soon(stream.recv_response()).await.unwrap().status(), 202);
+    (stream, service)
+}
+
+#[tokio::test]
+async fn a_whole_request_reaches_a_slow_service_that_writes_after_its_client_has_left() {
+    play_all(&[Whole::Stop, Whole::CloseAndDrain], async |ending, _| {
+        let mut browser = Browser::start().await;
+        let (mut stream, mut service) =
+            accepted_upload(&mut browser, "HTTP/1.1 202 Accepted\r\n\r\n").await;
+        if ending == Whole::Stop {
+            stream.stop_sending(Code::H3_NO_ERROR);
+        } else {
+            browser.connection.close(0x100_u32.into(), b"");
+            browser.rig.server.drain(LONG_GRACE);
+        }
+        sleep(Duration::from_millis(200)).await;
+        assert!(read_slowly(&mut service, usize::MAX, true).await == contents(QUEUED));
+        drop((service, stream));
+        assert_nothing_is_left(&browser.rig).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_request_shares_a_connection_with_an_upload_that_is_still_unread() {
+    let mut browser = Browser::start().await;
+    let head = "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n";
+    let (_accepted, mut service) = accepted_upload(&mut browser, head).await;
+    let mut other = browser.begin("POST", &[], &["two"]).await;
+    sleep(Duration::from_millis(200)).await;
+    other.stop_stream(Code::H3_REQUEST_CANCELLED);
+    sleep(Duration::from_millis(200)).await;
+    assert!(read_slowly(&mut service, usize::MAX, false).await == contents(QUEUED));
 }
 
 #[tokio::test]
