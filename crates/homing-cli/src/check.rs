@@ -59,6 +59,10 @@ pub async fn run(args: CheckArgs) -> Result<String> {
                 let store = photos::connect(&config).await?;
                 let fault = || format!("courier.photos: cannot use {}", store.location());
                 store.check_copy().await.with_context(fault)?;
+                for dir in photos::memories(&config)? {
+                    let by = format!("{}, by what {} remembers", fault(), dir.display());
+                    store.check_memory(dir).await.context(by)?;
+                }
                 store.check_races().await.with_context(fault)?;
                 lines.push(format!("photos        {}", photos::describe(&store)));
             }

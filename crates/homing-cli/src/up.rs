@@ -15,7 +15,7 @@ use socket2::SockRef;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::config::{Config, ConfigArgs, HostPort, Override};
+use crate::config::{ConfigArgs, HostPort, Override};
 use crate::files::{self, Readers};
 use crate::host;
 use crate::init::InitArgs;
@@ -144,28 +144,6 @@ fn lock(dir: &Path) -> Result<std::fs::File> {
     Ok(folder)
 }
 
-/// Whether a backend remembers a store. Making one then would hide a volume that is not mounted.
-fn has_used_a_store(config: &Config) -> Result<bool> {
-    let mut dirs = Vec::from_iter(config.node.state.iter().map(|it| config.origin.path(it)));
-    let parent = config.origin.path(Path::new("state"));
-    let fault = || format!("cannot read {}", parent.display());
-    if parent.try_exists().with_context(fault)? {
-        for entry in std::fs::read_dir(&parent).with_context(fault)? {
-            dirs.push(entry.with_context(fault)?.path());
-        }
-    }
-    for dir in dirs.iter().filter(|it| it.is_dir()) {
-        if dir
-            .join(homing_store::PhotoStore::NOTE_FILE)
-            .try_exists()
-            .with_context(fault)?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 /// Keeps the kernel from giving the port to another program while no balancer is bound to it.
 fn reserve(listen: SocketAddr) -> std::io::Result<Socket> {
     // Sharing is allowed only after the bind, so that the bind notices another fleet there.
@@ -235,9 +213,10 @@ impl Manifest {
         }
         let config = settings.load()?;
         if config.served_courier().is_some() {
-            match has_used_a_store(&config)? {
-                true => crate::photos::connect(&config).await?,
-                false => crate::photos::create(&config).await?,
+            // Making a store that a backend remembers would hide a volume that is not mounted.
+            match crate::photos::memories(&config)?.is_empty() {
+                false => crate::photos::connect(&config).await?,
+                true => crate::photos::create(&config).await?,
             };
         }
         let seed = config.seeds().await?[0];

@@ -98,7 +98,9 @@ pub struct Stats {
 #[derive(Debug)]
 pub(crate) struct Health {
     /// The store that photos may go to.
-    pub verdict: watch::Sender<Result<Identity, Trouble>>,
+    pub proven: watch::Sender<Option<Identity>>,
+    /// What is wrong with the store. A failed trial shows here, and holds no photo back.
+    pub trouble: watch::Sender<Option<Trouble>>,
     /// Asks the watch to test the store now, since a write has failed or is slow.
     pub suspicion: Notify,
     pub pace: Mutex<Pace>,
@@ -117,7 +119,8 @@ impl Health {
     pub fn new() -> Self {
         let unchecked = Cause::Unproven.because("the store has not been checked yet");
         Self {
-            verdict: watch::Sender::new(Err(unchecked)),
+            proven: watch::Sender::new(None),
+            trouble: watch::Sender::new(Some(unchecked)),
             suspicion: Notify::new(),
             pace: Mutex::default(),
             is_emptying: false.into(),
@@ -184,13 +187,17 @@ impl Health {
 
     /// Waits until photos may go to the store.
     pub async fn usable(&self) -> Identity {
-        let mut verdict = self.verdict.subscribe();
+        let mut proven = self.proven.subscribe();
         loop {
-            if let Ok(identity) = *verdict.borrow_and_update() {
+            if let Some(identity) = *proven.borrow_and_update() {
                 return identity;
             }
-            _ = verdict.changed().await;
+            _ = proven.changed().await;
         }
+    }
+
+    pub async fn until_well(&self) {
+        _ = self.trouble.subscribe().wait_for(Option::is_none).await;
     }
 
     /// Gives up on `work` once the store has been in trouble for as long as a photo waits.
@@ -207,10 +214,10 @@ impl Health {
 
     async fn lasting_trouble(&self) -> Trouble {
         loop {
-            _ = self.verdict.subscribe().wait_for(Result::is_err).await;
+            _ = self.trouble.subscribe().wait_for(Option::is_some).await;
             let began = Instant::now();
-            while timeout(PATIENCE / 5, self.usable()).await.is_err() {
-                if let Err(trouble) = &*self.verdict.borrow() {
+            while timeout(PATIENCE / 5, self.until_well()).await.is_err() {
+                if let Some(trouble) = &*self.trouble.borrow() {
                     let may_pass =
                         trouble.cause == Cause::Stalled && !self.is_emptying.load(Relaxed);
                     if began.elapsed() >= if may_pass { STALL_PATIENCE } else { PATIENCE } {
@@ -255,7 +262,7 @@ mod tests {
             (Cause::Full, false, PATIENCE),
         ] {
             let (health, began) = (Health::new(), Instant::now());
-            _ = health.verdict.send_replace(Err(cause.because("")));
+            _ = health.trouble.send_replace(Some(cause.because("")));
             health.is_emptying.store(is_emptying, Relaxed);
             health.lasting_trouble().await;
             assert_eq!(began.elapsed(), patience);

@@ -491,5 +491,27 @@ impl Proof {
     }
 }
 
+/// Judges a store by what a backend remembers, as that backend would, and writes nothing.
+pub(crate) async fn check_memory(shelf: &Shelf, state_dir: &Path) -> io::Result<()> {
+    let identity = shelf.identify().await?;
+    for file in [NOTE_FILE, HEARD_FILE] {
+        let Some((step, _)) = Memory::open(Some(state_dir), file).await?.1 else {
+            continue;
+        };
+        // The backend may be running, and a listing can miss the step that moves.
+        let mut is_lacking = true;
+        for _ in 0..3 {
+            is_lacking = is_lacking && step.is_lacking(shelf, identity).await?;
+        }
+        let is_spared = is_lacking
+            && step.may_be_swept()
+            && crate::trail::step::latest(&shelf.objects).await? > Some(step.time());
+        if is_lacking && !is_spared {
+            return Err(io::Error::other(Doubt::Lacks(step)));
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests;

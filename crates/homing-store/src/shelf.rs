@@ -4,6 +4,7 @@ use std::fmt;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -41,6 +42,8 @@ pub(crate) struct Shelf {
     pub objects: Objects,
     /// Does the writing, unless the store is a bucket.
     pub folder: Option<Folder>,
+    /// The size of the largest spool that has failed since a trial last passed.
+    pub failed_spool: AtomicU64,
     /// One write at a time for each delivery, so that a process does not race with itself.
     deliveries: Registry<Mutex<()>>,
 }
@@ -90,6 +93,7 @@ impl Shelf {
             location,
             objects,
             folder,
+            failed_spool: AtomicU64::new(0),
             deliveries: Registry::new(),
         })
     }
@@ -146,10 +150,16 @@ impl Shelf {
         pieces: Vec<Bytes>,
     ) -> Result<Draft, StoreError> {
         let key = layout::key(driver, delivery);
-        self.on_disk(identity, move |folder| {
-            Draft::append(draft, folder, key, pieces)
-        })
-        .await
+        let added: usize = pieces.iter().map(Bytes::len).sum();
+        let size = draft.as_ref().map_or(0, Draft::spooled_bytes) + added as u64;
+        let append = move |folder| Draft::append(draft, folder, key, pieces);
+        (self.on_disk(identity, append).await).inspect_err(|_| self.note_failed_spool(size))
+    }
+
+    fn note_failed_spool(&self, size: u64) {
+        if self.folder.is_none() {
+            self.failed_spool.fetch_max(size, Relaxed);
+        }
     }
 
     /// A folder that has taken the store's place gets no photo, and neither its receipt nor its
@@ -194,8 +204,9 @@ impl Shelf {
                 .put(&self.objects, names, pieces.into_iter().collect())
                 .await;
         };
-        let first = blocking(move || spool.read());
-        let photo = [first.await?].into_iter().chain(pieces).collect();
+        let (size, first) = (spool.bytes, blocking(move || spool.read()));
+        let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
+        let photo = [first].into_iter().chain(pieces).collect();
         races.put(&self.objects, names, photo).await
     }
 }

@@ -17,7 +17,7 @@ pub(crate) struct Spool {
 impl Spool {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
-            file: tempfile::tempfile()?,
+            file: tempfile::tempfile().map_err(local)?,
             written: crc32fast::Hasher::new(),
             bytes: 0,
         })
@@ -26,20 +26,30 @@ impl Spool {
     pub fn write(&mut self, piece: &[u8]) -> io::Result<()> {
         self.written.update(piece);
         self.bytes += piece.len() as u64;
-        self.file.write_all(piece)
+        self.file.write_all(piece).map_err(local)
     }
 
     /// Gives exactly what was written, or an error.
     pub fn read(mut self) -> io::Result<Bytes> {
         let mut bytes = Vec::new();
         self.file.rewind()?;
-        self.file.read_to_end(&mut bytes)?;
+        self.file.read_to_end(&mut bytes).map_err(local)?;
         if (bytes.len() as u64, crc32fast::hash(&bytes)) != (self.bytes, self.written.finalize()) {
             let fault = "the photo was damaged in $TMPDIR: check that disk";
             return Err(io::Error::new(io::ErrorKind::InvalidData, fault));
         }
         Ok(bytes.into())
     }
+}
+
+/// A full or missing `$TMPDIR` is no full or missing store.
+fn local(error: io::Error) -> io::Error {
+    let place = std::env::temp_dir();
+    let remedy = "free or mend that disk, or set $TMPDIR";
+    io::Error::other(format!(
+        "cannot keep a photo in {}: {error}; {remedy}",
+        place.display()
+    ))
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use crate::claims::Storage;
 use crate::folder::Folder;
 use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
-use crate::proof::Doubt;
+use crate::proof::{self, Doubt};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
 use crate::trail::Trail;
@@ -99,7 +99,8 @@ impl PhotoStore {
     }
 
     fn trusting(self, identity: Identity) -> Self {
-        _ = self.0.health.verdict.send_replace(Ok(identity));
+        self.0.health.proven.send_replace(Some(identity));
+        self.0.health.trouble.send_replace(None);
         self
     }
 
@@ -109,8 +110,8 @@ impl PhotoStore {
 
     /// How a bucket in use settles races. A folder has only one way.
     pub fn races(&self) -> Option<Races> {
-        match *self.0.health.verdict.borrow() {
-            Ok(Identity::Bucket(races, _)) => Some(races),
+        match *self.0.health.proven.borrow() {
+            Some(Identity::Bucket(races, _)) => Some(races),
             _ => None,
         }
     }
@@ -121,6 +122,12 @@ impl PhotoStore {
         let is_original = blocking(move || folder.map_or(Ok(true), |it| it.is_original(true)));
         let copy = || io::Error::other(Doubt::Copy);
         is_original.await?.then_some(()).ok_or_else(copy)
+    }
+
+    /// Fails if the store lacks a step that the backend with this state directory remembers.
+    pub async fn check_memory(&self, state_dir: PathBuf) -> io::Result<()> {
+        self.run(async move |it| proof::check_memory(&it.0.shelf, &state_dir).await)
+            .await
     }
 
     /// Fails if a bucket's service does not settle races in the way that its label says.
@@ -138,9 +145,9 @@ impl PhotoStore {
             .await
     }
 
-    /// Why no receipt can be given now, if that is so.
+    /// Why the store cannot be relied on now, if that is so. One that is full still takes a photo that fits.
     pub fn trouble(&self) -> Option<Trouble> {
-        self.0.health.verdict.borrow().clone().err()
+        self.0.health.trouble.borrow().clone()
     }
 
     /// Whether the store has once taken a write and had the fleet's latest step, and lacked only a witness.
@@ -178,7 +185,11 @@ impl PhotoStore {
 
     /// Stores a photo that is in memory, outside the budget for uploads.
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
-        let identity = (self.0.health.verdict.borrow().clone()).map_err(io::Error::from)?;
+        let unusable = || {
+            self.trouble()
+                .map_or(io::ErrorKind::Other.into(), io::Error::from)
+        };
+        let identity = { *self.0.health.proven.borrow() }.ok_or_else(unusable)?;
         let names = (driver.to_owned(), delivery.to_owned());
         self.run(async move |it| {
             let commit = it.0.shelf.commit(identity, &names, None, vec![photo]);

@@ -190,7 +190,7 @@ impl Job {
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
             }
-            detached(async move {
+            let written = detached(async move {
                 let (_turn, store) = (turn, &job.store.0);
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
                 let (shelf, draft) = (&store.shelf, kept.0.take());
@@ -202,8 +202,13 @@ impl Job {
                 let append = shelf.append(identity, &job.names, draft, pieces);
                 kept.0 = Some(store.health.time(append, whole, place).await?);
                 Ok(Some(kept))
-            })
-            .await
+            });
+            let written = written.await;
+            if let Err(StoreError::Io(_)) = written {
+                // Its phone would only send it again.
+                health.until_well().await;
+            }
+            written
         };
         health.patiently(in_turn).await
     }

@@ -1,5 +1,8 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
+mod stall;
+mod trials;
+
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -7,20 +10,23 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::PhotoStore;
 use crate::client::PROGRESS;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, CHECKS};
-use crate::pace::{Condition, SLOW};
+use crate::pace::Condition;
 use crate::proof::{Doubt, Peers, Proof, Site};
 use crate::shelf::{Identity, Shelf};
 use crate::store::Inner;
 use crate::threads::{RUNTIME, blocking};
+use crate::trail::memory::{HEARD_FILE, NOTE_FILE};
 use crate::trail::step::{self, Step};
-use crate::{PhotoStore, trial};
+use crate::trial::{self, PROBE_BYTES};
+use stall::STALL;
+use trials::Trials;
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
 const ROUND: Duration = Duration::from_millis(200);
@@ -28,11 +34,6 @@ const ROUND: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// How often a store that nobody suspects is written to.
 const WRITE_EVERY: Duration = Duration::from_secs(300);
-/// A store is stalled if a check gets no further for this long and no photo is stored meanwhile.
-const STALL: Duration = Duration::from_secs(4);
-const PROBE_BYTES: usize = 16;
-/// No check is as much work as this many trials.
-const TRIALS_IN_A_CHECK: u32 = 32;
 /// A backend takes new phones for this long while it waits for a witness.
 const GRACE: Duration = Duration::from_secs(3);
 /// A prompt write speaks for the store for this long, which is enough for the next trial to end.
@@ -57,21 +58,23 @@ pub trait Fleet: Send + Sync + 'static {
 }
 
 impl PhotoStore {
-    /// The file in its state directory that a backend has once it has used a store.
-    pub const NOTE_FILE: &str = crate::trail::memory::NOTE_FILE;
+    /// The files in its state directory that a backend has once it has used a store, or heard of one.
+    pub const MEMORY_FILES: [&str; 2] = [NOTE_FILE, HEARD_FILE];
 
     /// Checks the store, proves that it is the fleet's, and goes on doing both in the background.
     /// With a `state_dir`, the backend remembers its store across restarts.
     pub fn watch(&self, fleet: impl Fleet, state_dir: Option<PathBuf>) {
-        let fleet = Arc::new(fleet);
+        let (fleet, trials) = (Arc::new(fleet), Arc::new(Trials::default()));
         let mut reporter = Reporter {
             store: self.clone(),
             fleet: Arc::clone(&fleet),
+            trials: Arc::clone(&trials),
             note: Vec::new(),
             unproven_since: None,
             reported: None,
         };
         reporter.announce(Proof::first_note());
+        RUNTIME.spawn(trials.keep_trying(self.clone(), Arc::clone(&fleet)));
         RUNTIME.spawn(self.clone().keep_reviewing(fleet));
         RUNTIME.spawn(async move {
             let Some(proof) = reporter.recall(state_dir).await else {
@@ -84,7 +87,6 @@ impl PhotoStore {
                 is_copy: false,
                 looked: None,
                 written: None,
-                is_suspect: false,
                 has_failed_races: false,
             };
             while !reporter.fleet.is_gone() {
@@ -100,10 +102,12 @@ impl PhotoStore {
             let stored = health.stored.load(Relaxed);
             sleep(REVIEW_EVERY).await;
             let keeps_up = health.pace.lock().has_kept_up_within(PROMPT_LASTS);
-            let is_emptying = fleet.review(match self.trouble() {
-                Some(_) if health.stored.load(Relaxed) == stored => Condition::Failing,
+            let has_stored = health.stored.load(Relaxed) != stored;
+            let is_emptying = fleet.review(match self.trouble().map(|it| it.cause) {
+                Some(Cause::Stalled) if has_stored => Condition::Uncertain,
+                Some(_) => Condition::Failing,
                 None if keeps_up => Condition::Prompt,
-                _ => Condition::Uncertain,
+                None => Condition::Uncertain,
             });
             health.is_emptying.store(is_emptying, Relaxed);
         }
@@ -119,7 +123,6 @@ struct Checker {
     looked: Option<Instant>,
     /// When the store last passed [`Self::test`], unless it has failed since.
     written: Option<Instant>,
-    is_suspect: bool,
     has_failed_races: bool,
 }
 
@@ -149,7 +152,7 @@ impl Checker {
     }
 
     async fn prove(&mut self, store: &Inner, fleet: &impl Fleet) -> Result<Identity, Trouble> {
-        let (shelf, health, peers) = (&store.shelf, &store.health, fleet.peers());
+        let (health, peers) = (&store.health, fleet.peers());
         self.proof.hear(peers.as_ref(), Instant::now()).await;
         let is_due = self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY)
             || self.proof.is_broken(&store.trail);
@@ -157,15 +160,7 @@ impl Checker {
             Some(identity) if !is_due => identity,
             _ => {
                 self.looked = None;
-                self.is_suspect |= health.suspicion.notified().now_or_never().is_some();
-                let identity = self.look(store).await?;
-                let is_untried = !health.pace.lock().has_kept_up_within(LOOK_EVERY / 2);
-                if self.is_suspect || (is_untried && fleet.is_any_impaired()) {
-                    let took = trial::run(shelf, &format!("{}/trial", self.directory)).await?;
-                    health.pace.lock().count(took < SLOW);
-                }
-                self.is_suspect = false;
-                identity
+                self.look(store).await?
             }
         };
         let site = self.site(store, identity);
@@ -190,8 +185,6 @@ impl Checker {
         }
         if self.written.is_none_or(|at| at.elapsed() > WRITE_EVERY) {
             self.test(shelf, identity).await?;
-        } else if self.is_suspect {
-            shelf.sweep().await?;
         }
         let may_be_new = trail.last().is_none();
         self.is_copy = match shelf.folder.clone().filter(|_| self.is_copy) {
@@ -235,6 +228,7 @@ impl Checker {
 struct Reporter<F> {
     store: PhotoStore,
     fleet: Arc<F>,
+    trials: Arc<Trials>,
     note: Vec<u8>,
     unproven_since: Option<Instant>,
     /// What the log and the fleet were last told: `Some(None)` is that all is well.
@@ -290,47 +284,24 @@ impl<F: Fleet> Reporter<F> {
         };
         let works = !matches!(&verdict, Err(trouble) if trouble.cause != Cause::Unproven);
         self.announce(checker.proof.note(&store.0.trail, works));
+        self.trials
+            .follow(verdict.as_ref().err().filter(|_| !works));
         self.publish(verdict);
         if works {
             return ROUND;
         }
         checker.start_over();
-        checker.is_suspect = true;
         LOOK_EVERY
     }
 
-    /// Reports a stall. It returns if a bucket answers a new request so quickly that the check's must
-    /// have been lost. A folder's check is never abandoned, or those of a stalled disk would pile up.
+    /// Reports a stall, and returns if the check's request must have been lost.
     async fn until_check_is_lost(&mut self, ailing: Vec<u8>, key: &str, progress: &Notify) {
         let (store, began) = (self.store.clone(), Instant::now());
-        loop {
-            let stored = store.stats().stored;
-            let is_quiet = timeout(STALL, progress.notified()).await.is_err();
-            if is_quiet && store.stats().stored == stored {
-                break;
-            }
-        }
+        while !stall::is_quiet(&store, progress).await {}
         self.announce(ailing);
-        self.publish(Err(Cause::Stalled.because("the store does not answer")));
-        let (shelf, mut pause) = (&store.0.shelf, LOOK_EVERY);
-        loop {
-            // A store that is only slow must not be loaded with trials, so a few bytes go first.
-            let (asked, small) = (
-                Instant::now(),
-                trial::write_and_read(shelf, key, PROBE_BYTES),
-            );
-            let is_quick = |took: Duration| took * TRIALS_IN_A_CHECK < began.elapsed();
-            if shelf.folder.is_none()
-                && let Ok(Ok(())) = timeout(STALL, small).await
-                && is_quick(asked.elapsed())
-            {
-                match timeout(STALL, trial::run(shelf, key)).await {
-                    Ok(Ok(took)) if is_quick(took) => return,
-                    _ => pause *= 2,
-                }
-            }
-            sleep(pause).await;
-        }
+        self.trials.pause();
+        self.publish(Err(stall::trouble()));
+        stall::until_request_is_lost(&store.0.shelf, key, began).await
     }
 
     fn announce(&mut self, note: Vec<u8>) {
@@ -341,6 +312,10 @@ impl<F: Fleet> Reporter<F> {
     }
 
     fn publish(&mut self, verdict: Result<Identity, Trouble>) {
+        let health = &self.store.0.health;
+        let proven = verdict.as_ref().ok().filter(|_| !self.trials.has_garbled());
+        change(&health.proven, proven.copied());
+        let verdict = verdict.and_then(|_| self.trials.outcome());
         let cause = verdict.as_ref().err().map(|trouble| trouble.cause);
         self.unproven_since = (cause == Some(Cause::Unproven))
             .then(|| self.unproven_since.unwrap_or_else(Instant::now));
@@ -361,7 +336,10 @@ impl<F: Fleet> Reporter<F> {
             }
             self.fleet.set_impaired(cause.is_some());
         }
-        let changed = |old: &mut _| std::mem::replace(old, verdict.clone()) != verdict;
-        self.store.0.health.verdict.send_if_modified(changed);
+        change(&health.trouble, verdict.err());
     }
+}
+
+fn change<T: PartialEq>(sender: &tokio::sync::watch::Sender<T>, value: T) {
+    sender.send_if_modified(|held| std::mem::replace(held, value) != *held);
 }

@@ -21,7 +21,7 @@ use crate::config::{self, Nested};
 use crate::operator::NotYet;
 use crate::report;
 pub use keeper::Keeper;
-pub use settings::{S3, connect, create};
+pub use settings::{S3, connect, create, memories};
 
 pub type PhotosArgs = Nested<PhotosCommand>;
 

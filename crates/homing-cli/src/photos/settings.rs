@@ -1,6 +1,6 @@
 //! From `courier.photos` and `[courier.s3]` to a store.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use homing_store::{Bucket, Credentials, Location, PhotoStore};
@@ -75,6 +75,28 @@ pub async fn create(config: &Config) -> Result<PhotoStore> {
     let location = location(config)?;
     let fault = fault(config, &location);
     PhotoStore::create(location).await.context(fault)
+}
+
+/// The state directories here whose backends remember a store.
+pub fn memories(config: &Config) -> Result<Vec<PathBuf>> {
+    let mut dirs = Vec::from_iter(config.node.state.iter().map(|it| config.origin.path(it)));
+    let parent = config.origin.path(Path::new("state"));
+    let fault = |path: &Path| format!("cannot read {}", path.display());
+    if parent.try_exists().with_context(|| fault(&parent))? {
+        for entry in std::fs::read_dir(&parent).with_context(|| fault(&parent))? {
+            dirs.push(entry.with_context(|| fault(&parent))?.path());
+        }
+    }
+    let mut memories = Vec::new();
+    for dir in dirs.into_iter().filter(|it| it.is_dir()) {
+        for file in PhotoStore::MEMORY_FILES.map(|it| dir.join(it)) {
+            if file.try_exists().with_context(|| fault(&dir))? {
+                memories.push(dir);
+                break;
+            }
+        }
+    }
+    Ok(memories)
 }
 
 pub fn fault(config: &Config, location: &Location) -> String {
