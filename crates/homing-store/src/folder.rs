@@ -27,6 +27,16 @@ pub(crate) struct Folder {
     pub root: PathBuf,
 }
 
+/// What a folder's label says of it. A bucket's copies are told by their origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lineage {
+    Original,
+    /// It is not the folder that was created, or else its inodes differ between machines.
+    Copy,
+    /// A store of release 0.1, or a copy whose label has yet to arrive.
+    Unlabelled,
+}
+
 impl Folder {
     pub fn new(root: &Path) -> io::Result<Self> {
         Ok(Self {
@@ -87,18 +97,26 @@ impl Folder {
         Ok(fs::metadata(self.root.join(PHOTOS))?.ino())
     }
 
-    /// Whether this is the folder that was created, and not a copy. One with no label gets one if
-    /// it `may_be_new` to the fleet, and is otherwise a copy whose label has yet to arrive.
-    pub fn is_original(&self, may_be_new: bool) -> io::Result<bool> {
+    pub fn lineage(&self) -> io::Result<Lineage> {
         let inode = self.inode()?;
         match fs::read(self.root.join(LABEL)) {
-            Ok(label) => Ok(label == label_for(inode).as_bytes()),
+            Ok(label) if label == label_for(inode).as_bytes() => Ok(Lineage::Original),
+            Ok(_) => Ok(Lineage::Copy),
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             // `create` labels a folder before it accepts it.
-            Err(_) if self.root.join(CHECKS).join(OPERATOR).try_exists()? => Ok(false),
-            Err(_) if may_be_new => self.label(inode).map(|()| true),
-            Err(_) => Ok(false),
+            Err(_) if self.root.join(CHECKS).join(OPERATOR).try_exists()? => Ok(Lineage::Copy),
+            Err(_) => Ok(Lineage::Unlabelled),
         }
+    }
+
+    /// Labels the folder `identity` if it has no label, and says whether it is the original.
+    pub fn adopt(&self, identity: Identity) -> io::Result<bool> {
+        let (inode, lineage) = (self.inode()?, self.lineage()?);
+        identity.expect(self.identity()?)?;
+        if lineage == Lineage::Unlabelled {
+            self.label(inode)?;
+        }
+        Ok(lineage != Lineage::Copy)
     }
 
     /// Also shuts other users out of a store that was made readable to them.

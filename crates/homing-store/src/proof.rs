@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 
 use crate::claims::Storage;
+use crate::folder::Lineage;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use crate::trail::Trail;
@@ -48,8 +49,7 @@ pub(crate) struct Site<'a> {
     pub shelf: &'a Shelf,
     pub trail: &'a Trail,
     pub identity: Identity,
-    /// It is not the folder that was created, or else its inodes differ between machines.
-    pub is_copy: bool,
+    pub lineage: Lineage,
 }
 
 #[derive(Debug)]
@@ -78,6 +78,9 @@ pub(crate) struct Proof {
     posted: Option<Instant>,
     /// When this backend last posted a step, or heard of a later one.
     news: Option<Instant>,
+    /// Since when it has drawn lots for the next post.
+    drawing_since: Option<Instant>,
+    is_leaving: bool,
 }
 
 impl Proof {
@@ -117,6 +120,8 @@ impl Proof {
             barred_since: None,
             posted: None,
             news: None,
+            drawing_since: None,
+            is_leaving: false,
         }
     }
 
@@ -185,7 +190,7 @@ impl Proof {
             {
                 let is_doubted = self.witness(site, &others, look).await?;
                 if self.is_post_due(is_doubted || trail.has_answered(), peers, now) {
-                    self.post(site, now).await?;
+                    self.post(site, Acceptance::of(shelf).await?, now).await?;
                 }
                 return Ok(Ok(()));
             }
@@ -198,13 +203,17 @@ impl Proof {
         if let (Some(step), Standing::Doubted, false) = (&self.lacking, self.note.standing, look) {
             return Ok(Err(Doubt::Lacks(step.clone())));
         }
-        self.keep_mark(site, &others, look).await?;
-        let is_witnessed = shelf.objects.exists(&self.note.witness()).await?;
+        let witness = self.note.witness();
+        let ((), is_witnessed) = tokio::try_join!(
+            self.keep_mark(site, &others, look),
+            shelf.objects.exists(&witness)
+        )?;
+        let is_witnessed = is_witnessed && witness == self.note.witness();
         self.lacks_a_step(site, &others, is_witnessed).await?;
         let mut verdict = match (&self.lacking, peers) {
             (Some(step), _) => Err(Doubt::Lacks(step.clone())),
             _ if is_witnessed => Ok(()),
-            _ if site.is_copy => Err(Doubt::Copy),
+            _ if self.is_copy(site, &others) => Err(Doubt::Copy),
             (_, Some(peers)) if peers.has_greatest => self.may_found(site, &others).await?,
             _ => Err(Doubt::NoFleet),
         };
@@ -226,6 +235,14 @@ impl Proof {
         Ok(verdict)
     }
 
+    /// Whoever takes a step in a folder has labelled it first.
+    fn is_copy(&self, site: Site<'_>, others: &Others) -> bool {
+        match site.lineage {
+            Lineage::Unlabelled => self.steps(site.trail, others).next().is_some(),
+            lineage => lineage == Lineage::Copy,
+        }
+    }
+
     /// For a store that takes no write: this backend's last step, if that was taken at this location
     /// and the store lacks no step that it knows of. Such a store may be read, and nothing more.
     pub async fn may_read(
@@ -245,7 +262,7 @@ impl Proof {
     async fn stand(&mut self, site: Site<'_>, others: &Others, now: Instant) -> io::Result<()> {
         let (own, lacking) = (site.trail.last(), self.lacking.clone());
         let is_barred = self.barred_since.is_some_and(|at| now - at >= BARRED);
-        let standing = match site.is_copy || is_barred || lacking.is_some() {
+        let standing = match self.is_copy(site, others) || is_barred || lacking.is_some() {
             true => Standing::Doubted,
             false => Standing::Founder,
         };
@@ -392,7 +409,6 @@ impl Proof {
         is_witnessed: bool,
         now: Instant,
     ) -> io::Result<bool> {
-        trail.stay_above(Acceptance::of(shelf).await?.excuses);
         let first = trail.prepare(shelf, site.identity).await?;
         self.found.clear();
         self.founding_since = None;
@@ -401,7 +417,8 @@ impl Proof {
         } else {
             self.note.mark()
         };
-        let (lacks, has_proof, ()) = tokio::try_join!(
+        let (acceptance, lacks, has_proof, ()) = tokio::try_join!(
+            Acceptance::of(shelf),
             self.lacks_a_step(site, others, is_witnessed),
             shelf.objects.exists(&proof),
             shelf.confirm(site.identity),
@@ -409,9 +426,17 @@ impl Proof {
         if lacks || !has_proof || !shelf.objects.exists(&first.key()).await? {
             return Ok(false);
         }
+        if let (Some(folder), Lineage::Unlabelled, false) =
+            (shelf.folder.clone(), site.lineage, is_witnessed)
+        {
+            let identity = site.identity;
+            if !blocking(move || folder.adopt(identity)).await? {
+                return Ok(false);
+            }
+        }
         trail.open(shelf, site.identity, first).await;
         self.is_at_home = true;
-        self.post(site, now).await.map(|()| true)
+        self.post(site, acceptance, now).await.map(|()| true)
     }
 
     /// Says whether a founder has some other store, of which a new step would tell it.
@@ -440,17 +465,33 @@ impl Proof {
         Ok(has_stranger)
     }
 
-    /// Any backend's step covers what all have stored before it, so in a busy fleet they draw lots.
-    fn is_post_due(&self, is_wanted: bool, peers: Option<&Peers>, now: Instant) -> bool {
-        let has_passed = |at: Option<Instant>, time| at.is_none_or(|at| now - at >= time);
-        has_passed(self.posted, POST_EVERY)
-            || (is_wanted
-                && has_passed(self.news, BUSY_POST_EVERY)
-                && fastrand::usize(..=peers.map_or(0, |it| it.noted)) == 0)
+    /// From now on each answer is followed by a post, since the backend is about to stop.
+    pub fn hurry(&mut self) {
+        self.is_leaving = true;
     }
 
-    async fn post(&mut self, Site { shelf, trail, .. }: Site<'_>, now: Instant) -> io::Result<()> {
-        trail.stay_above(Acceptance::of(shelf).await?.excuses);
+    /// Any backend's step covers what all have stored before it, so in a busy fleet they draw lots.
+    /// The chance doubles each second, since this may be the only one that has answered.
+    fn is_post_due(&mut self, is_wanted: bool, peers: Option<&Peers>, now: Instant) -> bool {
+        let has_passed = |at: Option<Instant>, time| at.is_none_or(|at| now - at >= time);
+        let is_drawn = is_wanted && has_passed(self.news, BUSY_POST_EVERY);
+        self.drawing_since = is_drawn.then(|| self.drawing_since.unwrap_or(now));
+        let wins = |since: Instant| {
+            let lots = peers.map_or(0, |it| it.noted) >> (now - since).as_secs().min(31);
+            fastrand::usize(..=lots) == 0
+        };
+        has_passed(self.posted, POST_EVERY)
+            || (is_wanted && self.is_leaving)
+            || self.drawing_since.is_some_and(wins)
+    }
+
+    async fn post(
+        &mut self,
+        Site { shelf, trail, .. }: Site<'_>,
+        acceptance: Acceptance,
+        now: Instant,
+    ) -> io::Result<()> {
+        trail.stay_above(acceptance.excuses);
         let posted = trail.post(shelf).await?;
         let note = Note::new(Standing::Proven, Some(&posted));
         // A backend of an earlier release stops if it cannot find the marks of the proven ones.

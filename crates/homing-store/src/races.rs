@@ -74,15 +74,29 @@ impl Races {
             if self == Self::Claims || refuses_creates(objects, &key, is_thorough).await? {
                 return Ok(());
             }
-            let fault = "the store is labelled for create-if-absent, which the service does not \
-                         keep to: run `homing photos create`";
-            Err(io::Error::new(ErrorKind::Unsupported, fault))
+            Err(not_kept_to())
         };
         let outcome = outcome.await;
         // What is left is swept away with the marks of dead backends.
         _ = objects.delete(&key).await;
         outcome
     }
+}
+
+/// Sees that the service still refuses to overwrite, which costs one request. It races nothing.
+pub(crate) async fn expect_a_refusal(objects: &Objects) -> io::Result<()> {
+    let (key, empty) = (format!("{CHECKS}/taken"), PutPayload::new);
+    // The key is new in a new store, and again once it has been swept away.
+    match objects.create(&key, empty()).await? && objects.create(&key, empty()).await? {
+        true => Err(not_kept_to()),
+        false => Ok(()),
+    }
+}
+
+fn not_kept_to() -> io::Error {
+    let fault = "the store is labelled for create-if-absent, which the service does not \
+                 keep to: run `homing photos create`";
+    io::Error::new(ErrorKind::Unsupported, fault)
 }
 
 /// Whether the service refuses to create `written` again, and lets no two racing creates succeed.

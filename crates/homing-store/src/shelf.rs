@@ -4,7 +4,8 @@ use std::fmt;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -13,13 +14,16 @@ use tokio::sync::Mutex;
 
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
-use crate::folder::{self, Folder};
+use crate::folder::{self, Folder, Lineage};
 pub(crate) use crate::objects::Objects;
 use crate::registry::Registry;
 use crate::spool::Spool;
 use crate::threads::blocking;
 use crate::trail::origin::Origin;
-use crate::{StoreError, layout};
+use crate::{StoreError, layout, races};
+
+/// A photo is entrusted to create-if-absent for this long after the service was seen to keep to it.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -44,6 +48,10 @@ pub(crate) struct Shelf {
     pub folder: Option<Folder>,
     /// The size of the largest spool that has failed since a trial last passed.
     pub failed_spool: AtomicU64,
+    /// When the service last refused to overwrite, when it was tried.
+    refused: parking_lot::Mutex<Option<Instant>>,
+    /// It has since been seen to overwrite, so races must be tried again.
+    pub has_overwritten: AtomicBool,
     /// One write at a time for each delivery, so that a process does not race with itself.
     deliveries: Registry<Mutex<()>>,
 }
@@ -94,6 +102,8 @@ impl Shelf {
             objects,
             folder,
             failed_spool: AtomicU64::new(0),
+            refused: Default::default(),
+            has_overwritten: false.into(),
             deliveries: Registry::new(),
         })
     }
@@ -117,6 +127,11 @@ impl Shelf {
     /// Fails unless the store is still the one that was found before.
     pub async fn confirm(&self, identity: Identity) -> io::Result<()> {
         identity.expect(self.identify().await?)
+    }
+
+    pub async fn lineage(&self) -> io::Result<Lineage> {
+        let folder = self.folder.clone();
+        blocking(move || folder.map_or(Ok(Lineage::Original), |it| it.lineage())).await
     }
 
     /// Clears a folder of what dead processes left half written.
@@ -199,6 +214,9 @@ impl Shelf {
         let delivery = self.deliveries.get(&key, Mutex::default);
         let _turn = delivery.lock().await;
         self.objects.point_to(names).await?;
+        if races == Races::CreateIfAbsent {
+            self.expect_a_recent_refusal().await?;
+        }
         let Some(Draft::Spooled(spool)) = draft else {
             return races
                 .put(&self.objects, names, pieces.into_iter().collect())
@@ -208,6 +226,19 @@ impl Shelf {
         let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
         let photo = [first].into_iter().chain(pieces).collect();
         races.put(&self.objects, names, photo).await
+    }
+
+    async fn expect_a_recent_refusal(&self) -> io::Result<()> {
+        if (self.refused.lock()).is_none_or(|at| at.elapsed() >= REFUSAL_LASTS) {
+            races::expect_a_refusal(&self.objects)
+                .await
+                .inspect_err(|error| {
+                    let has_overwritten = error.kind() == io::ErrorKind::Unsupported;
+                    self.has_overwritten.fetch_or(has_overwritten, Relaxed);
+                })?;
+            *self.refused.lock() = Some(Instant::now());
+        }
+        Ok(())
     }
 }
 

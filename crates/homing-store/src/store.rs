@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::budget::Budget;
 use crate::claims::Storage;
-use crate::folder::Folder;
+use crate::folder::{Folder, Lineage};
 use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
 use crate::proof::{self, Doubt};
@@ -118,10 +118,10 @@ impl PhotoStore {
 
     /// Fails if the store is a copy of a folder, which no operator has accepted.
     pub async fn check_copy(&self) -> io::Result<()> {
-        let folder = self.0.shelf.folder.clone();
-        let is_original = blocking(move || folder.map_or(Ok(true), |it| it.is_original(true)));
-        let copy = || io::Error::other(Doubt::Copy);
-        is_original.await?.then_some(()).ok_or_else(copy)
+        match self.0.shelf.lineage().await? {
+            Lineage::Copy => Err(io::Error::other(Doubt::Copy)),
+            _ => Ok(()),
+        }
     }
 
     /// Fails if the store lacks a step that the backend with this state directory remembers.

@@ -1,6 +1,7 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
 mod stall;
+mod tester;
 mod trials;
 
 use std::io;
@@ -15,25 +16,25 @@ use tokio::time::{sleep, timeout};
 
 use crate::PhotoStore;
 use crate::client::PROGRESS;
+use crate::folder::Lineage;
 use crate::health::{Cause, Trouble};
-use crate::layout::{self, CHECKS};
 use crate::pace::Condition;
 use crate::proof::{Doubt, Peers, Proof, Site};
-use crate::shelf::{Identity, Shelf};
+use crate::shelf::Identity;
 use crate::store::Inner;
-use crate::threads::{RUNTIME, blocking};
+use crate::threads::RUNTIME;
 use crate::trail::memory::{HEARD_FILE, NOTE_FILE};
-use crate::trail::step::{self, Step};
-use crate::trial::{self, PROBE_BYTES};
+use crate::trail::step::Step;
 use stall::STALL;
+use tester::Tester;
 use trials::Trials;
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
 const ROUND: Duration = Duration::from_millis(200);
 /// How often the store is read, and the least time between two trial writes.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// How often a store that nobody suspects is written to.
-const WRITE_EVERY: Duration = Duration::from_secs(300);
+/// The longest time between the looks of a backend that is not proven.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// A backend takes new phones for this long while it waits for a witness.
 const GRACE: Duration = Duration::from_secs(3);
 /// A prompt write speaks for the store for this long, which is enough for the next trial to end.
@@ -53,6 +54,10 @@ pub trait Fleet: Send + Sync + 'static {
     fn is_any_impaired(&self) -> bool;
     /// Takes how the store does now, and says whether the backend is sending its phones away.
     fn review(&self, condition: Condition) -> bool;
+    /// Whether the backend is draining, so that the others must soon learn its last step.
+    fn is_leaving(&self) -> bool {
+        false
+    }
     /// The watch ends when this is true.
     fn is_gone(&self) -> bool;
 }
@@ -82,12 +87,10 @@ impl PhotoStore {
             };
             let mut checker = Checker {
                 proof,
-                directory: format!("{CHECKS}/{}", layout::fresh_name()),
+                tester: Tester::new(),
                 identity: None,
-                is_copy: false,
-                looked: None,
-                written: None,
-                has_failed_races: false,
+                lineage: Lineage::Copy,
+                next_look: None,
             };
             while !reporter.fleet.is_gone() {
                 let pause = reporter.round(&mut checker).await;
@@ -116,14 +119,10 @@ impl PhotoStore {
 
 struct Checker {
     proof: Proof,
-    /// Where this process makes its trial writes.
-    directory: String,
+    tester: Tester,
     identity: Option<Identity>,
-    is_copy: bool,
-    looked: Option<Instant>,
-    /// When the store last passed [`Self::test`], unless it has failed since.
-    written: Option<Instant>,
-    has_failed_races: bool,
+    lineage: Lineage,
+    next_look: Option<Instant>,
 }
 
 impl Checker {
@@ -147,31 +146,39 @@ impl Checker {
             shelf,
             trail,
             identity,
-            is_copy: self.is_copy,
+            lineage: self.lineage,
         }
     }
 
     async fn prove(&mut self, store: &Inner, fleet: &impl Fleet) -> Result<Identity, Trouble> {
-        let (health, peers) = (&store.health, fleet.peers());
-        self.proof.hear(peers.as_ref(), Instant::now()).await;
-        let is_due = self.looked.is_none_or(|at| at.elapsed() >= LOOK_EVERY)
+        let is_due = self.next_look.is_none_or(|at| at <= Instant::now())
             || self.proof.is_broken(&store.trail);
+        let began = Instant::now();
+        self.proof.hear(fleet.peers().as_ref(), began).await;
         let identity = match self.identity {
             Some(identity) if !is_due => identity,
             _ => {
-                self.looked = None;
+                self.next_look = None;
                 self.look(store).await?
             }
         };
-        let site = self.site(store, identity);
-        let verdict = (self.proof).advance(site, peers.as_ref(), is_due, Instant::now());
-        let verdict = verdict.await?;
+        let (site, peers) = (self.site(store, identity), fleet.peers());
+        if fleet.is_leaving() {
+            self.proof.hurry();
+        }
+        // Neither rests on the other, and no photo is written until both have passed.
+        let (tested, verdict) = tokio::join!(
+            self.tester.test_if_due(&store.shelf, identity),
+            (self.proof).advance(site, peers.as_ref(), is_due, Instant::now()),
+        );
+        let verdict = tested.and(verdict)?;
         if is_due {
-            // Counted from the end, or on a slow store every check would be a look.
-            self.looked = Some(Instant::now());
+            // On a slow store, looks would leave no time for the rounds that a proof waits for.
+            let took = verdict.is_err().then(|| began.elapsed().min(LONGEST_PAUSE));
+            self.next_look = Some(Instant::now() + LOOK_EVERY.max(took.unwrap_or_default()));
         }
         if matches!(verdict, Err(Doubt::Unwitnessed)) && self.proof.has_found_the_latest_step() {
-            health.has_seemed_right.store(true, Relaxed);
+            store.health.has_seemed_right.store(true, Relaxed);
         }
         let unproven = |doubt: Doubt| Cause::Unproven.because(doubt);
         verdict.map(|()| identity).map_err(unproven)
@@ -181,47 +188,20 @@ impl Checker {
         let identity = shelf.identify().await?;
         if self.identity != Some(identity) {
             trail.close();
-            (self.identity, self.written, self.is_copy) = (None, None, true);
+            (self.identity, self.tester.passed, self.lineage) = (None, None, Lineage::Copy);
         }
-        if self.written.is_none_or(|at| at.elapsed() > WRITE_EVERY) {
-            self.test(shelf, identity).await?;
+        if self.tester.passed.is_none() {
+            shelf.sweep().await?;
         }
-        let may_be_new = trail.last().is_none();
-        self.is_copy = match shelf.folder.clone().filter(|_| self.is_copy) {
-            Some(folder) => !blocking(move || folder.is_original(may_be_new)).await?,
-            None => false,
-        };
+        if self.lineage != Lineage::Original {
+            self.lineage = shelf.lineage().await?;
+        }
         Ok(*self.identity.insert(identity))
-    }
-
-    /// Sees that the store takes a write, and that a bucket's service does what its label says.
-    async fn test(&mut self, shelf: &Shelf, identity: Identity) -> io::Result<()> {
-        let key = format!("{}/probe", self.directory);
-        shelf.sweep().await?;
-        let (probed, raced) =
-            tokio::join!(trial::write_and_read(shelf, &key, PROBE_BYTES), async {
-                match identity {
-                    Identity::Bucket(races, _) => {
-                        races.check(&shelf.objects, self.has_failed_races).await
-                    }
-                    Identity::Folder { .. } => Ok(()),
-                }
-            });
-        let is_fault = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
-        self.has_failed_races |= raced.as_ref().is_err_and(is_fault);
-        probed.and(raced)?;
-        self.has_failed_races = false;
-        // Every backend does this, so each does it seldom.
-        if fastrand::u16(..300) == 0 && self.written.is_some() {
-            RUNTIME.spawn(step::forget_the_dead(shelf.objects.clone(), key));
-        }
-        self.written = Some(Instant::now());
-        Ok(())
     }
 
     /// The store may have been changed or replaced while it was away.
     fn start_over(&mut self) {
-        (self.looked, self.written) = (None, None);
+        (self.next_look, self.tester.passed) = (None, None);
     }
 }
 
@@ -272,7 +252,7 @@ impl<F: Fleet> Reporter<F> {
     async fn round(&mut self, checker: &mut Checker) -> Duration {
         let (store, fleet) = (self.store.clone(), Arc::clone(&self.fleet));
         let ailing = checker.proof.note(&store.0.trail, false);
-        let key = format!("{}/second-trial", checker.directory);
+        let key = format!("{}/second-trial", checker.tester.directory);
         let progress = Arc::new(Notify::new());
         let verdict = tokio::select! {
             verdict = PROGRESS.scope(progress.clone(), checker.check(&store.0, &*fleet)) => Some(verdict),

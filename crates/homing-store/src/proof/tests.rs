@@ -429,7 +429,7 @@ async fn a_backend_of_the_last_release_is_witnessed_and_finds_the_marks_that_it_
         shelf: &shelf,
         trail: &trail,
         identity: shelf.identify().await.unwrap(),
-        is_copy: false,
+        lineage: Lineage::Original,
     };
     let (mut proof, mut at) = (
         Proof::new(&trail, false, Memory::default(), None),

@@ -12,7 +12,7 @@ struct Backend {
     trail: Trail,
     proof: Proof,
     identity: Identity,
-    is_copy: bool,
+    lineage: Lineage,
     at: Instant,
 }
 
@@ -23,7 +23,7 @@ impl Backend {
         Self {
             proof: Proof::new(&trail, false, Memory::default(), None),
             identity: shelf.identify().await.unwrap(),
-            is_copy: !shelf.folder.as_ref().unwrap().is_original(true).unwrap(),
+            lineage: shelf.lineage().await.unwrap(),
             at: Instant::now(),
             shelf,
             trail,
@@ -36,7 +36,7 @@ impl Backend {
             shelf: &self.shelf,
             trail: &self.trail,
             identity: self.identity,
-            is_copy: self.is_copy,
+            lineage: self.lineage,
         };
         self.at += Duration::from_secs(1);
         self.proof.advance(site, peers, true, self.at).await

@@ -288,7 +288,7 @@ impl World {
                     shelf: &bucket.shelf(),
                     trail: &it.trail,
                     identity,
-                    is_copy: false,
+                    lineage: Lineage::Original,
                 };
                 it.proof
                     .advance(site, it.peers.as_ref(), look, now)

@@ -1,0 +1,103 @@
+"""An S3 service in memory, whose faults a case chooses. It checks no signature."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, unquote, urlsplit
+
+from faults.rig.bucket import PORT
+
+# Each key's bytes, and when they were written.
+Objects = dict[str, tuple[bytes, float]]
+Answer = tuple[int, bytes]
+NO_KEY: Answer = 404, b"<Error><Code>NoSuchKey</Code></Error>"
+
+
+class Service(ThreadingHTTPServer):
+    request_queue_size = 256
+
+    def __init__(self, refuses_overwrites: bool = True) -> None:
+        super().__init__(("127.0.0.1", PORT), Request)
+        self.objects: Objects = {}
+        self.refuses_overwrites = refuses_overwrites
+        # The bucket that a request for a key reaches.
+        self.route: Callable[[str], Objects] = lambda _: self.objects
+        # Runs between a request's effect and its answer, and gets its method and key.
+        self.hold: Callable[[str, str], object] = lambda *_: None
+        # All requests share one link, which takes 16 KiB of each in turn.
+        self.bytes_a_second = float("inf")
+        self.link_is_free_at = 0.0
+        self.lock = threading.Lock()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def carry(self, size: int) -> None:
+        for sent in range(0, size, 16384):
+            with self.lock:
+                start = max(self.link_is_free_at, time.monotonic())
+                took = min(16384, size - sent) / self.bytes_a_second
+                self.link_is_free_at = start + took
+            time.sleep(max(0, start + took - time.monotonic()))
+
+    def keys(self, prefix: str) -> list[str]:
+        with self.lock:
+            return [key for key in self.objects if key.startswith(prefix)]
+
+
+def listing(objects: Objects, prefix: str) -> bytes:
+    entries = (
+        f"<Contents><Key>{key}</Key><Size>{len(body)}</Size><LastModified>"
+        f"{time.strftime('%FT%TZ', time.gmtime(at))}</LastModified></Contents>"
+        for key, (body, at) in sorted(objects.items())
+        if key.startswith(prefix)
+    )
+    return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode()
+
+
+class Request(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: Service
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def serve(self) -> None:
+        url, size = urlsplit(self.path), int(self.headers.get("content-length", 0))
+        key = unquote(url.path).removeprefix("/photos").removeprefix("/")
+        prefix = parse_qs(url.query).get("prefix", [""])[0]
+        if len(body := self.rfile.read(size)) < size:
+            return
+        self.server.carry(size)
+        with self.server.lock:
+            objects = self.server.route(key or prefix)
+            status, body = self.act(objects, key, body) if key else (200, listing(objects, prefix))
+            written = objects.get(key, (b"", 0.0))[1]
+        self.server.hold(self.command, key)
+        self.server.carry(len(body))
+        self.send_response_only(status)
+        self.send_header("content-length", str(len(body)))
+        self.send_header("last-modified", formatdate(written, usegmt=True))
+        self.send_header("etag", '"1"')
+        self.end_headers()
+        self.wfile.write(body)
+
+    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+        if self.command == "GET":
+            return (200, objects[key][0]) if key in objects else NO_KEY
+        if self.command == "DELETE":
+            objects.pop(key, None)
+            return 204, b""
+        if "if-none-match" in self.headers and self.server.refuses_overwrites and key in objects:
+            return 412, b""
+        if source := unquote(self.headers.get("x-amz-copy-source", "")):
+            if (found := objects.get(source.partition("photos/")[2])) is None:
+                return NO_KEY
+            body = found[0]
+        objects[key] = body, time.time()
+        return 200, b"<CopyObjectResult/>" if source else b""
+
+    do_GET = do_PUT = do_DELETE = serve
