@@ -1,6 +1,7 @@
 """Importing a module registers its cases."""
 
 from faults.cases import (
+    buckets,
     closes,
     dispatch,
     gateways,
@@ -16,6 +17,7 @@ from faults.rig.case import CASES
 
 __all__ = [
     "CASES",
+    "buckets",
     "closes",
     "dispatch",
     "gateways",

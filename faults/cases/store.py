@@ -145,6 +145,20 @@ def a_fresh_fleet_accepts_a_wrong_store(control: bool) -> None:
 
 
 @case()
+def no_node_remembers_the_store(control: bool) -> None:
+    """Every node loses its state, and the backend is given an earlier store. In the control the balancer keeps running."""
+    fleet, wrong = stopped_beside_an_earlier_store()
+    give_store(fleet.backends[0], wrong)
+    if not control:
+        fleet.balancers[0].process.kill()
+    for node in fleet.backends if control else fleet.nodes:
+        node.lose_state()
+        node.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
+
+
+@case()
 def check_passes_an_older_store(control: bool) -> None:
     """A stopped backend is given a store that was made before its own. In the control it keeps its own."""
     fleet, wrong = stopped_beside_an_earlier_store()

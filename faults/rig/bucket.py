@@ -28,6 +28,11 @@ def start(config: Path) -> None:
     server = "minio", "server", "minio", "--address", f"127.0.0.1:{PORT}"
     Process("minio", "env", *login, *quiet, *server, "--config-dir", "minio-config")
     need(until(is_up, 60), "MinIO did not start")
+    name_in(config)
+
+
+def name_in(config: Path) -> None:
+    """Points these settings at the service on `PORT`."""
     keys = config.with_name("s3.keys")
     keys.touch(0o600)
     keys.write_text(f"{KEY_ID} {SECRET}\n")

@@ -87,7 +87,11 @@ class Fleet:
     """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N."""
 
     def __init__(
-        self, seeds: int = 1, name: str = "fleet", on_minio: bool = False
+        self,
+        seeds: int = 1,
+        name: str = "fleet",
+        on_minio: bool = False,
+        on_service: bool = False,
     ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
@@ -103,6 +107,8 @@ class Fleet:
         run(HOMING, "init", *init)
         if on_minio:
             bucket.start(self.config)
+        if on_service:
+            bucket.name_in(self.config)
         self.homing("photos", "create")
 
     @property

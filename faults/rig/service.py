@@ -74,7 +74,9 @@ class Request(BaseHTTPRequestHandler):
         self.server.carry(size)
         with self.server.lock:
             objects = self.server.route(key or prefix)
-            status, body = self.act(objects, key, body) if key else (200, listing(objects, prefix))
+            status, body = (
+                self.act(objects, key, body) if key else (200, listing(objects, prefix))
+            )
             written = objects.get(key, (b"", 0.0))[1]
         self.server.hold(self.command, key)
         self.server.carry(len(body))
@@ -91,7 +93,11 @@ class Request(BaseHTTPRequestHandler):
         if self.command == "DELETE":
             objects.pop(key, None)
             return 204, b""
-        if "if-none-match" in self.headers and self.server.refuses_overwrites and key in objects:
+        if (
+            "if-none-match" in self.headers
+            and self.server.refuses_overwrites
+            and key in objects
+        ):
             return 412, b""
         if source := unquote(self.headers.get("x-amz-copy-source", "")):
             if (found := objects.get(source.partition("photos/")[2])) is None:

@@ -151,10 +151,10 @@ impl Proof {
     /// Remembers the latest step that the others speak of. It asks nothing of the store.
     pub async fn hear(&mut self, peers: Option<&Peers>, now: Instant) {
         let others = Others::of(peers);
-        let latest = others
-            .all()
-            .filter_map(Note::step)
-            .max_by_key(|it| it.number);
+        // The balancer also remembers this backend's own posts, which are no news.
+        let own = self.note.step().filter(|_| self.note.is_proven());
+        let is_own = |step: &Step| own.as_ref().is_some_and(|it| it.trail == step.trail);
+        let latest = (others.steps().filter(|it| !is_own(it))).max_by_key(|it| it.number);
         let is_evidence = self.heard.is_some() && self.heard == self.lacking;
         let known = self.heard.as_ref().map_or(0, |it| it.number);
         if let Some(step) = latest.filter(|it| it.number > known && !is_evidence) {
@@ -338,7 +338,9 @@ impl Proof {
     fn steps(&self, trail: &Trail, others: &Others) -> impl Iterator<Item = Step> + use<> {
         let own = trail.last().filter(|_| !trail.is_open());
         let remembered = own.into_iter().chain(self.heard.clone());
-        Vec::from_iter(remembered.chain(others.all().filter_map(Note::step))).into_iter()
+        let open = trail.last().filter(|_| trail.is_open()).map(|it| it.trail);
+        let told = others.steps().filter(|it| Some(&it.trail) != open.as_ref());
+        Vec::from_iter(remembered.chain(told)).into_iter()
     }
 
     /// A store that `is_in_use` by a proven backend needs no step that may have been swept away.
@@ -463,6 +465,11 @@ impl Proof {
             self.witnessed.extend(has_signed.then(|| peer.name.clone()));
         }
         Ok(has_stranger)
+    }
+
+    /// The store has failed, so the others take this backend to stand aside. Its wait to found begins anew.
+    pub fn interrupt(&mut self) {
+        self.founding_since = None;
     }
 
     /// From now on each answer is followed by a post, since the backend is about to stop.

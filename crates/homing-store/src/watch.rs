@@ -202,6 +202,7 @@ impl Checker {
     /// The store may have been changed or replaced while it was away.
     fn start_over(&mut self) {
         (self.next_look, self.tester.passed) = (None, None);
+        self.proof.interrupt();
     }
 }
 

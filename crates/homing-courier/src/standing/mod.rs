@@ -6,7 +6,7 @@ mod comparison;
 use std::sync::{Arc, OnceLock, Weak};
 
 use homing::Server;
-use homing::fleet::Note;
+use homing::fleet::{Note, State};
 use homing_store::{Condition, Fleet, Peers};
 use parking_lot::Mutex;
 
@@ -109,7 +109,13 @@ impl Fleet for Standing {
             notes: notes.filter_map(store_part).collect(),
             has_greatest: neighbours.greatest.is_some() || neighbours.notes.len() >= noted,
             silent: neighbours.greatest_silent.as_ref().and_then(store_part),
+            ever: neighbours.greatest_ever.as_ref().and_then(store_part),
         })
+    }
+
+    fn is_leaving(&self) -> bool {
+        let reports = self.server.upgrade().map(|it| it.reports());
+        reports.is_some_and(|it| it.iter().any(|it| it.state == State::Draining))
     }
 
     fn set_impaired(&self, impaired: bool) {

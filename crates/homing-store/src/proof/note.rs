@@ -19,6 +19,8 @@ pub struct Peers {
     pub has_greatest: bool,
     /// The greatest note, leaving its kind aside, of those that have fallen silent and may yet be alive.
     pub silent: Option<Vec<u8>>,
+    /// The greatest note that a balancer has ever been told, whether or not its backend is left.
+    pub ever: Option<Vec<u8>>,
 }
 
 impl Peers {
@@ -115,6 +117,8 @@ impl Note {
 pub(super) struct Others {
     pub heard: Vec<Note>,
     pub silent: Option<Note>,
+    /// The latest step that a balancer remembers. It says nothing of who is alive.
+    pub latest: Option<Step>,
 }
 
 impl Others {
@@ -122,11 +126,16 @@ impl Others {
         peers.map_or_else(Self::default, |peers| Self {
             heard: (peers.notes.iter().filter_map(|it| Note::parse(it))).collect(),
             silent: peers.silent.as_deref().and_then(Note::parse),
+            latest: (peers.ever.as_deref()).and_then(|it| Note::parse(it)?.step()),
         })
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Note> {
         self.heard.iter().chain(&self.silent)
+    }
+
+    pub fn steps(&self) -> impl Iterator<Item = Step> {
+        self.all().filter_map(Note::step).chain(self.latest.clone())
     }
 
     pub fn with(&self, standing: Standing) -> impl Iterator<Item = &Note> {

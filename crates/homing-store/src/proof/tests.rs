@@ -1,7 +1,7 @@
 //! Seeded fleets of 1 to 12 backends meet wrong stores, lost state, restarts and partitions.
 //! Every receipt must come from a store that has every earlier receipt's photo.
 //!
-//! Two things leave no evidence, and are not done here: the loss of every backend's memory at once,
+//! Two things leave no evidence, and are not done here: the loss of every node's memory at once,
 //! and a copy from the last seconds that is put behind the address of a proven backend's store.
 
 mod folders;
@@ -149,10 +149,15 @@ impl Story {
     async fn replace_store(&mut self) {
         let (bucket, restarts) = (self.any_wrong().copy(), self.world.random.bool());
         self.location += usize::from(restarts && self.world.random.bool());
+        // Either the balancers or backend 0 keep their memory.
+        let has_new_balancers = self.world.random.bool();
+        if has_new_balancers {
+            self.world.greatest_ever = Default::default();
+        }
         for index in 0..self.size() {
             self.world.machines[index].bucket = Some(bucket.clone());
             if restarts {
-                if index > 0 && self.world.random.bool() {
+                if (index > 0 || !has_new_balancers) && self.world.random.bool() {
                     self.world.machines[index].disk = Disk::default();
                 }
                 self.world.start(index, self.location, &bucket).await;
@@ -333,6 +338,46 @@ async fn a_store_that_goes_back_by_one_receipt_stops_the_whole_fleet() {
 }
 
 #[tokio::test]
+async fn the_balancers_remember_the_store_of_backends_that_have_all_lost_their_disks() {
+    for (backends, is_wrong) in [(1, false), (1, true), (5, false), (5, true)] {
+        let mut story = Story::new(1, backends).await;
+        let copy = story.store.copy();
+        story.age().await;
+        (0..backends).for_each(|index| story.world.kill(index));
+        story.world.run(60 * SECOND).await;
+        for index in 0..backends {
+            let bucket = if is_wrong { &copy } else { &story.store };
+            story.world.machines[index].disk = Disk::default();
+            story.world.start(index, HOME, bucket).await;
+        }
+        story.world.run(20 * SECOND).await;
+        assert_eq!(story.world.giving_receipts().is_empty(), is_wrong);
+    }
+}
+
+/// A draining backend needs a round and a heartbeat. Any other may wait for 2 s and four doublings.
+#[tokio::test]
+async fn a_receipt_soon_outlives_its_backend_and_that_backends_disk() {
+    for (seed, is_leaving) in (0..100).zip([false, true].into_iter().cycle()) {
+        let Story {
+            mut world, store, ..
+        } = Story::new(seed, 12).await;
+        world.has_phones = false;
+        world.run(30 * SECOND).await;
+        let copy = store.copy();
+        if is_leaving {
+            world.drain(0);
+        }
+        world.upload(0).await;
+        world.run(if is_leaving { 2 } else { 7 * SECOND }).await;
+        world.kill(0);
+        (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
+        world.run(20 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0; 0]);
+    }
+}
+
+#[tokio::test]
 async fn two_groups_that_began_on_different_stores_both_stop_until_one_is_accepted() {
     let mut world = World::new(1, 5);
     let mut buckets = Vec::new();
@@ -440,7 +485,7 @@ async fn a_backend_of_the_last_release_is_witnessed_and_finds_the_marks_that_it_
         noted: 1,
         notes: vec![[&[1], old.as_bytes()].concat()],
         has_greatest: true,
-        silent: None,
+        ..Peers::default()
     };
     let sign = async |name: &str, what| {
         let key = format!("v1/checks/{name}/{what}");

@@ -332,6 +332,22 @@ async fn neither_a_check_nor_a_newcomer_labels_a_copy_of_a_created_store() {
 }
 
 #[tokio::test]
+async fn a_folder_with_no_label_is_labelled_only_by_a_backend_that_has_heard_of_no_other() {
+    let ((root, _), (bare, _)) = (new_store(), new_store());
+    let (first, label) = (Backend::start(root.path()), bare.path().join("v1/label"));
+    first.becomes(None).await;
+    fs::remove_file(&label).unwrap();
+    let tool = PhotoStore::connect(Location::Folder(bare.path().into())).await;
+    tool.unwrap().check_copy().await.unwrap();
+    let heard = vec![first.notes.lock().own.clone()];
+    let newcomer = Backend::start_beside(bare.path(), None, heard);
+    newcomer.becomes(Some(Cause::Unproven)).await;
+    assert!(!label.exists());
+    Backend::start(bare.path()).becomes(None).await;
+    assert!(label.exists());
+}
+
+#[tokio::test]
 async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     let (root, _) = new_store();
     let backend = Backend::start(root.path());

@@ -114,6 +114,8 @@ pub struct World {
     /// The photos that have receipts.
     pub receipts: Vec<String>,
     pub has_phones: bool,
+    /// What the balancers on each side remember.
+    pub greatest_ever: [Option<Vec<u8>>; 2],
     tick: u64,
     began: Instant,
     /// Printed if the test fails.
@@ -136,6 +138,7 @@ impl World {
             machines: (0..machines).map(|_| Machine::default()).collect(),
             receipts: Vec::new(),
             has_phones: true,
+            greatest_ever: Default::default(),
             tick: 0,
             history: vec![format!("seed {seed}")],
             began: Instant::now(),
@@ -171,6 +174,10 @@ impl World {
         for (_, until) in machine.notes.iter_mut().flatten() {
             *until = (self.tick + verdict).min(*until);
         }
+    }
+
+    pub fn drain(&mut self, index: usize) {
+        self.machines[index].process.as_mut().unwrap().proof.hurry();
     }
 
     pub fn set_clock_ahead(&mut self, index: usize, micros: u64) {
@@ -237,6 +244,10 @@ impl World {
             machine.notes[1 - side] = note.clone();
         }
         machine.notes[side] = note;
+        for (ever, told) in self.greatest_ever.iter_mut().zip(&machine.notes) {
+            let known = ever.take().into_iter().chain(told.clone().map(|it| it.0));
+            *ever = known.max_by_key(|note| note[1..].to_vec());
+        }
         let (mut heard, mut silent) = (Vec::new(), Vec::new());
         for (_, other) in self.machines.iter().enumerate().filter(|it| it.0 != index) {
             match other.notes[side].clone().filter(|it| tick < it.1) {
@@ -259,6 +270,7 @@ impl World {
                 .collect(),
             has_greatest: true,
             silent: silent.into_iter().max_by_key(|note| note[1..].to_vec()),
+            ever: self.greatest_ever[side].clone(),
         });
     }
 
@@ -301,7 +313,7 @@ impl World {
         machine.save();
     }
 
-    async fn upload(&mut self, index: usize) {
+    pub async fn upload(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         let process = machine.process.as_ref().filter(|it| it.gives_receipts);
         let (Some(process), Some(bucket)) = (process, machine.bucket.clone()) else {

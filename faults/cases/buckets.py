@@ -1,0 +1,154 @@
+"""Buckets whose service is slow, is half restored, or stops keeping its word."""
+
+import threading
+import time
+
+from faults.cases.store import have_receipts, upload, wait_for_store
+from faults.rig.case import case, expect, need, say, until
+from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.process import HOMING, Process
+from faults.rig.service import Objects, Service
+
+PHOTO = "v1/photos/ann/parcel"
+
+
+def running_fleet(backends: int = 1) -> Fleet:
+    fleet = Fleet(on_service=True).start(1, backends, PUBLIC, HOMING)
+    wait_for_store(*fleet.backends)
+    return fleet
+
+
+def give_a_receipt(fleet: Fleet) -> None:
+    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 30), "no receipt")
+
+
+def expect_no_second_receipt(fleet: Fleet) -> None:
+    rival = upload(fleet, "ann", "parcel", 5000)
+    until(lambda: rival.child.poll() is not None, 20)
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
+
+
+@case()
+def dead_claimants_block_a_delivery(control: bool) -> None:
+    """Two backends in turn die once they have claimed different photos. In the control none does."""
+    service = Service(refuses_overwrites=False)
+    fleet = running_fleet()
+    [backend] = fleet.backends
+    claimed, is_dead = threading.Event(), threading.Event()
+
+    def hold(method: str, key: str) -> None:
+        if method == "PUT" and "/claims/" in key and service.objects[key][0]:
+            claimed.set()
+            is_dead.wait()
+
+    service.hold = hold
+    for _ in range(0 if control else 2):
+        claimed.clear()
+        app = upload(fleet, "ann", "parcel", 5000)
+        need(claimed.wait(30), "no photo is claimed")
+        app.kill()
+        backend.process.kill()
+        wait_for_store(backend.start())
+    is_dead.set()
+    app = upload(fleet, "ann", "parcel", 5000)
+    is_answered = until(lambda: app.child.poll() is not None, 30)
+    expect(is_answered and PHOTO in service.objects, "the delivery stays blocked")
+
+
+@case()
+def slow_store_takes_few_photos(control: bool) -> None:
+    """A slow photo sets off a trial write, which the store is slower still to answer. In the control it is prompt."""
+    service, is_tried = Service(), threading.Event()
+    fleet = running_fleet()
+
+    def hold(method: str, key: str) -> None:
+        size = len(service.objects.get(key, (b"",))[0])
+        if method == "PUT" and key == PHOTO:
+            is_tried.wait(30)
+        elif method == "PUT" and size > 100_000:
+            is_tried.set()
+            time.sleep(0 if control else 600)
+
+    service.hold = hold
+    give_a_receipt(fleet)
+    need(is_tried.is_set(), "there is no trial")
+    if not control:
+        is_ready = "homing_photo_store_ready"
+        need(until(lambda: not fleet.backends[0].metric(is_ready), 30), "no stall")
+    apps = [upload(fleet, f"driver{n}", "parcel", 5000) for n in range(4)]
+    expect(have_receipts(apps, 20), "photos wait for a trial, at a store that is idle")
+
+
+@case()
+def slow_store_delays_the_proof(control: bool) -> None:
+    """Three backends first start on a store that takes 2 s over each answer. In the control it is prompt."""
+    service = Service()
+    fleet = Fleet(on_service=True)
+    fleet.balancer(listen=PUBLIC).start()
+    service.hold = lambda *_: time.sleep(0 if control else 2)
+    backends = [fleet.backend(program=HOMING).start() for _ in range(3)]
+    apps: list[Process] = [upload(fleet, "ann", "parcel", 5000)]
+
+    def proven() -> float:
+        return sum(it.metric("homing_photo_store_ready") for it in backends)
+
+    say("started")
+    expect(until(proven, 145), "no backend is proven after 22 answers in a row")
+    say("one is proven")
+    need(until(lambda: proven() == 3, 90), "some backend is not proven")
+    say("all are proven")
+    need(have_receipts(apps, 90), "no receipt")
+    say("receipt")
+
+
+@case()
+def service_begins_to_overwrite(control: bool) -> None:
+    """With no outage, the service has ignored create-if-absent for 3 s. In the control it keeps to it."""
+    service = Service()
+    fleet = running_fleet()
+    give_a_receipt(fleet)
+    service.refuses_overwrites = control
+    time.sleep(3)
+    expect_no_second_receipt(fleet)
+
+
+@case()
+def service_overwrites_without_warning(control: bool) -> None:
+    """The service ignores create-if-absent from a photo's own request on. In the control it keeps to it."""
+    service = Service()
+    fleet = running_fleet()
+    give_a_receipt(fleet)
+
+    def route(key: str) -> Objects:
+        service.refuses_overwrites &= control or key != PHOTO
+        return service.objects
+
+    service.route = route
+    expect_no_second_receipt(fleet)
+
+
+@case()
+def address_alternates_between_stores(control: bool) -> None:
+    """The request that writes a photo reaches another bucket than those around it. In the control it does not."""
+    service = Service()
+    fleet, other = running_fleet(), service.objects if control else {}
+    give_a_receipt(fleet)
+    service.route = lambda key: other if key == PHOTO else service.objects
+    expect_no_second_receipt(fleet)
+
+
+@case()
+def restore_under_way_gives_receipts(control: bool) -> None:
+    """A copy that keeps write times has brought all but the photos. In the control it has given them new times."""
+    service = Service()
+    fleet = running_fleet()
+    give_a_receipt(fleet)
+    time.sleep(1)
+    with service.lock:
+        service.objects = {
+            key: (body, time.time() if control else at)
+            for key, (body, at) in service.objects.items()
+            if key != PHOTO
+        }
+    time.sleep(5)
+    expect_no_second_receipt(fleet)
