@@ -4,9 +4,9 @@ import threading
 import time
 
 from faults.cases.store import have_receipts, upload, wait_for_store
-from faults.rig.case import case, expect, need, say, until
+from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, Process
+from faults.rig.process import HOMING
 from faults.rig.service import Objects, Service
 
 PHOTO = "v1/photos/ann/parcel"
@@ -87,18 +87,14 @@ def slow_store_delays_the_proof(control: bool) -> None:
     fleet.balancer(listen=PUBLIC).start()
     service.hold = lambda *_: time.sleep(0 if control else 2)
     backends = [fleet.backend(program=HOMING).start() for _ in range(3)]
-    apps: list[Process] = [upload(fleet, "ann", "parcel", 5000)]
+    app = upload(fleet, "ann", "parcel", 5000)
 
     def proven() -> float:
         return sum(it.metric("homing_photo_store_ready") for it in backends)
 
-    say("started")
-    expect(until(proven, 145), "no backend is proven after 22 answers in a row")
-    say("one is proven")
+    expect(until(proven, 44), "no backend is proven after 22 answers in a row")
     need(until(lambda: proven() == 3, 90), "some backend is not proven")
-    say("all are proven")
-    need(have_receipts(apps, 90), "no receipt")
-    say("receipt")
+    need(have_receipts([app], 90), "no receipt")
 
 
 @case()
