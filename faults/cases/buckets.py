@@ -30,16 +30,19 @@ def expect_no_second_receipt(fleet: Fleet) -> None:
 
 @case()
 def dead_claimants_block_a_delivery(control: bool) -> None:
-    """Two backends in turn die once they have claimed different photos. In the control none does."""
+    """Two backends in turn die while claiming different photos, and both claims land late. In the control none dies."""
     service = Service(refuses_overwrites=False)
     fleet = running_fleet()
     [backend] = fleet.backends
-    claimed, is_dead = threading.Event(), threading.Event()
+    claimed = threading.Event()
+    late: Objects = {}
 
     def hold(method: str, key: str) -> None:
         if method == "PUT" and "/claims/" in key and service.objects[key][0]:
+            with service.lock:
+                late[key] = service.objects.pop(key)
             claimed.set()
-            is_dead.wait()
+            time.sleep(600)
 
     service.hold = hold
     for _ in range(0 if control else 2):
@@ -49,7 +52,9 @@ def dead_claimants_block_a_delivery(control: bool) -> None:
         app.kill()
         backend.process.kill()
         wait_for_store(backend.start())
-    is_dead.set()
+    service.hold = lambda *_: None
+    with service.lock:
+        service.objects |= late
     app = upload(fleet, "ann", "parcel", 5000)
     is_answered = until(lambda: app.child.poll() is not None, 30)
     expect(is_answered and PHOTO in service.objects, "the delivery stays blocked")

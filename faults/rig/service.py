@@ -27,23 +27,8 @@ class Service(ThreadingHTTPServer):
         self.route: Callable[[str], Objects] = lambda _: self.objects
         # Runs between a request's effect and its answer, and gets its method and key.
         self.hold: Callable[[str, str], object] = lambda *_: None
-        # All requests share one link, which takes 16 KiB of each in turn.
-        self.bytes_a_second = float("inf")
-        self.link_is_free_at = 0.0
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
-
-    def carry(self, size: int) -> None:
-        for sent in range(0, size, 16384):
-            with self.lock:
-                start = max(self.link_is_free_at, time.monotonic())
-                took = min(16384, size - sent) / self.bytes_a_second
-                self.link_is_free_at = start + took
-            time.sleep(max(0, start + took - time.monotonic()))
-
-    def keys(self, prefix: str) -> list[str]:
-        with self.lock:
-            return [key for key in self.objects if key.startswith(prefix)]
 
 
 def listing(objects: Objects, prefix: str) -> bytes:
@@ -71,7 +56,6 @@ class Request(BaseHTTPRequestHandler):
         prefix = parse_qs(url.query).get("prefix", [""])[0]
         if len(body := self.rfile.read(size)) < size:
             return
-        self.server.carry(size)
         with self.server.lock:
             objects = self.server.route(key or prefix)
             status, body = (
@@ -79,16 +63,15 @@ class Request(BaseHTTPRequestHandler):
             )
             written = objects.get(key, (b"", 0.0))[1]
         self.server.hold(self.command, key)
-        self.server.carry(len(body))
         self.send_response_only(status)
         self.send_header("content-length", str(len(body)))
         self.send_header("last-modified", formatdate(written, usegmt=True))
         self.send_header("etag", '"1"')
         self.end_headers()
-        self.wfile.write(body)
+        self.wfile.write(b"" if self.command == "HEAD" else body)
 
     def act(self, objects: Objects, key: str, body: bytes) -> Answer:
-        if self.command == "GET":
+        if self.command in ("GET", "HEAD"):
             return (200, objects[key][0]) if key in objects else NO_KEY
         if self.command == "DELETE":
             objects.pop(key, None)
@@ -106,4 +89,4 @@ class Request(BaseHTTPRequestHandler):
         objects[key] = body, time.time()
         return 200, b"<CopyObjectResult/>" if source else b""
 
-    do_GET = do_PUT = do_DELETE = serve
+    do_GET = do_HEAD = do_PUT = do_DELETE = serve

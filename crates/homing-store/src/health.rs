@@ -21,8 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
 /// A write that takes this long has the store tested, unless others are getting through.
 const SUSPECT: Duration = Duration::from_secs(2);
-/// The photos that a slow store is given at once. More would only wait there until they timed out.
-const SLOW_STORE_PLACES: usize = 8;
+/// The places in a slow store share this out, and any number of them divides it.
+const ROOM: u32 = 840;
 /// A write gives up its place after this long, since it may have been lost.
 const PLACE_LASTS: Duration = Duration::from_secs(15);
 
@@ -109,7 +109,9 @@ pub(crate) struct Health {
     pub has_seemed_right: AtomicBool,
     /// The store takes no write, but has every step that this backend knows of, such as this one.
     pub readable: Mutex<Option<Step>>,
-    places: Arc<Semaphore>,
+    room: Arc<Semaphore>,
+    /// Held by the next photo to get a place, so that the size of its place is up to date.
+    queue: tokio::sync::Mutex<()>,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
     pub failures: AtomicU64,
@@ -126,7 +128,8 @@ impl Health {
             is_emptying: false.into(),
             has_seemed_right: false.into(),
             readable: Mutex::default(),
-            places: Arc::new(Semaphore::new(SLOW_STORE_PLACES)),
+            room: Arc::new(Semaphore::new(ROOM as usize)),
+            queue: Default::default(),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),
             failures: AtomicU64::new(0),
@@ -144,8 +147,12 @@ impl Health {
 
     /// The first part of a photo may go no further than a local disk, so only the `last` needs a place.
     pub async fn place_in_a_slow_store(&self, last: bool) -> Option<OwnedSemaphorePermit> {
-        let places = (last && self.pace.lock().is_slow()).then(|| self.places.clone())?;
-        places.acquire_owned().await.ok()
+        if !last || !self.pace.lock().is_slow() {
+            return None;
+        }
+        let _turn = self.queue.lock().await;
+        let share = ROOM / self.pace.lock().places();
+        self.room.clone().acquire_many_owned(share).await.ok()
     }
 
     /// Runs a write to its end, and learns from it how the store does.
@@ -173,6 +180,9 @@ impl Health {
         }
         if outcome.is_err() {
             outcome = timeout_at(began + PLACE_LASTS, &mut write).await;
+        }
+        if last && !outcome.as_ref().is_ok_and(has_failed) {
+            self.pace.lock().adjust_places(outcome.is_ok());
         }
         drop(place);
         let outcome = match outcome {
@@ -252,6 +262,26 @@ mod tests {
         });
         let longest = join_all(photos).await.into_iter().max().unwrap();
         assert!(longest < Duration::from_secs(30), "{longest:?}");
+    }
+
+    /// The link carries one photo in 4 s, in pieces that take turns, and is offered 100 at once.
+    #[tokio::test(start_paused = true)]
+    async fn photos_that_share_a_narrow_link_do_not_all_time_out_together() {
+        let (health, link) = (Health::new(), Semaphore::new(1));
+        (0..8).for_each(|_| health.pace.lock().count(false));
+        let photos = (0..100).map(async |_| {
+            let place = health.place_in_a_slow_store(true).await;
+            let write = timeout(Duration::from_secs(30), async {
+                for _ in 0..40 {
+                    let _turn = link.acquire().await;
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
+            let write = async { Ok(write.await.map_err(io::Error::from)?) };
+            health.time(write, true, place).await.is_ok()
+        });
+        let stored = join_all(photos).await.into_iter().filter(|&it| it).count();
+        assert!(stored >= 80, "{stored}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 pub(crate) const SLOW: Duration = Duration::from_secs(4);
 /// The share of about the last eight writes that may be slow in a store that keeps up.
 const MOST_SLOW: f32 = 0.25;
+/// The most photos that a slow store is given at once. More would only wait there until they timed out.
+const MOST_PLACES: f32 = 8.0;
 
 /// How a service does for one backend, at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,10 +22,21 @@ pub enum Condition {
     Prompt,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Pace {
     last_prompt: Option<Instant>,
     slow_share: f32,
+    places: f32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            last_prompt: None,
+            slow_share: 0.0,
+            places: MOST_PLACES,
+        }
+    }
 }
 
 impl Pace {
@@ -31,6 +44,21 @@ impl Pace {
     pub fn count(&mut self, was_prompt: bool) {
         self.slow_share += (f32::from(!was_prompt) - self.slow_share) / 8.0;
         self.last_prompt = self.last_prompt.max(was_prompt.then(Instant::now));
+    }
+
+    /// Counts a photo that was stored in good time, or one that is in danger of timing out.
+    /// Writes that share a narrow link all time out together, so the store must be given fewer.
+    pub fn adjust_places(&mut self, was_in_time: bool) {
+        let places = match was_in_time {
+            true => self.places + 1.0 / self.places,
+            false => self.places / 2.0,
+        };
+        self.places = places.clamp(1.0, MOST_PLACES);
+    }
+
+    /// How many photos to give the store at once while it is slow.
+    pub fn places(&self) -> u32 {
+        self.places as u32
     }
 
     pub fn is_slow(&self) -> bool {

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -21,6 +21,9 @@ use crate::layout::{self, CHECKS};
 use crate::pace::SLOW;
 use crate::store::Inner;
 use crate::{PhotoStore, trial};
+
+/// A slow store needs no trial for this long after it has taken a photo.
+const PHOTO_SPEAKS: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Trials {
@@ -57,9 +60,19 @@ impl Trials {
     pub async fn keep_trying(self: Arc<Self>, store: PhotoStore, fleet: Arc<impl Fleet>) {
         let (health, directory) = (&store.0.health, layout::fresh_name());
         let [key, second] = ["trial", "second"].map(|it| format!("{CHECKS}/{directory}/{it}"));
+        let (mut stats, mut last_stored) = (store.stats(), None);
         while !fleet.is_gone() {
             sleep(ROUND).await;
-            if !self.has_store.load(Relaxed) {
+            let before = std::mem::replace(&mut stats, store.stats());
+            if stats.failures != before.failures {
+                last_stored = None;
+            } else if stats.stored != before.stored {
+                last_stored = Some(Instant::now());
+            }
+            let is_tried_by_photos = health.pace.lock().is_slow()
+                && last_stored.is_some_and(|at| at.elapsed() < PHOTO_SPEAKS)
+                && self.outcome().is_ok();
+            if is_tried_by_photos || !self.has_store.load(Relaxed) {
                 continue;
             }
             let is_suspect = health.suspicion.notified().now_or_never().is_some()
