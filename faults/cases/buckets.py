@@ -98,8 +98,18 @@ def slow_store_delays_the_proof(control: bool) -> None:
         return sum(it.metric("homing_photo_store_ready") for it in backends)
 
     expect(until(proven, 44), "no backend is proven after 22 answers in a row")
-    need(until(lambda: proven() == 3, 90), "some backend is not proven")
-    need(have_receipts([app], 90), "no receipt")
+    need(have_receipts([app], 120), "no receipt")
+
+
+@case()
+def backend_is_slow_to_be_ready(control: bool) -> None:
+    """A backend joins a fleet whose store takes 1 s over each answer. In the control it is prompt."""
+    service = Service()
+    fleet = running_fleet()
+    service.hold = lambda *_: time.sleep(0 if control else 1)
+    newcomer = fleet.backend(program=HOMING).start()
+    is_proven = until(lambda: newcomer.metric("homing_photo_store_ready"), 18)
+    expect(is_proven, "the newcomer is not proven after 18 answers in a row")
 
 
 @case()

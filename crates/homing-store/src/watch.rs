@@ -31,6 +31,8 @@ use trials::Trials;
 
 /// How often the notes of other backends are looked at. That costs no request in a settled fleet.
 const ROUND: Duration = Duration::from_millis(200);
+/// A start waits for several rounds in a row, so a small fleet's are only this long for each backend.
+const EAGER_ROUND: Duration = Duration::from_millis(10);
 /// How often the store is read, and the least time between two trial writes.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The longest time between the looks of a backend that is not proven.
@@ -267,9 +269,18 @@ impl<F: Fleet> Reporter<F> {
         self.announce(checker.proof.note(&store.0.trail, works));
         self.trials
             .follow(verdict.as_ref().err().filter(|_| !works));
+        let was_unproven = self.unproven_since.is_some();
         self.publish(verdict);
         if works {
-            return ROUND;
+            return match self.unproven_since {
+                // Those that waited with this one now wait for its witness.
+                None if was_unproven => Duration::ZERO,
+                Some(since) if since.elapsed() < GRACE => {
+                    let backends = fleet.peers().map_or(0, |it| it.noted).clamp(4, 1000);
+                    ROUND.min(EAGER_ROUND * backends as u32)
+                }
+                _ => ROUND,
+            };
         }
         checker.start_over();
         LOOK_EVERY
