@@ -8,6 +8,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKeys};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
@@ -99,6 +100,28 @@ pub(crate) struct Tail {
     pub misses_a_worker: bool,
     /// From a worker: it hears a ready balancer that misses none.
     pub hears_a_sound_balancer: bool,
+    /// From a balancer: the workers whose reports it has, heard or not.
+    pub known: Known,
+}
+
+/// Tells whether two balancers know the same workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Known {
+    count: u32,
+    digest: u32,
+}
+
+impl Known {
+    pub fn add(&mut self, worker: SocketAddrV4) {
+        let bits = u64::from(worker.ip().to_bits()) << 16 | u64::from(worker.port());
+        let hash = SipHasher13::new().hash(&bits.to_be_bytes());
+        (self.count, self.digest) = (self.count + 1, self.digest ^ hash as u32);
+    }
+
+    /// It surely has a worker that `other` lacks.
+    pub fn exceeds(self, other: Self) -> bool {
+        self != other && self.count >= other.count
+    }
 }
 
 /// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.

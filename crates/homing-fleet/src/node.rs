@@ -13,8 +13,8 @@ use crate::epoch::Epoch;
 use crate::keys::Keys;
 use crate::message::{Beat, Body, Extras, Message, Stamp, Tail};
 use crate::replacement::SecretHolds;
-use crate::roll::{Hearsay, Roll};
-use crate::stored::Stored;
+use crate::roll::Hearsay;
+use crate::stored::{Later, Stored};
 use crate::timing::{FRESH, UNHEARD};
 use crate::{AddressError, Event, Fingerprint, Report, Role, SecretUse, Secrets, State};
 
@@ -64,7 +64,7 @@ impl Contact {
 }
 
 impl Node {
-    /// Also gives the balancers that the state file names.
+    /// Also gives what the state file holds.
     pub fn new(
         now: Time,
         address: SocketAddr,
@@ -72,7 +72,7 @@ impl Node {
         secrets: Secrets,
         file: Option<&[u8]>,
         seed: [u8; 32],
-    ) -> Result<(Self, Vec<SocketAddr>), AddressError> {
+    ) -> Result<(Self, Stored), AddressError> {
         if address.ip().is_unspecified() || address.port() == 0 {
             return Err(AddressError::Unspecified(address));
         }
@@ -94,14 +94,14 @@ impl Node {
             run: rng.next_u64() | 1,
             rng,
             reached: None,
-            told: Hearsay::remembered(stored.roll),
+            told: Hearsay::remembered(stored.later.roll),
             serial: 0,
             outbox: VecDeque::new(),
             events: damage.into_iter().collect(),
             on_disk: None,
             to_store: None,
         };
-        Ok((node, stored.balancers))
+        Ok((node, stored))
     }
 
     pub fn state(&self) -> State {
@@ -323,7 +323,7 @@ impl Node {
     }
 
     /// Offers the driver a new state file if the last one is out of date.
-    pub fn store(&mut self, now: Time, mut balancers: Vec<SocketAddr>, roll: Option<Roll>) {
+    pub fn store(&mut self, now: Time, mut balancers: Vec<SocketAddr>, later: Later) {
         if self.state == State::Starting {
             return;
         }
@@ -332,7 +332,7 @@ impl Node {
             epoch: self.epoch.number(),
             epoch_age_secs: self.epoch.age_secs(now) / STORED_AGE_STEP_SECS * STORED_AGE_STEP_SECS,
             balancers,
-            roll,
+            later,
         };
         if self.on_disk.as_ref() != Some(&stored) {
             self.to_store = Some(stored.to_file(&self.keys.secrets));

@@ -3,6 +3,9 @@
 //! A balancer that starts during a partition hears only its own side. Without this it would take
 //! that side for the fleet, and declare the rest dead.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+
 use homing_quic::Time;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +19,13 @@ pub(crate) struct Roll {
     pub newcomers: u32,
     /// Every balancer that may be running, with a vote or without.
     pub balancers: u32,
+}
+
+/// Whom a balancer's own count included. Only its state file holds this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Counted {
+    pub nodes: u32,
+    pub workers: BTreeSet<SocketAddrV4>,
 }
 
 /// A roll in a heartbeat.

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::Secrets;
-use crate::roll::Roll;
+use crate::roll::{Counted, Roll};
 use crate::secret::Secret;
+use crate::{Fingerprint, Secrets};
 
 const MAGIC: &[u8; 12] = b"homing-state";
 const VERSION: u8 = 1;
@@ -20,7 +20,15 @@ pub(crate) struct Stored {
     pub balancers: Vec<SocketAddr>,
     /// It follows the rest, where releases up to 0.2 write nothing and read nothing.
     #[serde(skip)]
+    pub later: Later,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Later {
     pub roll: Option<Roll>,
+    pub counted: Counted,
+    /// On a balancer, the new secret that the fleet has moved to for good.
+    pub settled_on: Option<Fingerprint>,
 }
 
 impl Stored {
@@ -42,13 +50,13 @@ impl Stored {
         }
         let (stored, rest) = postcard::take_from_bytes(body).map_err(|_| StoredError::Damaged)?;
         Ok(Self {
-            roll: postcard::from_bytes(rest).unwrap_or_default(),
+            later: postcard::from_bytes(rest).unwrap_or_default(),
             ..stored
         })
     }
 
     pub fn to_file(&self, secrets: &Secrets) -> Vec<u8> {
-        let mut file = postcard::to_extend(&(self, self.roll), [&MAGIC[..], &[VERSION]].concat())
+        let mut file = postcard::to_extend(&(self, &self.later), [&MAGIC[..], &[VERSION]].concat())
             .expect("plain data always encodes");
         let tag = hmac::sign(&key(secrets.newest()), &file);
         file.extend_from_slice(tag.as_ref());

@@ -7,12 +7,12 @@ use homing_quic::Time;
 
 use super::Balancer;
 use crate::node::Contact;
-use crate::roll::{Roll, Told};
+use crate::roll::{Counted, Roll, Told};
 use crate::timing::{SILENT_VERDICT, UNHEARD};
 use crate::{Event, Report, Role, State, Wait};
 
 /// A balancer's vote. A backend has the same, shared among its workers.
-const VOTE: u64 = 1 << 20;
+pub(super) const VOTE: u64 = 1 << 20;
 
 /// Shares are rounded down, which must not break a tie.
 const ROUNDING: u64 = VOTE >> 10;
@@ -85,14 +85,8 @@ impl Balancer {
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
         let count = self.count(known);
-        // Nodes that have joined since the count stand in for none that it included.
-        let floor = told.filter(|_| !knew_fleet).map_or(0, |told| {
-            let new_balancers = count.balancers.saturating_sub(told.balancers);
-            let members = self.members.by_address.values();
-            let new_workers = members.filter_map(|it| it.report.filter(|_| it.is_uncounted));
-            VOTE * (u64::from(told.nodes) + u64::from(new_balancers))
-                + new_workers.map(share).sum::<u64>()
-        });
+        let remembered = told.filter(|_| !knew_fleet);
+        let floor = remembered.map_or(0, |it| self.floor.votes(it, count.balancers, &self.members));
         let all = known.max(floor);
         let is_sure =
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
@@ -109,8 +103,10 @@ impl Balancer {
 
         let footing = &mut self.footing;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
+        // A node that has retired every secret that this balancer holds seems silent to it.
+        let can_hear = !self.node.is_retired && !self.needs.is_behind;
         footing.judging_since =
-            (whole || most && is_sure).then(|| footing.judging_since.unwrap_or(now));
+            (can_hear && (whole || most && is_sure)).then(|| footing.judging_since.unwrap_or(now));
         footing.leads = most || half && self.peers.hears_lowest(now);
         footing.may_be_stale =
             !(knew_fleet || witnessed || whole || self.config.new_fleet || footing.among_older);
@@ -178,6 +174,20 @@ impl Balancer {
         }
     }
 
+    /// Whom it counts, or counted before it restarted.
+    pub(super) fn counted(&self) -> Counted {
+        let Some(Roll { nodes, .. }) = self.footing.count else {
+            return self.floor.counted.clone();
+        };
+        let reporting = self
+            .members
+            .by_address
+            .iter()
+            .filter(|(_, it)| it.report.is_some());
+        let workers = reporting.map(|(worker, _)| *worker).collect();
+        Counted { nodes, workers }
+    }
+
     /// The size of the fleet, as this balancer tells it.
     pub(super) fn roll(&self, now: Time) -> Option<Told> {
         let own = self.footing.count.map(|roll| Told {
@@ -211,7 +221,7 @@ impl Balancer {
     }
 }
 
-fn share(report: Report) -> u64 {
+pub(super) fn share(report: Report) -> u64 {
     match report.role {
         Role::Worker { workers, .. } => VOTE / u64::from(workers.max(1)),
         Role::Balancer { .. } => VOTE,

@@ -382,7 +382,7 @@ impl Forwarder {
                 (_, None) => return Action::Drop(Discard::NoBackend),
             },
         };
-        header.seal_in_place(&view.keys.tunnel.current, buffer);
+        header.seal_in_place(view.tunnel_key_for(&to), buffer);
         Action::ToFleet { to }
     }
 }

@@ -14,7 +14,7 @@ use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, Tail};
 use crate::node::Contact;
 use crate::timing::{OVERDUE, UNANSWERED, before};
-use crate::{Cause, Event, Role, State};
+use crate::{Cause, Event, Report, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of more.
 const GOSSIP: usize = 4;
@@ -210,8 +210,8 @@ impl Balancer {
         (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
         member.note.clone_from(&beat.extras.note);
         self.directory.remember(member.note.as_ref());
-        self.changed |=
-            before.is_none_or(|before| (before.state, before.busy) != (report.state, report.busy));
+        let routing = |it: Report| (it.state, it.busy, it.secrets.old, it.secrets.new);
+        self.changed |= before.map(routing) != Some(routing(report));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
             return self.declare_process_dead(now, worker, Cause::Goodbye);
@@ -239,6 +239,7 @@ impl Balancer {
         beat.tail = Some(Tail {
             roll: self.roll(now),
             out_of_touch: self.footing.fit_since.is_none(),
+            known: self.census.known,
             misses_a_worker: self.readiness.misses_a_worker,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()
@@ -265,10 +266,20 @@ impl Balancer {
         let same_run = peer.contact.stamp.run == contact.stamp.run;
         let replaced = peer.report.take_if(|_| !same_run).zip(peer.contact.heard);
         peer.hear(contact);
+        if let Some((report, heard)) = replaced {
+            // The new process must get the holds with its first answer.
+            self.hold_key(report, heard);
+            self.hold_secrets_of_peer(sender, report, heard);
+            self.count_needs(now);
+        }
         match &message.body {
             Body::Beat(beat) => {
-                peer.report = Some(beat.report);
-                peer.publics = beat.extras.publics.clone().unwrap_or_default();
+                if let Some(peer) = self.peers.get_mut(sender) {
+                    peer.report = Some(beat.report);
+                    peer.publics = beat.extras.publics.clone().unwrap_or_default();
+                    peer.knows_more =
+                        (beat.tail.as_ref()).is_some_and(|it| it.known.exceeds(self.census.known));
+                }
                 self.learn(now, beat);
                 self.knows_epoch |= beat.report.state.has_caught_up();
                 for &address in &beat.balancers {
@@ -289,9 +300,6 @@ impl Balancer {
             ),
             Body::Speaking(workers) => self.spare(Time::from_micros(message.echo.micros), workers),
             _ => self.beat_peer(now, sender, true),
-        }
-        if let Some((report, heard)) = replaced {
-            self.hold_key(report, heard);
         }
     }
 

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use homing_quic::Time;
 use homing_route::Owner;
 
-use crate::message::Message;
+use crate::message::{Known, Message};
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, UNHEARD};
 use crate::{Note, Report, Role, State};
@@ -96,6 +96,7 @@ impl Doubt {
 pub(super) struct Census {
     pub heard: u32,
     pub oldest_epoch: Option<u32>,
+    pub known: Known,
 }
 
 impl Member {
@@ -267,7 +268,10 @@ impl Members {
     /// The oldest epoch is that of the workers heard `since` then.
     pub fn census(&self, since: Time) -> Census {
         let mut census = Census::default();
-        for member in self.by_address.values() {
+        for (worker, member) in &self.by_address {
+            if member.report.is_some() {
+                census.known.add(*worker);
+            }
             let oldest = member
                 .report
                 .filter(|_| member.heard >= Some(since))

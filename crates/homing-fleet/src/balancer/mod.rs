@@ -3,6 +3,7 @@
 
 mod detour;
 mod directory;
+mod floor;
 mod footing;
 mod forwarder;
 mod guard;
@@ -33,6 +34,7 @@ pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::view::View;
 use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
 use crate::node::Node;
+use crate::stored::Later;
 use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING, before};
 use crate::{AddressError, Event, Report, Role, Secrets, Shed, State};
 
@@ -84,6 +86,7 @@ pub struct Balancer {
     view: Arc<View>,
     started: Time,
     footing: Footing,
+    floor: floor::Floor,
     outrun: Outrun,
     ways_out: way_out::WaysOut,
     next_retired_log: Time,
@@ -123,7 +126,7 @@ impl Balancer {
         let (node, remembered) = Node::new(now, config.address, true, secrets, stored, seed)?;
         let members = Members::default();
         let mut peers = Peers::new(config.address);
-        for &address in config.seeds.iter().chain(&remembered) {
+        for &address in config.seeds.iter().chain(&remembered.balancers) {
             peers.add(now, address);
         }
         let search = Some(lost_epoch::Search::new(node.keys.clone(), 0));
@@ -138,6 +141,7 @@ impl Balancer {
                 Default::default(),
             )),
             footing: Footing::default(),
+            floor: floor::Floor::new(remembered.later.counted),
             outrun: Outrun::default(),
             ways_out: way_out::WaysOut::default(),
             next_retired_log: now,
@@ -157,7 +161,7 @@ impl Balancer {
             changed: false,
             loads_changed: false,
             census: members::Census::default(),
-            needs: secrets::Needs::default(),
+            needs: secrets::Needs::new(remembered.later.settled_on),
             directory: directory::Directory::default(),
             shedding: Shed::Nothing,
             rotation_overdue: false,
@@ -348,12 +352,16 @@ impl Balancer {
                 BEAT
             };
         self.changed |= self.loads_changed;
-        self.choose_secret();
+        self.choose_secret(now);
         self.rotate_if_due(now);
         for address in self.peers.addresses() {
             self.beat_peer(now, address, self.state() == State::Starting);
         }
-        let roll = self.roll(now).map(|told| told.roll);
-        self.node.store(now, self.peers.to_remember(now), roll);
+        let later = Later {
+            roll: self.roll(now).map(|told| told.roll),
+            counted: self.counted(),
+            settled_on: self.needs.settled_on,
+        };
+        self.node.store(now, self.peers.to_remember(now), later);
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Peers {
 pub(super) struct Peer {
     pub contact: Contact,
     pub report: Option<Report>,
+    /// By its last heartbeat, it knew a worker that this balancer did not.
+    pub knows_more: bool,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
     /// When its port was last reported closed, if it has not been heard since.

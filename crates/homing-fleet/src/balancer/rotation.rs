@@ -105,8 +105,21 @@ impl Balancer {
         }
     }
 
+    /// A balancer that is lost may have been the last to know of a silent worker, and of its needs.
+    pub(super) fn hold_secrets_of_peer(&mut self, peer: SocketAddr, report: Report, heard: Time) {
+        if self.peers.get(peer).is_some_and(|it| it.knows_more) {
+            let until = heard + self.config.phone_memory;
+            self.node.hold_secrets(report.secrets.needed(), until);
+        }
+    }
+
     /// Runs every tick.
     pub(super) fn hold_keys_of_the_lost(&mut self, now: Time) {
+        let unheard = self.peers.iter().filter(|(_, it)| !it.is_heard(now));
+        let unheard = unheard.filter_map(|(peer, it)| Some((peer, it.report?, it.contact.heard?)));
+        for (peer, report, heard) in unheard.collect::<Vec<_>>() {
+            self.hold_secrets_of_peer(peer, report, heard);
+        }
         // To a balancer that is cut off, every node seems lost.
         if self.footing.is_settled(now) {
             let lost = self

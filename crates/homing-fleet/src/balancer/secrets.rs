@@ -20,10 +20,24 @@ pub(super) struct Needs {
     /// A newer secret than its own, which a ready balancer has needed. Losing touch with that one
     /// does not make it fit again.
     missed: Option<Fingerprint>,
+    /// Some node has moved to a secret that it lacks, and may retire the one that they share.
+    pub is_behind: bool,
+    /// The new secret, once no node needed the old. An operator may have retired that since, so the
+    /// balancer gives no session to a worker that lacks this one.
+    pub settled_on: Option<Fingerprint>,
     /// Workers must not move to the new secret, since another balancer may lack it.
     pub awaits_a_peer: bool,
     /// When a worker whose heartbeats go unanswered last gave a sign of life under each secret.
     seen: BTreeMap<Fingerprint, Time>,
+}
+
+impl Needs {
+    pub fn new(settled_on: Option<Fingerprint>) -> Self {
+        Self {
+            settled_on,
+            ..Self::default()
+        }
+    }
 }
 
 impl Balancer {
@@ -48,7 +62,14 @@ impl Balancer {
         let ahead = peers.iter().find(|it| it.old == newest && it.needs_new);
         let still_missed = (self.needs.missed).filter(|it| !holds(*it) && !serves_a_worker);
         let missed = ahead.and_then(|it| it.new).or(still_missed);
-        let own = own.chain(held).collect();
+        let mut moved = self.reports(|_| true).filter(|it| it.secrets.uses_new);
+        let is_behind = missed.is_some() || moved.any(|it| !holds(it.secrets.newest()));
+        drop(moved);
+        // A worker whose heartbeats are lost cannot say what it needs.
+        let mut members = self.members.by_address.values();
+        let is_unsure = members.any(|it| it.report.is_none() && is_recent(it));
+        let unsure = is_unsure.then_some(secrets.old.fingerprint);
+        let own = own.chain(held).chain(unsure).collect();
 
         let needs = &mut self.needs;
         if !needs.own.is_subset(&own) {
@@ -58,7 +79,7 @@ impl Balancer {
         needs.own = own;
         needs.stands_aside =
             missed.is_some() || lacks_one && (a_peer_does_better || !serves_a_worker);
-        needs.missed = missed;
+        (needs.missed, needs.is_behind) = (missed, is_behind);
         needs.awaits_a_peer = secrets.new.is_some() && self.peers.may_lack(now, newest);
         needs.seen.retain(|_, at| now - *at < UNHEARD);
     }
@@ -74,9 +95,9 @@ impl Balancer {
         self.needs.seen.extend(seen.into_iter().map(|it| (it, now)));
     }
 
-    /// A worker opens only what is sealed under a secret that it holds, so a balancer goes back to the
-    /// old one for a worker that has sessions and lacks the new. A few that have none get none.
-    pub(super) fn choose_secret(&mut self) {
+    /// New sessions go to workers that hold the secret in use. Until the old one can be retired, a
+    /// balancer therefore goes back to it for workers that lack the new, unless they are few and idle.
+    pub(super) fn choose_secret(&mut self, now: Time) {
         let keys = &self.node.keys;
         let (old, Some(new)) = (keys.secrets.old.fingerprint, &keys.secrets.new) else {
             return;
@@ -94,7 +115,16 @@ impl Balancer {
             return self.node.use_new_secret(!seen.contains_key(&old));
         }
         let is_free = lacking.len() <= holding.len() && lacking.iter().all(|it| it.sessions == 0);
-        self.node.use_new_secret(is_forced || has_begun && is_free);
+        // A balancer of release 0.2 may use the new secret before any worker does.
+        let mut peers = self.ready_peers(now).filter(|_| !self.footing.among_older);
+        let settles = self.is_ready() && !self.report().secrets.needs_old
+            || peers.any(|it| it.in_use() == new && !it.needed().any(|it| it == old));
+        drop(peers);
+        if settles {
+            self.needs.settled_on = Some(new);
+        }
+        let is_settled = self.needs.settled_on == Some(new);
+        (self.node).use_new_secret(is_settled || is_forced || has_begun && is_free);
     }
 
     fn reports(&self, which: impl Fn(&Member) -> bool) -> impl Iterator<Item = Report> {

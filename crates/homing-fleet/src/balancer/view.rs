@@ -4,7 +4,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use homing_quic::Time;
-use homing_route::tunnel::TunnelKeys;
+use homing_route::tunnel::{TunnelKey, TunnelKeys};
 use homing_route::{BackendRange, Decision, KeyTable, Owner, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -29,6 +29,8 @@ pub struct View {
     /// The workers whose ports are reported closed, and that await a verdict.
     pub(super) closed: FxHashSet<SocketAddrV4>,
     pub(super) dead: FxHashSet<Owner>,
+    /// The workers that lack the secret in use, and open only what is sealed under the other.
+    lagging: FxHashSet<SocketAddr>,
     /// The workers that IDs name by another range than this balancer's.
     aliases: FxHashMap<Owner, SocketAddrV4>,
     /// The public addresses that this balancer lacks, and another balancer that has each.
@@ -109,6 +111,13 @@ impl View {
             closed: (members.by_address.iter())
                 .filter_map(|(worker, it)| it.port_closed().map(|_| *worker))
                 .collect(),
+            lagging: (members.by_address.iter())
+                .filter(|(_, it)| {
+                    it.report
+                        .is_some_and(|it| !it.secrets.holds(keys.in_use().fingerprint))
+                })
+                .map(|(worker, _)| range.expand(*worker))
+                .collect(),
             dead: members.deaths.keys().copied().collect(),
             aliases: members.aliases.clone().into_iter().collect(),
             elsewhere,
@@ -150,6 +159,15 @@ impl View {
         routed
     }
 
+    /// The key to seal a packet for this node under.
+    #[inline(always)]
+    pub(super) fn tunnel_key_for(&self, node: &SocketAddr) -> &TunnelKey {
+        match &self.keys.tunnel.other {
+            Some(other) if self.lagging.contains(node) => other,
+            _ => &self.keys.tunnel.current,
+        }
+    }
+
     pub(super) fn is_direct(&self, worker: SocketAddrV4) -> bool {
         self.reach.get(&worker) == Some(&Reach::Direct)
     }
@@ -177,7 +195,8 @@ impl View {
         let ambiguous: FxHashSet<_> = living.map(|(named, _)| named.worker).collect();
         let direct = (self.reach.iter())
             .filter(move |(worker, reach)| **reach == Reach::Direct && !ambiguous.contains(worker));
-        direct.map(|(worker, _)| *worker)
+        let workers = direct.map(|(worker, _)| *worker);
+        workers.filter(|worker| !self.lagging.contains(&self.range.expand(*worker)))
     }
 
     /// The worker that would get a session with this first ID.

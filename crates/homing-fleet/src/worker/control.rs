@@ -16,6 +16,7 @@ use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook, Stamp};
 use crate::node::Contact;
 use crate::probe::{Hop, Probe};
+use crate::stored::Later;
 use crate::timing::{BEAT, EAGER_BEAT, FRESH};
 use crate::{Event, Neighbours, Note, Report, Role, State};
 
@@ -289,7 +290,11 @@ impl Worker {
             self.beat_one(now, link);
         }
         let roll = self.node.told.roll.filter(|_| self.node.told.is_counted);
-        self.node.store(now, self.links.proven(), roll);
+        let later = Later {
+            roll,
+            ..Later::default()
+        };
+        self.node.store(now, self.links.proven(), later);
         // Workers that start together drift apart, so that their heartbeats do not come in bursts.
         let gap = if self.state() == State::Starting {
             EAGER_BEAT

@@ -131,7 +131,7 @@ impl Worker {
         let ticketer = Arc::new(Ticketer::new(&node.keys, &config.ticket_context, nonce));
         let issuer = Issuer::new(worker, node.rng.next_u64());
         let mut links = Links::default();
-        for &address in config.seeds.iter().chain(&remembered) {
+        for &address in config.seeds.iter().chain(&remembered.balancers) {
             links.add(now, address);
         }
         Ok(Self {

@@ -388,3 +388,99 @@ fn nodes_that_hold_two_retired_secrets_take_no_traffic_until_they_are_given_the_
     assert!(takes(rig.workers[2].core.report(), &present));
     rig.assert_flowing();
 }
+
+#[test]
+fn a_balancer_that_missed_the_new_secret_condemns_no_worker_that_retires_the_old() {
+    let mut rig = moved(3, 10);
+    rig.secrets = secrets();
+    rig.start_balancer(2, Disk::Kept);
+    rig.run(secs(2));
+    (0..2).for_each(|index| rig.balancers[index].core.set_secrets(rig.now, only_new()));
+    for index in 0..10 {
+        rig.workers[index].core.set_secrets(rig.now, only_new());
+        rig.run(secs(5));
+    }
+    rig.balancers[2].core.set_secrets(rig.now, only_new());
+    rig.run(secs(15));
+    assert!(rig.deaths().is_empty() && rig.balancers[2].core.is_ready());
+    rig.assert_flowing();
+}
+
+#[test]
+fn no_session_goes_to_a_backend_with_the_old_file_once_that_can_be_retired() {
+    for restarted in 0..=2 {
+        let mut rig = moved(2, 1);
+        rig.phones.clear();
+        rig.run(secs(1));
+        rig.secrets = secrets();
+        (1..3).for_each(|index| rig.start_worker(index, Disk::Empty));
+        rig.run(secs(1));
+        rig.workers[0].life = Life::Killed;
+        rig.secrets = both();
+        (0..restarted).for_each(|index| rig.start_balancer(index, Disk::Kept));
+        rig.run(secs(3));
+        assert!((rig.workers[1..].iter()).all(|it| it.core.state() == State::LacksSecret));
+        rig.secrets = only_new();
+        rig.start_worker(0, Disk::Kept);
+        rig.connect(6);
+        assert_eq!(rig.phones_of(0).len(), 6);
+    }
+}
+
+#[test]
+fn workers_that_share_no_secret_are_served_side_by_side() {
+    let mut rig = Rig::busy(2, 2, 8);
+    (0..2).for_each(|index| rig.balancers[index].core.set_secrets(rig.now, both()));
+    rig.secrets = only_new();
+    rig.start_worker(2, Disk::Empty);
+    rig.run(secs(2));
+    assert!(rig.balancers[0].core.report().secrets.uses_new);
+    rig.assert_flowing();
+    // The kernel seals everything under the one secret.
+    assert_eq!(rig.balancers[0].core.view().direct().count(), 1);
+}
+
+#[test]
+fn the_old_secret_stays_for_a_paused_worker_that_restarts_made_every_balancer_forget() {
+    for (delay, gap) in (0..3).flat_map(|delay| (0..5).map(move |gap| (delay, gap))) {
+        let mut rig = Rig::busy(2, 4, 16);
+        rig.run(secs(4));
+        rig.workers[0].life = Life::Paused;
+        rig.secrets = both();
+        (rig.balancers.iter_mut()).for_each(|it| it.core.set_secrets(rig.now, both()));
+        (rig.workers[1..].iter_mut()).for_each(|it| it.core.set_secrets(rig.now, both()));
+        rig.run(ms(300 * delay));
+        for index in 0..2 {
+            rig.start_balancer(index, Disk::Kept);
+            rig.until(secs(2), "it serves", |rig| {
+                rig.balancers[index].core.is_ready()
+            });
+            rig.run(ms(200 * gap));
+        }
+        for _ in 0..500 {
+            rig.run(ms(10));
+            assert!(
+                !can_retire(&rig, 0) && !can_retire(&rig, 1),
+                "{delay}, {gap}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_old_secret_stays_for_a_worker_whose_heartbeats_no_running_balancer_has_had() {
+    let mut rig = Rig::busy(2, 3, 12);
+    rig.run(secs(4));
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&worker(0)));
+    set_secrets_everywhere(&mut rig, &both());
+    for index in 0..2 {
+        rig.start_balancer(index, Disk::Kept);
+        rig.run(secs(5));
+    }
+    for _ in 0..220 {
+        rig.run(secs(1));
+        assert!(!can_retire(&rig, 0));
+    }
+    rig.heal();
+    rig.assert_flowing();
+}

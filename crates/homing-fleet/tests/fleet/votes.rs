@@ -146,3 +146,38 @@ fn a_fleet_that_starts_again_small_judges_on_an_operators_word() {
     rig.run(secs(15));
     rig.rotate(0);
 }
+
+/// Every node loses power, and the last balancer stays off.
+fn after_a_power_cut(balancers: usize, disk: Disk) -> Rig {
+    let mut rig = Rig::new(balancers, 4);
+    rig.run(secs(4));
+    rig.balancers[balancers - 1].life = Life::Vanished;
+    (0..balancers - 1).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    (0..4).for_each(|index| rig.start_worker(index, disk));
+    rig.run(secs(20));
+    rig
+}
+
+#[test]
+fn backends_that_return_with_empty_disks_are_not_counted_twice() {
+    for balancers in [2, 3] {
+        let mut rig = after_a_power_cut(balancers, Disk::Empty);
+        rig.rotate(0);
+        rig.workers[0].life = Life::Vanished;
+        rig.run(secs(13));
+        assert_eq!(rig.deaths(), [worker(0)].into());
+    }
+}
+
+#[test]
+fn backends_that_are_seen_to_die_leave_a_remembered_count() {
+    let mut rig = after_a_power_cut(2, Disk::Kept);
+    for index in 0..12 {
+        rig.start_worker(index + 4, Disk::Empty);
+        rig.workers[index].life = Life::Killed;
+        rig.run(secs(2));
+    }
+    rig.workers[12].life = Life::Vanished;
+    rig.run(secs(13));
+    assert!(rig.deaths().contains(&worker(12)));
+}
