@@ -16,8 +16,8 @@ a drained one or a closed port does not count, and a silent one counts for 10 mi
 A worker goes back in one case: for 12 s it has heard only balancers that lack the new secret. Never going back would leave a fleet
 whose balancers all restarted with the old file out of service for good.
 
-A balancer goes back for a worker that has sessions and lacks the new secret, which could not open its packets otherwise. It does not go back
-for idle workers unless they are most of the fleet. They get no sessions, which the last step would cut off. A balancer that gets no
+A balancer seals each packet under a secret that its worker holds, and places sessions only on workers that hold the one in use. It goes back for workers that lack the new secret, unless they are few and idle,
+but [never once the old one can be retired](bugs/fleet-goes-back-after-retire.md). A balancer that gets no
 heartbeats goes by the secret of the workers' signs of life.
 
 ## Who needs which secret
@@ -33,7 +33,7 @@ A node that takes no traffic needs nothing. So it holds nobody up, and can be gi
 
 - A leaked secret can live 200 s longer: after a backend that used it is killed or silent for 1.5 s, or after every balancer restarts.
 - A silent balancer that lacks the new secret holds workers back for up to 10 minutes. `retire-secret` waits for it in any case.
-- A heartbeat grows by 2 bytes, and by about 6 for each held secret. The path of phones' packets is unchanged.
+- A heartbeat grows by 2 bytes, and by about 6 for each held secret.
 
 ## What cannot be done
 
