@@ -181,3 +181,22 @@ fn backends_that_are_seen_to_die_leave_a_remembered_count() {
     rig.run(secs(13));
     assert!(rig.deaths().contains(&worker(12)));
 }
+
+#[test]
+fn half_of_a_fleet_gives_up_the_other_half_on_an_operators_word() {
+    let mut rig = Rig::new(4, 4);
+    rig.run(secs(3));
+    for index in 2..4 {
+        (rig.balancers[index].life, rig.workers[index].life) = (Life::Vanished, Life::Vanished);
+    }
+    rig.run(secs(20));
+    assert!(rig.deaths().is_empty());
+    for index in 0..2 {
+        let answer = rig.ask(&secrets(), balancer(index), Request::ForgetAbsent);
+        assert_eq!(answer, Some(Response::Forgotten));
+    }
+    rig.run(secs(14));
+    assert_eq!(rig.deaths(), (2..4).map(worker).collect());
+    assert_eq!(rig.balancers[0].core.nodes(rig.now).len(), 4);
+    (0..2).for_each(|index| rig.rotate(index));
+}
