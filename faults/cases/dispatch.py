@@ -18,12 +18,17 @@ from faults.rig.process import HOMING, Probe, Process
 BACKENDS_WAY = "127.0.2.1"
 
 
-async def start() -> tuple[Fleet, Client]:
-    """Gives a fleet of one backend, and a dispatcher's connection."""
-    server = Process("nats", "nats-server")
+def start_nats(*options: str) -> Process:
+    server = Process("nats", "nats-server", *options)
     need(until(lambda: "Server is ready" in server.log(), 30), "NATS did not start")
+    return server
+
+
+async def start(*options: str, backends: int = 1) -> tuple[Fleet, Client]:
+    """Gives a fleet and a dispatcher's connection. The options are the NATS server's."""
+    start_nats(*options)
     setting = f'dispatch.nats="nats://{BACKENDS_WAY}:4222"'
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING, [setting])
+    fleet = Fleet().start(1, backends, PUBLIC, HOMING, [setting])
     backend = fleet.backends[0]
     is_joined = until(lambda: backend.metric("homing_dispatch_connected "), 30)
     need(is_joined, "the backend did not join NATS")
@@ -186,5 +191,79 @@ def copy_outlives_its_backend(control: bool) -> None:
         expect(
             not (result == "superseded" and is_shown), "a superseded update is shown"
         )
+
+    asyncio.run(story())
+
+
+@case()
+def cut_nats_server_keeps_events(control: bool) -> None:
+    """A ping goes to a NATS server that is cut from its cluster, which then heals. In the control there is no cut."""
+
+    def cluster(port: int) -> list[str]:
+        own = ["--cluster", f"nats://127.0.0.1:{port}"]
+        return ["--cluster_name", "test", *own, "--routes", "nats://127.0.0.1:6222"]
+
+    async def story() -> None:
+        fleet, near = await start(*cluster(6222))
+        other = start_nats("--port", "4223", *cluster(6223))
+        far = await nats.connect("nats://127.0.0.1:4223")
+        heard_near = await near.subscribe("homing.ping.ann")
+        heard_far = await far.subscribe("homing.ping.ann")
+        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+
+        async def ping() -> object:
+            await asyncio.sleep(0.5)
+            app.do("ping")
+            return (await heard_near.next_msg(30)).headers
+
+        heard: list[object] = []
+
+        async def ping_until_one_crosses() -> None:
+            for _ in range(60):
+                sent = await ping()
+                with contextlib.suppress(nats.errors.TimeoutError):
+                    while sent not in heard:
+                        heard.append((await heard_far.next_msg(1)).headers)
+                    return
+            need(False, "the servers are not joined")
+
+        await ping_until_one_crosses()
+        if control:
+            during = await ping()
+        else:
+            ports = "{ 6222, 6223 }"
+            mend = drop(f"tcp dport {ports}", "reject with tcp reset")
+            await ping()
+            is_cut = until(lambda: "Router connection closed" in other.log(), 30)
+            need(is_cut, "the route is not cut")
+            during = await ping()
+            mend()
+        await ping_until_one_crosses()
+        expect(during in heard, "a ping reaches only one server's subscribers")
+
+    asyncio.run(story())
+
+
+@case()
+def hung_backend_swallows_requests(control: bool) -> None:
+    """Forty requests are sent while one of two backends is paused. In the control both run."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start(backends=2)
+        have_met = until(
+            lambda: fleet.backends[0].metric("homing_dispatch_backends ") == 2, 30
+        )
+        need(have_met, "the backends have not met")
+        if not control:
+            fleet.backends[1].signal(signal.SIGSTOP)
+        # A malformed request is answered by whichever backend takes it.
+        headers = {"Homing-Sequence": "none"}
+        requests = [
+            dispatcher.request("homing.update.ann", b"", 10, headers=headers)
+            for _ in range(40)
+        ]
+        answers = await asyncio.gather(*requests, return_exceptions=True)
+        lost = sum(isinstance(it, nats.errors.TimeoutError) for it in answers)
+        expect(not lost, f"{lost} of 40 requests get no answer")
 
     asyncio.run(story())

@@ -8,4 +8,4 @@ not sending it loses it in the first. Core NATS keeps nothing that could be aske
 
 A NATS server that is cut from its cluster takes an event and tells its own subscribers, and core NATS never passes it on later. Sending it again elsewhere would repeat it to those subscribers.
 
-**Test.** `faults/run arrival-dies-with-a-link` shows it, and that the loss is counted.
+**Tests.** `faults/run arrival-dies-with-a-link` shows the first, and that the loss is counted. `faults/run cut-nats-server-keeps-events` shows the second.

@@ -9,3 +9,6 @@ the ping, as the manual says. Confirming only after NATS would make phones hold 
 The sequence in `Nats-Msg-Id` shows such a gap.
 
 `faults/run confirmed-ping-dies-with-a-node` shows what is left.
+
+No design over core NATS covers the server's death, since it acknowledges nothing on a subscriber's behalf. For the backend's death, one fix is left, and has not been tried: the phone keeps each confirmed ping
+until the backend says that NATS has it, and sends it again on its next session. That adds a packet to each ping, and still loses the ping if the app ends too.

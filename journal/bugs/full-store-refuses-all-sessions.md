@@ -11,3 +11,6 @@ A fleet that has lost every state directory, or whose store cannot be read at al
 
 **Tests.** See `revocations_are_read_from_a_store_that_takes_no_write_unless_it_is_an_older_one`.
 `faults/run unreadable-store-admits-nobody` shows what is left.
+
+**That part cannot be fixed.** While a backend is stopped, another can start, confirm a revocation and stop. The store is then the only record of it, and the first backend's disk is the same as if nothing had happened.
+So a backend that admits a driver without reading the store, or hearing from one that has, admits a revoked driver in that history.

@@ -7,3 +7,6 @@ Unicode space, fails to parse it, and reconnects. That request and others on the
 
 The fix is `split_ascii_whitespace` in that library, which parses the line before Homing sees it. We have not forked it. A dispatcher that escapes names as the manual says never meets this.
 `faults/run wide-space-drops-nats` shows it.
+
+No way around the parser was found. Its latest release is still 0.53.0, it opens its own socket, so nothing can mend a line first, and NATS has no wildcard that leaves such subjects out. A second connection for
+requests would spare only the backends' own mail, and [the order of revocations](../order-of-revocations.md) needs both on one.

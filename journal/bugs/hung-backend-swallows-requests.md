@@ -1,0 +1,13 @@
+# A backend that hangs swallows its share of requests, and retries can fill NATS
+
+Status: open
+
+The fault tests and the benchmark of dispatch found these. Neither gives a wrong answer, and a retry with a sequence is safe.
+
+**Cause.** NATS gives each request to one member of a queue group, and only the server can drop a member. A request is in the hung backend's socket before anyone can know of the hang, and no other backend has a copy.
+Retries wait inside NATS, before any backend sees them.
+
+**What was tried.** Short server pings did not drop the backend sooner, since NATS 2.9 counts what it sends as a sign of life. Refusing requests brings their retries sooner.
+[The design](../dispatch.md) has both. A second queue group would give each request to two backends, which would show an update without a sequence twice.
+
+**Test.** `faults/run hung-backend-swallows-requests` shows the first.
