@@ -115,3 +115,17 @@ def short_drain_leaves_gaps(control: bool) -> None:
         not gaps and not restarts,
         f"planned stops leave {gaps} phones without a session, and restart {restarts} photos",
     )
+
+
+@case()
+def overload_outlasts_its_cause(control: bool) -> None:
+    """A balancer gets too many pings until second 17. In the control it gets a tenth of them."""
+    scenario = (ROOT / "faults/scenarios/too-many-pings.toml").read_text()
+    report = simulate(scenario.replace('"200ms"', '"2s"') if control else scenario)
+    sessions, seconds = report["sessions"], report["work_by_second"]["watchers"]
+    # One slow handover in a second may be the radio's doing.
+    slow = [at for at, second in enumerate(seconds) if second["slow_handovers"] > 1]
+    late = max(slow, default=0) + 1 - 17
+    expect(late <= 15, f"moves are slow for {late} s after the load")
+    expect(not sessions["broken"], f"{sessions['broken']} sessions broke")
+    expect(sessions["peak"] >= 3400, f"only {sessions['peak']} phones got a session")

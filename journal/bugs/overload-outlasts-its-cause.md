@@ -1,14 +1,44 @@
 # After 12 s of too many pings, a node stays overloaded for minutes
 
-Status: open
+Status: fixed
 
 The overload benchmark showed it, and the independent test under stress watched it for longer. At four times its capacity in pings, a balancer was
-normal after 160 s, and a worker not after 240 s. Between 10 and 100 sessions broke in each run. Work also falls to between 28 and 78% of its peak,
-against P11.
+normal after 160 s, and a worker not after 240 s. Between 10 and 100 sessions broke in each run.
 
-**Cause.** It is not traced. The phones' own traffic keeps the node full. Pings that have piled up fill large packets, which
-`homing-udp/src/shedding.rs` ranks last, so their phones hear nothing and dial second sessions.
+## Causes
 
-**No case shows it.** It needs five quiet cores, a real-time process that holds the node to a tenth of a core, and a rate that is tuned to the
-machine, so its verdict would not be steady in CI. `bench/overload/run.py` shows it. The case `full-link-stays-full` shows the same kind of fault on
-the virtual clock.
+The virtual clock shows it too, with a balancer's thread as the bottleneck. A count of packets by rank, there and in a real worker, found three faults.
+
+1. **Messages that had piled up were shed as photos.** They filled large packets, which rank last. Their phones heard nothing, and searched for another way with
+   small packets, which rank first. Those alone filled the thread, so under 1% of large packets passed in many seconds. Each phone that got a session joined them.
+2. **A worker that was dropping its queue never changed its sieve.** If datagrams came faster than it could drop them, it served nothing at all: 7 s in one trace.
+3. **A worker that shed every large packet called itself normal,** because it judged by the share of large ones among those that it read.
+
+## Fix
+
+1. While the server reports any load, a client keeps each datagram that has messages under 1,000 bytes. Messages are what is not marked as an upload, and is either
+   under 2,400 bytes or has a priority above 0, as the courier's pings do.
+2. If dropping the queue takes 100 ms, the worker shuts out all but small packets, and then three quarters of those in each further 100 ms.
+3. A worker whose own queue is long enough for its sieve is busy.
+
+**Tests.** `faults/run overload-outlasts-its-cause`, in which moves were slow until the run's end. For the three parts:
+`messages_that_have_piled_up_pass_a_node_that_sheds_uploads_and_bulk_data_does_not`, `a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker`
+and `a_worker_that_sheds_every_large_datagram_says_that_it_is_busy`.
+
+## What was tried
+
+These are from the virtual clock, with 25,000 pings a second for a thread that passes 6,000 datagrams. What is owed at the load's end takes about 20 s to pass.
+
+| Change | Pings a second after the load | Moves are normal after |
+|---|--:|---|
+| None | About 1,500 | Not in 23 s, and half of the phones have no session |
+| Large packets always keep a quarter of the room | About 3,500 | Not in 33 s |
+| They keep half | About 9,000 | 28 s. But any flood of large packets could then take that half. |
+| Messages go in small datagrams only while the fleet is full | About 9,500 | 23 s |
+| **The same while it is busy too** | About 12,000 | 22 s |
+
+## Costs and what is left
+
+A pile of messages takes up to half as many packets again while the fleet is loaded. It ranks with moves, so those stay slow until it has passed.
+
+The first part is in the phone. Phones of release 0.2.0, stock clients and piles on a stream of the default priority are still ranked as uploads.

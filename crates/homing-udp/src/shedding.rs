@@ -222,6 +222,19 @@ impl Shedding {
         };
     }
 
+    /// The thread cannot even drop its queue as fast as it fills, and measures nothing meanwhile.
+    /// The first call shuts out all but small packets, and each later one most of those.
+    pub fn clamp_down(&mut self, now: Duration) {
+        if self.shares == OPEN {
+            self.last_open = now;
+        }
+        let [small, rest @ ..] = &mut self.shares;
+        if std::mem::replace(rest, [LEAST_SHARE; RANKS - 1]) == *rest {
+            *small = (*small / MOST_GROWTH).max(LEAST_SHARE);
+        }
+        self.changed = now;
+    }
+
     fn is_close_to(&self, shares: [f32; RANKS]) -> bool {
         let changes: [_; RANKS] = std::array::from_fn(|rank| {
             (self.shares[rank] - shares[rank]).abs() * self.demand[rank].get()

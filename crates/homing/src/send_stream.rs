@@ -47,7 +47,8 @@ impl SendStream {
         &self.session
     }
 
-    /// Higher goes first; equals take turns. The default is 0.
+    /// Higher goes first; equals take turns. The default is 0. A fleet that is overloaded treats a
+    /// client's stream above 0 as small messages, however many have piled up, so leave bulk data at 0 or below.
     pub fn set_priority(&mut self, priority: i8) {
         let set = |connection: &mut Connection| connection.set_priority(self.id, priority);
         self.session.with_connection(set);

@@ -27,6 +27,9 @@ const QUEUES_WAITED: u32 = 3;
 /// No news of a queue makes that wait longer.
 const LONGEST_QUEUE_WAIT: Duration = Duration::from_secs(4);
 
+/// The longest datagram that a node past its capacity does not take for a part of an upload.
+const SMALL_DATAGRAM: usize = 999;
+
 /// What a server is holding back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Load {
@@ -102,6 +105,14 @@ impl Connection {
             self.recovery.paced_until = self.recovery.paced_until.min(now + wait);
         }
         !wait.is_zero()
+    }
+
+    /// The size that a client's datagram must keep to, so that its messages are the last to be shed.
+    /// Otherwise a phone that has fallen behind is never heard, and its search for another way
+    /// keeps the node full.
+    pub(super) fn message_size_limit(&self, now: Time) -> Option<usize> {
+        let is_ranked = self.fleet_load(now) > Load::Normal && !self.paths.is_server();
+        (is_ranked && self.streams.has_messages()).then_some(SMALL_DATAGRAM)
     }
 
     /// Client: the phone has sent a datagram, of any session. It may be the first from a new address.

@@ -46,7 +46,8 @@ impl Connection {
         self.streams.reset(id, code);
     }
 
-    /// Higher goes first; equals take turns. The default is 0.
+    /// Higher goes first; equals take turns. The default is 0. A fleet that is overloaded treats a
+    /// client's stream above 0 as small messages, however many have piled up, so leave bulk data at 0 or below.
     pub fn set_priority(&mut self, id: StreamId, priority: i8) {
         self.streams.set_priority(id, priority);
     }

@@ -230,6 +230,12 @@ impl Connection {
     }
 
     fn size_limit(&self, now: Time, plan: Plan, probe: &PathFrames) -> usize {
+        if let Some(limit) = self.message_size_limit(now)
+            && self.confirmed
+            && !probe.padded
+        {
+            return limit;
+        }
         // A challenge may mean that the path has changed, and its size with it.
         if plan.ping || !self.confirmed || !probe.is_empty() {
             return MIN_DATAGRAM;

@@ -49,6 +49,8 @@ const CLEARING: f64 = 0.25;
 /// A queue in the worker's own socket counts for this part of its length, since a worker that
 /// serves larger batches does more.
 const OWN_WEIGHT: f64 = 0.3;
+/// From this queue on, a worker's socket turns large datagrams away, so their share says nothing.
+const SIEVED_QUEUE: Duration = Duration::from_millis(40);
 /// The weather is this many times the mean delay of about this many seconds without a limit.
 const WEATHER: (f64, f64) = (1.5, 5.0);
 
@@ -215,7 +217,8 @@ impl Governor {
     pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {
         self.own = OWN_WEIGHT * queue.as_secs_f64();
         self.served.update(now);
-        let has_uploads = f64::from(self.large_share) > LARGE_SHARE_THAT_HALVES;
+        let has_uploads =
+            f64::from(self.large_share) > LARGE_SHARE_THAT_HALVES || queue >= SIEVED_QUEUE;
         if (has_uploads && self.own > BULK.target) || is_swamped {
             // What a worker serves while it has a queue is its capacity.
             self.bulk.begin_at(now, self.served.rate);
@@ -297,6 +300,18 @@ mod tests {
                 governor.on_delay(Time::ZERO + FRESH, lane, delay);
             }
             assert_eq!(governor.queue() > 40 * MS, others > 0, "{lanes} lanes");
+        }
+    }
+
+    #[test]
+    fn a_worker_that_sheds_every_large_datagram_says_that_it_is_busy() {
+        let mut governor = Governor::new();
+        for step in 0..1000 {
+            let now = Time::ZERO + FRESH + 5 * MS * step;
+            governor.on_arrival(&[0; 100]);
+            governor.on_own_queue(now, SIEVED_QUEUE, false);
+            governor.step(now, None, false);
+            assert_eq!(governor.load(), Load::Busy);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::receive::ReceiveState;
 use super::send::SendState;
+use super::uploads::Turn;
 use super::{Dir, Stream, Streams};
 use crate::Event;
 use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
@@ -30,6 +31,14 @@ impl Streams {
             small: small || self.first_small(bulk).is_some(),
             bulk: bulk.is_some(),
         }
+    }
+
+    /// Whether small messages are ready to go. They are no less urgent for having piled up, but only
+    /// a raised priority tells a pile from bulk data.
+    pub fn has_messages(&self) -> bool {
+        let mut streams = self.ready().map(|(_, index)| &self.table[index]);
+        streams
+            .any(|it| it.turn == Turn::NotAnUpload && (it.send.is_small() || it.send.priority > 0))
     }
 
     pub fn write_frames(&mut self, out: &mut Writer<'_>, sent: &mut SentFrames, with_bulk: bool) {

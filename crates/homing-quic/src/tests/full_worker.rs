@@ -38,3 +38,23 @@ fn a_challenge_is_followed_by_a_packet_that_a_reset_can_answer() {
     fleet.run(265);
     assert!(fleet.sent > before);
 }
+
+/// A node past its capacity drops datagrams of 1,000 bytes or more first.
+#[test]
+fn messages_that_have_piled_up_pass_a_node_that_sheds_uploads_and_bulk_data_does_not() {
+    for (priority, len, passes) in [(1, 20_000, true), (0, 2000, true), (0, 20_000, false)] {
+        let mut fleet = Fleet::connect();
+        run_full(&mut fleet, 5000);
+        fleet.write(1);
+        run_full(&mut fleet, 2000);
+        fleet.loses = Box::new(|_, len| len >= 1000);
+        let session = fleet.first();
+        let stream = session.open(Dir::Uni).unwrap();
+        session.set_priority(stream, priority);
+        assert_eq!(session.write(stream, &vec![7; len]), Ok(len));
+        session.finish(stream).unwrap();
+        run_full(&mut fleet, 5000);
+        let has_passed = fleet.has_raised(Event::Finished(stream));
+        assert_eq!(has_passed, passes, "{len} bytes at priority {priority}");
+    }
+}

@@ -16,6 +16,8 @@ const TARGET: Duration = Duration::from_millis(40);
 /// Past its capacity, a worker drops a queue that has grown this long, down to the second figure.
 /// The senders have repeated it already.
 const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(20));
+/// Dropping a queue is several times quicker than serving it. If it takes this long, too much comes in.
+const LONGEST_DISCARD: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(50);
 /// What the share of newcomers is multiplied by in each period: while the lobby is overrun, and
 /// while it is not.
@@ -33,7 +35,8 @@ pub(super) struct Shedder {
     strain: Strain,
     /// The sieve has been needed since the worker became strained.
     has_sieved: bool,
-    is_discarding: bool,
+    /// While it drops its queue, when it will tighten the sieve if that has not ended.
+    discarding: Option<Time>,
     newcomers: f32,
     next_period: Time,
 }
@@ -46,7 +49,7 @@ impl Shedder {
             early_strain: Strain::after(2, Duration::from_millis(20)),
             strain: Strain::after(4, Duration::from_millis(40)),
             has_sieved: false,
-            is_discarding: false,
+            discarding: None,
             newcomers: 1.0,
             next_period: Time::ZERO,
         }
@@ -67,17 +70,18 @@ impl Shedder {
         self.strain.on_turn(now, backlog);
         self.early_strain.on_turn(now, wait);
         self.has_sieved = self.is_strained() && (self.has_sieved || self.is_sieving());
-        if self.is_discarding && backlog < STALE.1 {
-            self.is_discarding = false;
+        if self.discarding.take_if(|_| backlog < STALE.1).is_some() {
             self.shedding.resume(now - Time::ZERO, backlog);
         }
-        self.is_discarding |= self.has_sieved && backlog > STALE.0;
+        if self.has_sieved && backlog > STALE.0 {
+            self.discarding.get_or_insert(now + LONGEST_DISCARD);
+        }
     }
 
     /// Whether to serve a datagram of this turn.
     #[inline]
     pub fn takes(&mut self, datagram: &[u8]) -> bool {
-        if self.is_discarding {
+        if self.discarding.is_some() {
             return self.framing.is_between_nodes(datagram);
         }
         let packet = datagram.get(self.framing.packet_at()..);
@@ -125,8 +129,7 @@ impl Shedder {
             self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
             (self.shedding).limit_newcomers((self.newcomers * SLACK).min(1.0));
         }
-        let queue = self.strain.queue();
-        if !self.is_discarding && self.shedding.review(now - Time::ZERO, || queue) {
+        if self.review_sieve(now) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
             let sieve = self.shedding.sieve();
             // Without its sieve the worker still serves, from a longer queue.
@@ -140,10 +143,24 @@ impl Shedder {
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
         listener.on_own_queue(now, self.queue(), is_swamped);
     }
+
+    /// Says whether the sieve has changed.
+    fn review_sieve(&mut self, now: Time) -> bool {
+        match self.discarding {
+            None => (self.shedding).review(now - Time::ZERO, || self.strain.queue()),
+            Some(deadline) if now < deadline => false,
+            Some(_) => {
+                self.discarding = Some(now + LONGEST_DISCARD);
+                self.shedding.clamp_down(now - Time::ZERO);
+                true
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
     use std::net::UdpSocket;
 
     use homing_quic::SERVER_ID_LEN;
@@ -184,8 +201,7 @@ mod tests {
             now += Duration::from_millis(10);
             shedder.begin_turn(now, backlog, backlog);
             let taken = (0..50).filter(|_| shedder.takes(&[0x40; 100])).count();
-            let queue = shedder.strain.queue();
-            shedder.shedding.review(now - Time::ZERO, || queue);
+            shedder.review_sieve(now);
             taken > 0
         };
         backlogs_ms.map(turn).collect()
@@ -198,6 +214,35 @@ mod tests {
         assert_eq!(seen[59..], [false, false, false, true, true]);
         let after_a_stall = (0..100).rev().map(|turn| 5 * turn);
         assert!(!served([0; 5].into_iter().chain(after_a_stall)).contains(&false));
+    }
+
+    /// In a millisecond the worker serves 5 datagrams, or drops 35. Its sieve is there for newcomers
+    /// alone when the flood begins.
+    #[test]
+    fn a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker() {
+        for flood in [20.0, 34.0, 60.0, 300.0] {
+            let (mut shedder, mut socket) = (Shedder::new(Framing::Bare), VecDeque::new());
+            let (mut arrived, mut served) = (0.0, 0);
+            shedder.shedding.limit_newcomers(0.3);
+            for ms in 0..6000 {
+                let now = Time::ZERO + Duration::from_millis(ms);
+                let share = shedder.shedding.sieve().map_or(1.0, |it| it.shares[0]);
+                arrived += share * if ms < 1000 { 2.0 } else { flood };
+                let room = 14_000 - socket.len();
+                socket.extend(std::iter::repeat_n(now, room.min(arrived as usize)));
+                arrived = arrived.fract();
+                let backlog = socket.get(5).map_or(Duration::ZERO, |&came| now - came);
+                shedder.begin_turn(now, backlog, backlog);
+                let mut time = 0;
+                while time < 35 && socket.pop_front().is_some() {
+                    let is_served = shedder.takes(&[0x40; 200]);
+                    time += if is_served { 7 } else { 1 };
+                    served += u32::from(is_served && ms >= 3000);
+                }
+                shedder.review_sieve(now);
+            }
+            assert!(served > 13_500, "{flood}: {served} of 15,000");
+        }
     }
 
     #[test]
