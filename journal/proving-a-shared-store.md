@@ -49,6 +49,7 @@ and doubt latched. Each gave false receipts or none for good (see the bugs that 
 | Each proof begins a new trail | Two backends may start from one image of a disk | |
 
 Only the latest step needs to travel, so in a busy fleet one backend, drawn by lot, posts a step in its note every 2 s or so. An idle one posts each minute.
+Balancers remember the greatest note in memory, which covers [backends that all lose their state](bugs/a-fresh-fleet-accepts-a-wrong-store.md).
 
 **The model.** `proof/tests.rs` runs fleets of 1 to 12 backends through wrong, old and empty stores, lost and old state, restarts, partitions and wrong clocks.
 It found two faults in the first draft, both of one note hiding another. Doubted backends announced their own steps, and the greatest hid the one step that the

@@ -53,7 +53,7 @@ The first 60 s go to writes that began together, before any was known to be slow
 | And eight writes at a slow store, and 30 s of patience for a stall | 0 | 0 |
 | And a few bytes before each second trial, with a pause that doubles | 68 | 0 |
 
-The second trials by themselves had filled the store. The last change was not tried without the one before it. That leaves most of such a store unused, because
-a stalled backend starts no photo until its check has passed.
+The second trials by themselves had filled the store. The last change was not tried without the one before it. That left most of such a store unused, because
+a stalled backend [started no photo](bugs/slow-store-takes-few-photos.md) until its check had passed.
 
 With 96 phones, one run replaced 25 sessions of the backend whose connections were lost, probably because each new request took a dead one from the pool. Idle connections now last 3 s.

@@ -1,12 +1,12 @@
-# `homing check` passes a store that the backend refuses as older
+# `homing check` passed a store that the backend refused as older
 
-Status: open
+Status: fixed
 
-It was found while rerunning the independent test of the operator's commands. The check exits with 0, and the backend that then starts on the same machine
-says `unproven` and gives no receipts. No photo is lost.
+It was found while rerunning the independent test of the operator's commands. The check exited with 0, and the backend that then started on the same machine
+said `unproven` and gave no receipts. No photo was lost.
 
-**Cause.** It is not confirmed. The check seems not to look for the step that the backend has noted in its state directory.
+**Cause.** The check did not look for the steps that the backend had noted in its state directory.
 
-**A fix to try.** Have the check read that note, and look for its step.
+**Fix.** It looks for those of every state directory on the machine, which costs it a few requests. It does not ask the fleet, so a new machine's check cannot know.
 
-**Test.** `faults/run check-passes-an-older-store` shows it.
+**Test.** `faults/run check-passes-an-older-store`.

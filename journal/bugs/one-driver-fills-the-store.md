@@ -2,8 +2,12 @@
 
 Status: open
 
-The manual listed it as a limit, though it breaks a promise. P11 lets no peer use up what the others need.
+The manual listed it as a limit. There is no quota, and nothing deletes photos.
 
-**Cause.** There is no quota, and nothing deletes photos.
+**No promise asks for a quota.** P11 says that no peer can use up a node's memory, which the shares of each driver ensure, and that photos wait first when capacity runs out, which they do.
+P10 holds, since a full store gives no false receipt. The threat model says that a driver's token can fill the store.
+
+**Why none was added.** A backend cannot know a bucket's capacity, or how much a driver should send, so a quota needs a new setting and a count that all backends share.
+It would also refuse an honest driver's photo for good while there is room. An operator can revoke the driver, and photos that fit are [stored meanwhile](store-stays-full.md).
 
 **Test.** `faults/run one-driver-fills-the-store` shows it.

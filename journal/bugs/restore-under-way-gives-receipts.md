@@ -15,5 +15,6 @@ Keeping the time in the label was set aside, because release 0.2 could not read 
 
 **Cost.** A whole copy of a bucket needs `create` too. A settled fleet makes no more requests.
 
-**What is left.** A copy into the old bucket or folder that leaves its label alone, or one that keeps write times, has the old origin. It reads exactly like the store
-with some photos deleted, which is allowed. The manual says to stop the backends for it, or to copy the steps last. Steps of release 0.2 have no origin.
+**What is left.** A copy into the old bucket or folder that leaves its label alone, or one that keeps write times, has the old origin. That cannot be fixed. Once the steps have arrived, such a copy has the same keys, bytes and times as the whole store
+from which an operator has deleted old photos. The manual allows that, and the fleet must go on serving from it. No request tells the two apart.
+The manual says to stop the backends for such a copy, or to copy the steps last. `faults/run restore-under-way-gives-receipts` shows it. Steps of release 0.2 have no origin.

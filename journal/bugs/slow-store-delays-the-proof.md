@@ -1,6 +1,6 @@
 # A store that answered every request slowly was called stalled, and its first receipt came late
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the store's proof found it, with three backends behind a relay that delayed each of MinIO's answers.
 At 1 s an answer, idle backends were ready only 33 to 63% of the time, and the first receipt took 43 s where release 0.2 took 22 s.
@@ -14,5 +14,14 @@ proves nothing go side by side. The time to the next look is counted from the en
 These are single runs on a busy machine. With progress and the first of the side-by-side requests, idle backends had no stall at 1 s an answer, and a running fleet at 2 s gave 25 receipts
 in 100 s with no refusal, where it had given 20. The rest took the first receipt at 1 s from 42 s to 30 s.
 
-**What is left.** A fleet that starts from nothing still makes over 30 requests in a row. At 2 s an answer, its first backend was proven after about 50 s and all after about 75 s,
-and a phone that had been refused seven times had no receipt at 90 s. A receipt takes two requests in a row, where release 0.2 took one.
+That left over 30 requests in a row. The test of the store now runs beside the proof, an acceptance is read once and beside other requests, and a backend
+that is not proven leaves as long between looks as the last one took. At 2 s an answer, in one run each:
+
+| | First backend proven | All three | First receipt |
+|---|--:|--:|--:|
+| Before | 57 s | 81 s | 110 s |
+| After | 28 s | 49 s | 49 s |
+
+**Cost.** A receipt takes two requests in a row, where release 0.2 took one.
+
+**Test.** `faults/run slow-store-delays-the-proof`.

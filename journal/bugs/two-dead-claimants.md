@@ -12,3 +12,4 @@ It costs one more empty object, and so one more request, for each photo on a ser
 
 Tests: `after_any_number_of_deaths_another_photo_gets_a_final_answer`, which fails on the old claims at its fourth seed, and
 `only_one_photo_is_ever_written_while_a_fleet_is_upgraded`.
+`faults/run dead-claimants-block-a-delivery` shows the same on real processes, and fails on release 0.2.

@@ -15,6 +15,7 @@ use crate::StoreError;
 use crate::directory::{self, Directory, is_in_doubt};
 use crate::layout::{CHECKS, INCOMING, LABEL, PHOTOS};
 use crate::shelf::Identity;
+use crate::trail::origin::Origin;
 use crate::trail::step::OPERATOR;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
@@ -27,7 +28,7 @@ pub(crate) struct Folder {
     pub root: PathBuf,
 }
 
-/// What a folder's label says of it. A bucket's copies are told by their origin.
+/// What a folder's label says of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
     Original,
@@ -88,8 +89,11 @@ impl Folder {
     /// Tells this folder from one that was put in its place.
     pub fn identity(&self) -> io::Result<Identity> {
         let photos = fs::metadata(self.root.join(PHOTOS))?;
-        let (device, inode) = (photos.dev(), photos.ino());
-        Ok(Identity::Folder { device, inode })
+        Ok(Identity::Folder {
+            device: photos.dev(),
+            inode: photos.ino(),
+            origin: photos.created().ok().map(Origin::at),
+        })
     }
 
     /// Unlike the device's number, this is the same on every machine that mounts the folder.

@@ -19,6 +19,8 @@ use crate::trail::step::Step;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The same for a store that is only stalled, where sending the photo again would add to the load.
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
+/// The same where phones are being sent away, since a phone leaves only once its photos are answered.
+const LEAVING_PATIENCE: Duration = Duration::from_secs(1);
 /// A write that takes this long has the store tested, unless others are getting through.
 const SUSPECT: Duration = Duration::from_secs(2);
 /// The places in a slow store share this out, and any number of them divides it.
@@ -226,11 +228,14 @@ impl Health {
         loop {
             _ = self.trouble.subscribe().wait_for(Option::is_some).await;
             let began = Instant::now();
-            while timeout(PATIENCE / 5, self.until_well()).await.is_err() {
+            while timeout(LEAVING_PATIENCE, self.until_well()).await.is_err() {
                 if let Some(trouble) = &*self.trouble.borrow() {
-                    let may_pass =
-                        trouble.cause == Cause::Stalled && !self.is_emptying.load(Relaxed);
-                    if began.elapsed() >= if may_pass { STALL_PATIENCE } else { PATIENCE } {
+                    let patience = match trouble.cause {
+                        _ if self.is_emptying.load(Relaxed) => LEAVING_PATIENCE,
+                        Cause::Stalled => STALL_PATIENCE,
+                        _ => PATIENCE,
+                    };
+                    if began.elapsed() >= patience {
                         return trouble.clone();
                     }
                 }
@@ -288,7 +293,7 @@ mod tests {
     async fn a_photo_waits_longer_for_a_stalled_store_unless_its_phone_can_go_elsewhere() {
         for (cause, is_emptying, patience) in [
             (Cause::Stalled, false, STALL_PATIENCE),
-            (Cause::Stalled, true, PATIENCE),
+            (Cause::Stalled, true, LEAVING_PATIENCE),
             (Cause::Full, false, PATIENCE),
         ] {
             let (health, began) = (Health::new(), Instant::now());

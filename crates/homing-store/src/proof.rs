@@ -65,6 +65,8 @@ pub(crate) struct Proof {
     heard: Option<Step>,
     memory: Memory,
     lacking: Option<Step>,
+    /// The number of the latest step that the store lacks.
+    lacks_up_to: u64,
     /// The steps and the peers' marks that have been dealt with since the last look.
     found: HashSet<Step>,
     witnessed: HashSet<String>,
@@ -112,6 +114,7 @@ impl Proof {
             heard,
             memory,
             lacking: None,
+            lacks_up_to: 0,
             found: HashSet::new(),
             witnessed: HashSet::new(),
             acceptance: None,
@@ -200,8 +203,8 @@ impl Proof {
         }
 
         trail.close();
-        if let (Some(step), Standing::Doubted, false) = (&self.lacking, self.note.standing, look) {
-            return Ok(Err(Doubt::Lacks(step.clone())));
+        if let (Some(lack), Standing::Doubted, false) = (self.lack(), self.note.standing, look) {
+            return Ok(Err(lack));
         }
         let witness = self.note.witness();
         let ((), is_witnessed) = tokio::try_join!(
@@ -210,8 +213,8 @@ impl Proof {
         )?;
         let is_witnessed = is_witnessed && witness == self.note.witness();
         self.lacks_a_step(site, &others, is_witnessed).await?;
-        let mut verdict = match (&self.lacking, peers) {
-            (Some(step), _) => Err(Doubt::Lacks(step.clone())),
+        let mut verdict = match (self.lack(), peers) {
+            (Some(lack), _) => Err(lack),
             _ if is_witnessed => Ok(()),
             _ if self.is_copy(site, &others) => Err(Doubt::Copy),
             (_, Some(peers)) if peers.has_greatest => self.may_found(site, &others).await?,
@@ -233,6 +236,41 @@ impl Proof {
             self.keep_mark(site, &others, false).await?;
         }
         Ok(verdict)
+    }
+
+    /// Gives the reason if a folder may be a copy that is still being made. Nothing may be written
+    /// there, since a tool gives up on a directory that it finds in its way.
+    pub async fn shuns(
+        &mut self,
+        site @ Site { shelf, trail, .. }: Site<'_>,
+        peers: Option<&Peers>,
+        now: Instant,
+    ) -> io::Result<Option<Doubt>> {
+        if shelf.folder.is_none() || trail.is_open() {
+            return Ok(None);
+        }
+        let (others, mut may_be_copy) = (Others::of(peers), site.lineage != Lineage::Original);
+        for step in self.steps(trail, &others) {
+            may_be_copy = may_be_copy || step.is_foreign(shelf, site.identity).await?;
+        }
+        if !may_be_copy {
+            return Ok(None);
+        }
+        self.found.clear();
+        self.lacks_a_step(site, &others, true).await?;
+        let unheard = peers.is_none().then_some(Doubt::NoFleet);
+        let doubt = self.lack().or(unheard);
+        if doubt.is_some() {
+            self.interrupt();
+            self.acceptance = None;
+            self.stand(site, &others, now).await?;
+        }
+        Ok(doubt)
+    }
+
+    fn lack(&self) -> Option<Doubt> {
+        let latest = |step: &Step| step.numbered(self.lacks_up_to);
+        self.lacking.as_ref().map(latest).map(Doubt::Lacks)
     }
 
     /// Whoever takes a step in a folder has labelled it first.
@@ -365,6 +403,8 @@ impl Proof {
             }
         }
         let lacks = try_join_all(due.iter().map(|it| it.is_lacking(shelf, site.identity))).await?;
+        let lacked = due.iter().zip(&lacks).filter(|it| *it.1);
+        self.lacks_up_to = lacked.map(|it| it.0.number).max().unwrap_or(0);
         for (step, is_lacking) in due.into_iter().zip(lacks) {
             if is_lacking {
                 trail.close();

@@ -59,7 +59,12 @@ pub(crate) struct Shelf {
 /// What was found at the location. If it changes, another store has taken the first one's place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Identity {
-    Folder { device: u64, inode: u64 },
+    /// A new disk can give a copy the same numbers, but not the same time of birth, if it keeps one.
+    Folder {
+        device: u64,
+        inode: u64,
+        origin: Option<Origin>,
+    },
     Bucket(Races, Origin),
 }
 
@@ -67,7 +72,7 @@ impl Identity {
     pub fn origin(self) -> Option<Origin> {
         match self {
             Self::Bucket(_, origin) => Some(origin),
-            Self::Folder { .. } => None,
+            Self::Folder { origin, .. } => origin,
         }
     }
 
@@ -113,7 +118,7 @@ impl Shelf {
         let found = match self.folder.clone() {
             Some(folder) => blocking(move || folder.identity()).await,
             None => (Races::of(&self.objects).await)
-                .map(|(races, at)| Identity::Bucket(races, Origin::labelled_at(at))),
+                .map(|(races, at)| Identity::Bucket(races, Origin::at(at))),
         };
         found.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => io::Error::new(

@@ -93,6 +93,7 @@ impl PhotoStore {
                 identity: None,
                 lineage: Lineage::Copy,
                 next_look: None,
+                is_shunned: false,
             };
             while !reporter.fleet.is_gone() {
                 let pause = reporter.round(&mut checker).await;
@@ -125,6 +126,8 @@ struct Checker {
     identity: Option<Identity>,
     lineage: Lineage,
     next_look: Option<Instant>,
+    /// Nothing may be written there.
+    is_shunned: bool,
 }
 
 impl Checker {
@@ -168,6 +171,15 @@ impl Checker {
         if fleet.is_leaving() {
             self.proof.hurry();
         }
+        let shunned = self.proof.shuns(site, peers.as_ref(), began).await?;
+        self.is_shunned = shunned.is_some();
+        if let Some(doubt) = shunned {
+            (self.next_look, self.tester.passed) = (None, None);
+            return Err(Cause::Unproven.because(doubt));
+        }
+        if self.tester.passed.is_none() {
+            store.shelf.sweep().await?;
+        }
         // Neither rests on the other, and no photo is written until both have passed.
         let (tested, verdict) = tokio::join!(
             self.tester.test_if_due(&store.shelf, identity),
@@ -192,10 +204,7 @@ impl Checker {
             trail.close();
             (self.identity, self.tester.passed, self.lineage) = (None, None, Lineage::Copy);
         }
-        if self.tester.passed.is_none() {
-            shelf.sweep().await?;
-        }
-        if self.lineage != Lineage::Original {
+        if self.lineage != Lineage::Original || !trail.is_open() {
             self.lineage = shelf.lineage().await?;
         }
         Ok(*self.identity.insert(identity))
@@ -267,8 +276,11 @@ impl<F: Fleet> Reporter<F> {
         };
         let works = !matches!(&verdict, Err(trouble) if trouble.cause != Cause::Unproven);
         self.announce(checker.proof.note(&store.0.trail, works));
-        self.trials
-            .follow(verdict.as_ref().err().filter(|_| !works));
+        let failure = verdict.as_ref().err().filter(|_| !works);
+        match checker.is_shunned {
+            true => self.trials.pause(),
+            false => self.trials.follow(failure),
+        }
         let was_unproven = self.unproven_since.is_some();
         self.publish(verdict);
         if works {

@@ -378,6 +378,22 @@ async fn a_receipt_soon_outlives_its_backend_and_that_backends_disk() {
 }
 
 #[tokio::test]
+async fn an_idle_backend_names_the_fleets_last_receipt_as_the_end_of_what_is_lost() {
+    let Story {
+        mut world, store, ..
+    } = Story::new(1, 2).await;
+    world.has_phones = false;
+    let copy = store.copy();
+    world.upload(1).await;
+    world.run(30 * SECOND).await;
+    let before = now();
+    world.upload(0).await;
+    (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
+    world.run(10 * SECOND).await;
+    assert!(matches!(world.lack(1), Some(Doubt::Lacks(step)) if step.number > before));
+}
+
+#[tokio::test]
 async fn two_groups_that_began_on_different_stores_both_stop_until_one_is_accepted() {
     let mut world = World::new(1, 5);
     let mut buckets = Vec::new();

@@ -1,13 +1,14 @@
-//! What tells a bucket from a copy of it: the time at which its label was written, which copying
-//! changes. A copy is filled in any order, so a step that it holds says nothing of its photos.
+//! What tells a store from a copy of it: the time at which a bucket's label was written, or at which
+//! a folder's `v1/photos` was born. Copying changes both. A copy is filled in any order, so a step
+//! that it holds says nothing of its photos.
 //!
-//! A trail's name begins with the origin of its bucket, so the origin travels with every step.
+//! A trail's name begins with the origin of its store, so the origin travels with every step.
 
 use std::time::SystemTime;
 
 use crate::layout;
 
-/// Begins the name of a trail in a bucket. Those of a folder and of release 0.2 are wholly random.
+/// Begins the name of a trail. Those of release 0.2, and of a folder with no origin, are wholly random.
 const PREFIX: &str = "b0c4e";
 const DIGITS: usize = 7;
 /// The greatest prime that fits in those digits.
@@ -17,7 +18,7 @@ const MODULUS: u64 = 0xfff_ffc7;
 pub(crate) struct Origin(pub u64);
 
 impl Origin {
-    pub fn labelled_at(time: SystemTime) -> Self {
+    pub fn at(time: SystemTime) -> Self {
         Self(super::step::micros(time) % MODULUS)
     }
 

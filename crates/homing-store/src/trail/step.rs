@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 
 use crate::claims::Storage;
+use crate::folder::Lineage;
 use crate::layout::CHECKS;
 use crate::objects::Objects;
 use crate::shelf::{Identity, Shelf};
@@ -69,13 +70,19 @@ impl Step {
         Ok(())
     }
 
-    /// What was copied into another bucket counts only once an operator has accepted that bucket.
+    /// Whether it was taken in another store, and no operator has accepted this one.
+    pub async fn is_foreign(&self, shelf: &Shelf, identity: Identity) -> io::Result<bool> {
+        match (Origin::of_trail(&self.trail), identity.origin()) {
+            (Some(its), Some(here)) if its != here => {
+                Ok(!shelf.objects.exists(&key_of(here)).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// What was copied into another store counts only once an operator has accepted that store.
     pub async fn is_lacking(&self, shelf: &Shelf, identity: Identity) -> io::Result<bool> {
-        let counts = match (Origin::of_trail(&self.trail), identity.origin()) {
-            (Some(its), Some(here)) if its != here => shelf.objects.exists(&key_of(here)).await?,
-            _ => true,
-        };
-        let is_held = counts
+        let is_held = !self.is_foreign(shelf, identity).await?
             && (shelf.objects.exists(&self.key()).await?
                 || self.fellows(&shelf.objects).await?.into_iter().max() >= Some(self.number));
         Ok(!is_held && self.number > Acceptance::of(shelf).await?.excuses)
@@ -117,18 +124,20 @@ impl Acceptance {
 
     /// Tells every backend that this is the fleet's store as of `now`, whatever it remembers.
     pub async fn give(shelf: &Shelf, now: u64) -> io::Result<()> {
-        if let Some(origin) = shelf.identify().await?.origin() {
-            shelf.objects.put_new(&key_of(origin), Bytes::new()).await?;
+        if let Some(key) = shelf.identify().await?.origin().map(key_of)
+            && !shelf.objects.exists(&key).await?
+        {
+            shelf.write(&key, Bytes::new()).await?;
         }
         let number = now.max(Self::of(shelf).await?.number.saturating_add(1));
         (shelf.write(&format!("{CHECKS}/{OPERATOR}/{number}"), Bytes::new())).await
     }
 
-    /// An acceptance also appears when it is copied from another bucket, but then names no origin of this one's.
+    /// An acceptance also appears when it is copied from another store, but then names no origin of this one's.
     pub async fn was_given_here(shelf: &Shelf, identity: Identity) -> io::Result<bool> {
         match identity.origin() {
             Some(origin) => shelf.objects.exists(&key_of(origin)).await,
-            None => Ok(true),
+            None => Ok(shelf.lineage().await? == Lineage::Original),
         }
     }
 

@@ -347,6 +347,35 @@ async fn a_folder_with_no_label_is_labelled_only_by_a_backend_that_has_heard_of_
     assert!(label.exists());
 }
 
+/// A new disk can give `v1/photos` its old inode number, so that the copied label fits.
+#[tokio::test]
+async fn a_copy_whose_label_fits_is_not_used_or_written_to_until_it_is_accepted() {
+    use std::os::unix::fs::MetadataExt;
+    let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+    create(root.path()).await;
+    let start = |root| Backend::start_with(root, Some(state.path()));
+    let first = start(root.path());
+    first.becomes(None).await;
+    drop(first);
+    let copy = tempfile::tempdir().unwrap();
+    let v1 = copy.path().join("v1");
+    fs::create_dir_all(v1.join("photos")).unwrap();
+    let photos = fs::metadata(v1.join("photos")).unwrap();
+    let backend = start(copy.path());
+    backend.becomes(Some(Cause::Unproven)).await;
+    assert_eq!(count(&v1), 1);
+    // A file system that keeps no time of birth has only the inode to go by.
+    if photos.created().is_ok() {
+        fs::write(v1.join("label"), format!("inode {}\n", photos.ino())).unwrap();
+        copy_in_use(&root.path().join("v1/checks"), &v1.join("checks"));
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert_eq!(backend.store.trouble().unwrap().cause, Cause::Unproven);
+        assert_eq!(count(&v1), 3);
+    }
+    create(copy.path()).await;
+    backend.becomes(None).await;
+}
+
 #[tokio::test]
 async fn a_store_that_takes_no_write_impairs_its_backend_until_it_does() {
     let (root, _) = new_store();

@@ -176,6 +176,10 @@ impl World {
         }
     }
 
+    pub fn lack(&self, index: usize) -> Option<Doubt> {
+        self.machines[index].process.as_ref()?.proof.lack()
+    }
+
     pub fn drain(&mut self, index: usize) {
         self.machines[index].process.as_mut().unwrap().proof.hurry();
     }
