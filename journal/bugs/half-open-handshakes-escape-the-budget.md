@@ -16,6 +16,4 @@ A further test showed that a peer could then keep its places by answering late, 
 
 `handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/ledger.rs` show it.
 
-The cost is that a worker runs 153 handshakes at once for each 32 MiB, where it ran 4,096 with any budget. By arithmetic that is 500 a second over a round trip of 300 ms.
-It also takes about 50 addresses for each 32 MiB to hold them all, where the threat model said 1,000. Neither of those figures was measured.
-The independent test had 900 phones dial one worker of 32 MiB together, from one address, over a round trip of 2.3 s. After 45 s, 745 of them had a receipt, and 0.2.0 had served all.
+That left a worker 153 handshakes for each 32 MiB, where it ran 4,096 with any budget, and [slowed a rush](slow-rush-never-connects.md) until they could borrow free memory.

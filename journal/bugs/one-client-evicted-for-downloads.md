@@ -1,6 +1,6 @@
 # One client that fetched 100 files at once lost its session
 
-Status: partly fixed
+Status: fixed
 
 The independent test of [the gateways' accounting](headers-escape-memory-budget.md) found it. Each response counted three times its largest piece until it was acknowledged,
 and a stream's send buffer could take nearly twice its window, by doubling from an odd size.
@@ -9,5 +9,4 @@ A response counts one buffer while it is read from the service, and a second whi
 which fits with [the gateways' room](uploads-evicted-while-service-pauses.md). `a_full_session_of_downloads_outlasts_a_pause_of_the_client` in `crates/homing-gateway/tests/gateways/memory.rs` shows it.
 Making requests wait by their client's total alone failed: a session's last requests waited for its first, which the client had yet to read.
 
-Several clients that begin hundreds of large downloads in the same moment still lose sessions, since all start before the worker is nearly full. Ten clients with 30 files each lost five sessions on
-32 MiB, where the last release lost three and held far more than it counted. A fix must reserve a response's memory before it is read. The fault case `burst-of-downloads-closes-sessions` shows it.
+Several clients that began hundreds of large downloads in the same moment [still lost sessions](burst-of-downloads-closes-sessions.md), which has its own fix.

@@ -23,6 +23,8 @@ use crate::tab::Tab;
 /// The most that one direction holds. An idle connection holds nothing.
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
+const LEAST_CHUNK_BYTES: usize = 8 * 1024;
+
 /// How long a socket may take nothing of what it is owed, once the peer has gone.
 const STALL: Duration = Duration::from_secs(180);
 /// What a socket may write to a broken end while it takes nothing. Its writes then block. A reset
@@ -248,7 +250,12 @@ impl Socket {
                 ready = self.tcp.readable() => ready?,
                 _ = send.stopped() => return Ok(End::Unwanted),
             }
-            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+            // What the stream has no room for stays in the kernel, but for a small chunk.
+            let room = send
+                .session()
+                .with_connection(|it| it.write_room(send.id()));
+            let mut chunk =
+                Vec::with_capacity(room.unwrap_or(0).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES));
             match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
                 Some(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
                 Some(_) if self.holding(&chunk, send.write_all(&chunk)).await.is_err() => {

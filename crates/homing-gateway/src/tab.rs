@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use homing::Session;
 use homing::quic::{Account, Connection};
+use tokio::time::Instant;
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
 const STEP_BYTES: usize = 4 << 10;
@@ -80,22 +81,25 @@ impl Tab {
         .await
     }
 
-    /// Waits while the worker is nearly full and the session's client holds much of it.
-    pub async fn room(&self) {
-        self.until(|it| !it.should_wait_for_memory() || it.close_reason().is_some())
-            .await;
-    }
-
-    /// Ends once the session has closed and its worker wants back all that is held for it.
-    pub async fn discarded(&self) {
-        self.session().closed().await;
-        self.until(Connection::is_discarded).await;
-    }
-
-    async fn until(&self, is_so: impl Fn(&Connection) -> bool) {
-        while !self.session().with_connection(|it| is_so(it)) {
+    /// Waits while the worker is nearly full and the session's client holds much of it, unless the
+    /// work becomes exempt. False if the deadline comes first.
+    pub async fn room(
+        &self,
+        deadline: Instant,
+        is_exempt: impl Fn(&mut Connection) -> bool,
+    ) -> bool {
+        let must_wait = |it: &mut Connection| it.should_wait_for_memory() && !is_exempt(it);
+        while self.session().with_connection(must_wait) {
+            if Instant::now() >= deadline {
+                return false;
+            }
             Box::pin(tokio::time::sleep(MEMORY_CHECK)).await;
         }
+        true
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.session().with_connection(|it| it.is_memory_tight())
     }
 
     fn report(&self, before: usize, after: usize) {
@@ -131,12 +135,18 @@ impl Charge {
     pub fn raise_to(&mut self, bytes: usize) {
         self.add(bytes.saturating_sub(self.bytes));
     }
+
+    pub fn lower_to(&mut self, bytes: usize) {
+        let less = self.bytes.saturating_sub(bytes);
+        self.bytes -= less;
+        let before = self.tab.0.bytes.fetch_sub(less, Relaxed);
+        self.tab.report(before, before - less);
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let before = self.tab.0.bytes.fetch_sub(self.bytes, Relaxed);
-        self.tab.report(before, before - self.bytes);
+        self.lower_to(0);
     }
 }
 

@@ -56,11 +56,7 @@ impl TcpGateway {
         let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(send.session()).await {
             Ok(tcp) => {
-                let outcome = tokio::select! {
-                    biased;
-                    outcome = relay::relay(tcp, Owner::Service, send, recv, Some(tab.clone())) => outcome,
-                    () = tab.discarded() => Err(io::ErrorKind::OutOfMemory.into()),
-                };
+                let outcome = relay::relay(tcp, Owner::Service, send, recv, Some(tab)).await;
                 if let Err(error) = outcome {
                     tracing::debug!(%error, "a forwarded connection broke");
                 }

@@ -78,10 +78,10 @@ pub struct ServerConfig {
     /// Past this many, new sessions are refused. One address gets at most four times what is left.
     pub max_sessions: usize,
     /// Past this many unfinished handshakes, new ones are dropped. They are shared likewise.
-    /// `memory` may afford fewer: 153 for each 32 MiB.
+    /// `memory` may afford fewer: for each 32 MiB, 153 and up to 1,024 more while it is free.
     pub max_handshakes: usize,
     /// Past this many handshakes from unproven addresses, a new one gets a Retry. 0 means always.
-    /// It is at most half of the handshakes that `memory` affords.
+    /// It is at most half of those that `memory` always affords.
     pub retry_above: usize,
     /// The bytes that a worker's sessions may hold in their buffers. Past half of it uploads wait,
     /// and past all of it the sessions that hold most are closed. See also `Account`.

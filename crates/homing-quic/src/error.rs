@@ -109,7 +109,7 @@ pub enum DropReason {
     UnknownId,
     /// A first packet, while new sessions are not being taken.
     NotAccepting,
-    /// A first packet, past the limit on handshakes or sessions.
+    /// A first packet, past the limit on handshakes or sessions, or streams' bytes that there is no memory for.
     Overloaded,
 }
 

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tower_service::Service;
 
 use super::outlet::{Outlet, Socket};
+use super::read_limit::ReadLimit;
 use crate::service::CONNECT_TIMEOUT;
 
 /// A phone may be out of coverage for this long, and a service may wait for it before it reads on.
@@ -28,6 +29,7 @@ pub(super) struct Link {
     tcp: Arc<Socket>,
     used: Used,
     carrying: Carrying,
+    read_limit: ReadLimit,
     /// Why a write failed. A response may have come before that, so reading decides the outcome.
     failure: Option<ErrorKind>,
 }
@@ -102,6 +104,7 @@ impl Service<Uri> for Connector {
                 tcp,
                 used: Used::default(),
                 carrying: Carrying::default(),
+                read_limit: ReadLimit::default(),
                 failure: None,
             })
         })
@@ -112,6 +115,7 @@ impl Connection for Link {
     fn connected(&self) -> Connected {
         Connected::new()
             .extra(self.used.clone())
+            .extra(self.read_limit.clone())
             .extra(self.carrying.clone())
             .extra(Arc::downgrade(&self.tcp))
     }
@@ -151,7 +155,8 @@ impl Read for Link {
                 Some(failure) => return Poll::Ready(Err(failure.into())),
             }
         }
-        Pin::new(&mut *self.tcp.lock()).poll_read(cx, buffer)
+        self.read_limit
+            .poll_read(self.tcp.lock().inner_mut(), cx, buffer)
     }
 }
 

@@ -8,17 +8,25 @@ use std::task::Poll;
 use bytes::Bytes;
 use h3::error::{Code, StreamError};
 use h3::server::{RequestResolver, RequestStream};
+use homing::quic::Connection;
 use http::{Request, Response, StatusCode, Version, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Incoming};
 use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
+use tokio::time::Instant;
 
 use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
+use super::read_limit::{self, ReadLimit};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
 use crate::tab::{Charge, Tab};
 
+/// The task of a request that is being read.
+const REQUEST_BYTES: usize = 7 << 10;
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
+/// What a response needs to flow while memory is tight. It is set aside before the service is asked.
+const LEAST_RESPONSE_BYTES: usize = 3 * read_limit::FIRST_BYTES;
 /// hyper's task and first buffers for a connection to the service.
 const CONNECTION_BYTES: usize = 24 << 10;
 /// A head is kept as a map, as text, and packed or for a repeat.
@@ -37,8 +45,7 @@ enum Failure {
 }
 
 /// Ends when the response is acknowledged and the request's body has been passed on, or when either
-/// has failed. A request that has arrived whole is passed on even if its session ends, unless the
-/// worker runs out of memory.
+/// has failed. A request that has arrived whole is passed on even if its session ends.
 pub(super) async fn run(
     gateway: HttpGateway,
     resolver: RequestResolver<Transport, Bytes>,
@@ -46,6 +53,30 @@ pub(super) async fn run(
     cut_off: impl Future,
     mut charge: Charge,
     _underway: Arc<()>,
+) {
+    // A small request waits unread, where it costs least. An upload does not, since its bytes come
+    // anyway and only the service can take them away.
+    let (id, deadline) = (watch.id(), Instant::now() + gateway.response_timeout);
+    let is_large = |it: &mut Connection| it.peek(id).is_ok_and(|it| it.len() > SMALL_REQUEST_BYTES);
+    tokio::select! {
+        biased;
+        _ = charge.tab().room(deadline, is_large) => {}
+        Ok(_) = watch.stopped() => return,
+    }
+    charge.add(REQUEST_BYTES);
+    Box::pin(pass_on(
+        &gateway, deadline, resolver, watch, cut_off, charge,
+    ))
+    .await;
+}
+
+async fn pass_on(
+    gateway: &HttpGateway,
+    deadline: Instant,
+    resolver: RequestResolver<Transport, Bytes>,
+    watch: Sender,
+    cut_off: impl Future,
+    mut charge: Charge,
 ) {
     let Ok((request, stream)) = resolver.resolve_request().await else {
         return;
@@ -61,7 +92,6 @@ pub(super) async fn run(
             biased;
             () = upload.passed_on() => {}
             _ = cut_off => {}
-            () = tab.discarded() => {}
         }
     });
     let cancelled = async {
@@ -71,7 +101,7 @@ pub(super) async fn run(
     };
     let outcome = tokio::select! {
         biased;
-        outcome = answer(&gateway, tab, request, &upload, &mut send) => outcome,
+        outcome = answer(gateway, deadline, tab, request, &upload, &mut send) => outcome,
         () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
@@ -101,26 +131,30 @@ pub(super) async fn run(
 /// After a success it returns the spent body, since dropping that may close its connection.
 async fn answer(
     gateway: &HttpGateway,
+    deadline: Instant,
     tab: &Tab,
     request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
 ) -> Result<Option<Incoming>, Failure> {
     let (session, mut connection) = (tab.session(), tab.charge(0));
-    let (mut head, mut body) = match ask_service(gateway, &mut connection, request, upload).await {
-        Ok(response) => response.into_parts(),
-        Err(status) => {
-            let mut response = Response::new(());
-            *response.status_mut() = status;
-            response
-                .headers_mut()
-                .insert(header::CONTENT_LENGTH, 0.into());
-            send.send_response(response).await?;
-            send.finish().await?;
-            return Ok(None);
-        }
-    };
+    let (mut head, mut body) =
+        match ask_service(gateway, deadline, &mut connection, request, upload).await {
+            Ok(response) => response.into_parts(),
+            Err(status) => {
+                let mut response = Response::new(());
+                *response.status_mut() = status;
+                response
+                    .headers_mut()
+                    .insert(header::CONTENT_LENGTH, 0.into());
+                send.send_response(response).await?;
+                send.finish().await?;
+                return Ok(None);
+            }
+        };
     let mut read_buffer = tab.charge(HEAD_COPIES * headers::footprint(&head.headers));
+    let read_limit = head.extensions.remove::<ReadLimit>().unwrap_or_default();
+    read_limit.reset();
     let is_success = head.status.is_success();
     let is_unframed =
         body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
@@ -152,6 +186,8 @@ async fn answer(
             Ok(data) => {
                 // hyper keeps a buffer of this size, and fills a second while this piece waits.
                 read_buffer.raise_to(data.len());
+                read_limit.adapt(data.len(), &mut read_buffer);
+                connection.lower_to(CONNECTION_BYTES);
                 tab.while_waiting(data.len(), send.send_data(data)).await
             }
             Err(frame) => {
@@ -201,6 +237,7 @@ async fn unless_stalled<T>(
 
 async fn ask_service(
     gateway: &HttpGateway,
+    deadline: Instant,
     connection: &mut Charge,
     request: Request<()>,
     upload: &Upload,
@@ -211,12 +248,10 @@ async fn ask_service(
     let body = RequestBody::begin(upload, length)
         .await
         .map_err(|_| StatusCode::BAD_REQUEST)?;
-    // An upload does not wait, since its bytes come anyway and only the service can take them away.
-    if body.is_empty() {
-        let room = tokio::time::timeout(gateway.response_timeout, tab.room());
-        room.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+    if body.is_empty() && !tab.room(deadline, |_| false).await {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
     }
-    connection.add(CONNECTION_BYTES);
+    connection.add(CONNECTION_BYTES + LEAST_RESPONSE_BYTES);
     if length.is_none() && !body.is_empty() {
         // Left to itself, hyper would drop the body of a GET.
         head.headers.insert(

@@ -7,6 +7,7 @@ mod frames;
 mod half_close;
 mod headers;
 mod outlet;
+mod read_limit;
 mod transport;
 
 use std::future::poll_fn;
@@ -40,9 +41,9 @@ const MAX_HEADER_BYTES: u64 = 64 * 1024;
 /// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
 const MAX_HEADERS: usize = MAX_HEADER_BYTES as usize / 32;
 
-/// What `h3` and the task take for a session, and a request's task before its head has come.
+/// What `h3` and the task take for a session, and a request that has yet to be read.
 const SESSION_BYTES: usize = 4 << 10;
-const REQUEST_BYTES: usize = 8 << 10;
+const WAITING_BYTES: usize = 1536;
 
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const POOL_IDLE: Duration = Duration::from_secs(1);
@@ -116,7 +117,7 @@ impl HttpGateway {
                     let (watch, cut_off) = (stream.watch(), stream.cut_off());
                     let stream = FrameStream::new(BufRecvStream::new(stream));
                     let resolver = connection.create_resolver(stream);
-                    let charge = tab.charge(REQUEST_BYTES);
+                    let charge = tab.charge(WAITING_BYTES);
                     tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, charge, requests.clone()));
                 }
                 error = poll_fn(|cx| poll_control(&mut connection, cx)) => return Err(error),

@@ -74,6 +74,10 @@ impl Sender {
         }
     }
 
+    pub fn id(&self) -> StreamId {
+        self.stream.lock().id()
+    }
+
     /// Waits until the client has all of the stream or wants no more, or the session has ended, which
     /// is an error. Only for the task that writes.
     pub async fn stopped(&self) -> Result<Option<u64>, StreamError> {
@@ -174,7 +178,7 @@ impl quic::SendStream<Bytes> for Sender {
     }
 
     fn send_id(&self) -> quic::StreamId {
-        h3_id(self.stream.lock().id())
+        h3_id(self.id())
     }
 }
 

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use homing::{Client, RecvStream, SendStream, Session};
 use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::http3::read_until;
-use crate::rig::{MEMORY, Rig, contents, soon};
+use crate::rig::{MEMORY, Rig, contents, flood, soon};
 
 /// In QPACK: GET https://a/.
 const GET: &[u8] = b"\0\0\xd1\xd7\xc1\x50\x01a";
@@ -212,7 +215,7 @@ async fn a_large_holders_request_waits_while_the_worker_is_nearly_full() {
 }
 
 #[tokio::test]
-async fn a_closed_sessions_upload_is_given_up_when_memory_runs_out() {
+async fn a_closed_sessions_upload_is_passed_on_though_memory_runs_out() {
     let (rig, mut sessions) = watched_http3().await;
     let (_client, session) = dial(&rig).await;
     let (mut send, _recv) = begin(&session, 1, &frame(1, PUT)).await.remove(0);
@@ -240,7 +243,7 @@ async fn a_closed_sessions_upload_is_given_up_when_memory_runs_out() {
     send.finish().unwrap();
     soon(send.stopped()).await.unwrap();
     session.close(0x100, "");
-    let (served, service) = (sessions.recv().await.unwrap(), rig.accept().await);
+    let (served, mut service) = (sessions.recv().await.unwrap(), rig.accept().await);
     soon(served.closed()).await;
     assert!(
         timeout(PAUSE / 4, service.ready(Interest::ERROR))
@@ -249,5 +252,71 @@ async fn a_closed_sessions_upload_is_given_up_when_memory_runs_out() {
     );
     served.with_connection(|it| it.set_application_bytes(2 * MEMORY));
     let _next = dial(&rig).await;
-    soon(service.ready(Interest::ERROR)).await.unwrap();
+    sleep(PAUSE / 4).await;
+    let mut request = Vec::new();
+    soon(service.read_to_end(&mut request)).await.unwrap();
+    assert!(request.ends_with(b"\r\n0\r\n\r\n"));
+}
+
+/// Answers every request with `length` bytes, once `go` is true.
+fn serve_all(rig: &mut Rig, length: usize, go: watch::Receiver<bool>) {
+    let listener = rig.service.take().unwrap();
+    SockRef::from(&listener).listen(4096).unwrap();
+    let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n");
+    let response = Bytes::from([head.into_bytes(), vec![0; length]].concat());
+    tokio::spawn(async move {
+        while let Ok((mut service, _)) = listener.accept().await {
+            let (response, mut go) = (response.clone(), go.clone());
+            tokio::spawn(async move {
+                read_until(&mut service, "\r\n\r\n").await;
+                _ = go.wait_for(|&go| go).await;
+                _ = service.write_all(&response).await;
+            });
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_burst_of_requests_to_a_slow_service_waits_and_all_are_answered() {
+    const LENGTH: usize = 100_000;
+    // A small worker is overrun by fewer requests than a process may have sockets.
+    let serve = |service, it| HttpGateway::new(service).serve(it);
+    let mut rig = Rig::start_with_memory(MEMORY / 8, HTTP3_ALPN, serve).await;
+    let (go, gone) = watch::channel(false);
+    serve_all(&mut rig, LENGTH, gone);
+    let (mut clients, mut responses) = (Vec::new(), JoinSet::new());
+    for _ in 0..10 {
+        let (client, session) = dial(&rig).await;
+        clients.push(client);
+        for (mut send, mut recv) in begin(&session, 30, &frame(1, GET)).await {
+            send.finish().unwrap();
+            responses.spawn(async move { recv.read_to_end(&mut Vec::new()).await.unwrap() });
+        }
+    }
+    sleep(PAUSE / 2).await;
+    go.send(true).unwrap();
+    assert!(
+        soon(responses.join_all())
+            .await
+            .iter()
+            .all(|&it| it > LENGTH)
+    );
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
+}
+
+#[tokio::test]
+async fn a_lone_session_that_is_full_both_ways_is_not_closed() {
+    let rig = crate::tcp::start().await;
+    let (_client, session) = dial(&rig).await;
+    let mut floods = JoinSet::new();
+    for (mut send, recv) in begin(&session, 100, b".").await {
+        let mut service = rig.accept().await;
+        SockRef::from(&service).set_send_buffer_size(4096).unwrap();
+        floods.spawn(async move {
+            tokio::join!(flood(&mut send), flood(&mut service));
+            (send, recv, service)
+        });
+    }
+    let _held = floods.join_all().await;
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
 }

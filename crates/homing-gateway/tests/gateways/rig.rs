@@ -27,6 +27,14 @@ impl Rig {
         alpn: &[u8],
         serve: impl Fn(Service, Session) -> F + Send + Sync + 'static,
     ) -> Self {
+        Self::start_with_memory(MEMORY, alpn, serve).await
+    }
+
+    pub async fn start_with_memory<F: Future<Output = ()> + Send + 'static>(
+        memory: usize,
+        alpn: &[u8],
+        serve: impl Fn(Service, Session) -> F + Send + Sync + 'static,
+    ) -> Self {
         let port = TcpSocket::new_v4().unwrap();
         port.bind(([127, 0, 0, 1], 0).into()).unwrap();
         port.set_reuseaddr(true).unwrap();
@@ -38,7 +46,7 @@ impl Rig {
         let key = PrivateKeyDer::Pkcs8(signing_key.serialize_der().into());
         let mut config = homing::tls::server_config(chain.clone(), key, alpn).unwrap();
         config.transport = transport_config().into();
-        config.memory = MEMORY;
+        config.memory = memory;
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, move |session| {
             serve(service.clone(), session)
         })

@@ -2,9 +2,9 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use super::Connection;
+use super::{Connection, Intake};
 use crate::paths::Paths;
-use crate::streams::{Footprint, Reading};
+use crate::streams::Footprint;
 use crate::{ErrorCode, Time};
 
 /// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
@@ -43,7 +43,7 @@ pub(super) struct Holdings {
     account: Account,
     application_bytes: u32,
     is_evicted: bool,
-    is_discarded: bool,
+    pub intake: Intake,
     should_wait: bool,
 }
 
@@ -64,22 +64,26 @@ impl Connection {
         self.holdings.should_wait
     }
 
-    /// Server: whether this closed session's unread bytes were dropped for want of memory. The
-    /// application must then drop what it holds too. No event tells of it.
-    pub fn is_discarded(&self) -> bool {
-        self.holdings.is_discarded
+    /// Server: whether the worker is nearly full, so that this gateway's session should make no
+    /// buffer larger. Its streams then take little from their writers. No event tells of a change.
+    pub fn is_memory_tight(&self) -> bool {
+        self.streams.is_tight()
     }
 
     pub(crate) fn set_should_wait(&mut self, should_wait: bool) {
         self.holdings.should_wait = should_wait;
     }
 
+    pub(crate) fn set_intake(&mut self, intake: Intake) {
+        self.holdings.intake = intake;
+    }
+
+    pub(super) fn takes_all(&self) -> bool {
+        self.holdings.intake == Intake::All
+    }
+
     pub(crate) fn application_bytes(&self) -> usize {
-        // A gateway is about to drop them, and they must not have others discarded meanwhile.
-        match self.holdings.account {
-            Account::Gateway(_) if self.holdings.is_discarded => 0,
-            _ => self.holdings.application_bytes as usize,
-        }
+        self.holdings.application_bytes as usize
     }
 
     /// Server: who answers for this session.
@@ -124,20 +128,7 @@ impl Connection {
         self.holdings.is_evicted
     }
 
-    /// Whether the application has read since the last call.
-    pub(crate) fn was_read(&mut self) -> bool {
-        let reading = self.streams.reading;
-        self.streams.reading = reading.min(Reading::Earlier);
-        reading == Reading::Lately
-    }
-
-    /// For an evicted session. Its readers get the close in their place.
-    pub(crate) fn discard_unread(&mut self) {
-        self.holdings.is_discarded = true;
-        self.streams.discard_received();
-    }
-
-    /// Closes the session and drops what it holds, but for bytes that its application is reading.
+    /// Closes the session and drops what it holds, but for the acknowledged bytes that are in order.
     pub(crate) fn evict(&mut self, now: Time) {
         let error = ErrorCode::CONNECTION_REFUSED.because("over the server's memory budget");
         if self.confirmed {
@@ -151,9 +142,6 @@ impl Connection {
             self.holdings.application_bytes = 0;
         }
         self.holdings.is_evicted = true;
-        match self.streams.reading {
-            Reading::Never => self.discard_unread(),
-            _ => self.streams.discard_unordered(),
-        }
+        self.streams.discard_unordered();
     }
 }

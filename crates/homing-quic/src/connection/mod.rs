@@ -8,6 +8,8 @@ mod forge;
 #[cfg(feature = "server")]
 mod holdings;
 mod idle;
+#[cfg(feature = "server")]
+mod intake;
 mod load;
 mod long_packets;
 mod migration;
@@ -31,6 +33,8 @@ use self::drain::Drain;
 #[cfg(feature = "server")]
 pub use self::holdings::Account;
 use self::idle::Idle;
+#[cfg(feature = "server")]
+pub(crate) use self::intake::Intake;
 pub use self::load::Load;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};

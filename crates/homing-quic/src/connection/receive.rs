@@ -173,6 +173,11 @@ impl Connection {
                 if !self.confirmed && !self.may_take_early(now, &packet[opened.payload.clone()]) {
                     return Err(DropReason::NotAccepting);
                 }
+                #[cfg(feature = "server")]
+                if !self.takes_all() && self.refuses(&packet[opened.payload.clone()]) {
+                    self.pass_over(envelope, arrival, &packet[opened.payload.clone()]);
+                    return Err(DropReason::Overloaded);
+                }
                 let note = |frame: &Frame<'_>| arrival.note(frame);
                 let Some(eliciting) = self.read_packet(envelope, Space::Data, opened, packet, note)
                 else {

@@ -122,7 +122,8 @@ impl Connection {
 
     /// Any other address earns its budget and its challenges packet by packet.
     fn takes_streaks(&self, route: Route) -> bool {
-        self.closing.is_none() && self.observer.is_none() && self.paths.route() == route
+        let is_plain = self.closing.is_none() && self.observer.is_none() && self.takes_all();
+        is_plain && self.paths.route() == route
     }
 
     fn read_streak(&mut self, envelope: Envelope, streak: &Streak<'_>) {

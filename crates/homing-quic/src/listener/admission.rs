@@ -28,6 +28,9 @@ const FLOOD: usize = 128;
 const STALE: Duration = Duration::from_secs(2);
 /// A client can answer its Retry late on purpose, so no longer round trip is believed.
 const LONGEST_RTT: Duration = Duration::from_millis(2500);
+/// Handshakes with a longer round trip keep their places for long, so they leave this part to others.
+const SLOW_RTT: Duration = Duration::from_secs(1);
+const QUICK_PART: usize = 8;
 /// How often handshakes are displaced, at most.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The address that holds most then loses this part of what it has over the newcomer's.
@@ -76,7 +79,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Token::Valid(_, rtt) => Some(rtt),
             _ => None,
         };
-        if let Some(rtt) = proven.filter(|_| !self.has_place_for(origin)) {
+        if let Some(rtt) = proven.filter(|_| !self.has_place_for(origin, proven)) {
             self.make_place_for(now, origin, rtt);
         }
         let sessions = self.sessions.held(origin) + self.proven_handshakes.held(origin);
@@ -107,7 +110,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 }
                 return self.send_retry(now, route, header).map(|()| None);
             }
-            _ if !self.has_place_for(origin) => return Err(DropReason::Overloaded),
+            _ if !self.has_place_for(origin, proven) => return Err(DropReason::Overloaded),
             _ => None,
         };
         if let (None, Some(lobby)) = (refused, &mut self.lobby) {
@@ -181,13 +184,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     /// A rush is turned away here, or its handshakes would evict each other before any had finished.
-    fn most_handshakes(&self) -> usize {
-        self.config.max_handshakes.min(self.affordable_handshakes())
+    fn most_handshakes(&self, rtt: Option<Duration>) -> usize {
+        let most = self.affordable_handshakes() + self.lendable_handshakes();
+        let most = most.min(self.config.max_handshakes);
+        most - usize::from(rtt > Some(SLOW_RTT)) * (most / QUICK_PART)
     }
 
-    fn has_place_for(&self, origin: Origin) -> bool {
+    fn has_place_for(&self, origin: Origin, rtt: Option<Duration>) -> bool {
         let held = self.proven_handshakes.held(origin);
-        !is_spent(held, self.handshakes.len(), self.most_handshakes())
+        !is_spent(held, self.handshakes.len(), self.most_handshakes(rtt))
     }
 
     /// An address that has spent only its share displaces its own stale handshakes. In a full table
@@ -199,7 +204,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             return;
         }
         self.ledger.handshakes_searched = now;
-        let is_full = self.handshakes.len() >= self.most_handshakes();
+        let is_full = self.handshakes.len() >= self.most_handshakes(Some(rtt));
         let mut keys: Vec<u32> = self.handshakes.values().copied().collect();
         let slot = |key: &u32| &self.slots[*key as usize];
         keys.sort_unstable_by_key(|key| (slot(key).started, *key));

@@ -7,14 +7,19 @@
 //! Holding credit back helps only against memory that is on its way to being freed. What silent peers
 //! hold is stuck, as are the tables of streams that wait for credit. So the half is half of the rest.
 //!
-//! A session that is closed for memory keeps the acknowledged bytes that its application is reading.
-//! These remains can only shrink, so they close no other session, and have some room of their own.
+//! A session that is closed for memory keeps its acknowledged bytes until its application has read
+//! them or let go. These remains have some room of their own. When that runs out, the worker stops
+//! acknowledging: first to the account that left them, and last to everyone.
+//!
+//! Handshakes from proven addresses borrow what is free. The loan counts as free for everyone else,
+//! since handshakes are closed as it is needed.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use super::Listener;
+use super::{Listener, Slot};
+use crate::connection::Intake;
 use crate::{Account, IdIssuer, Time};
 
 /// What an idle session costs, with its application's task. It counts against the session's
@@ -27,14 +32,25 @@ const ACCOUNT_PART: usize = 4;
 /// An account's part while memory is short, so that a few cannot keep it short for everyone.
 const SHORT_ACCOUNT_PART: usize = 32;
 
-/// The remains of evicted sessions may take the worker past its budget by this part of it.
-const REMAINS_PART: usize = 2;
+/// Past this many eighths of the budget, streams get only awaited bytes, and past the next none.
+const AWAITED_EIGHTHS: usize = 11;
+const MOST_EIGHTHS: usize = 12;
+/// An account whose remains pass this part of the budget is taken nothing more.
+const REMAINS_PART: usize = 16;
+
+/// Handshakes are let in until they and the sessions hold this many eighths of the budget beside
+/// the strangers' part, and are closed past the next.
+const LENDING_EIGHTHS: usize = 5;
+const RECALL_EIGHTHS: usize = 6;
 
 /// Gateways' own buffers may take the worker past its budget by this many eighths of it, since the
 /// windows of one session nearly fill the least budget.
 const GATEWAYS_EIGHTHS: usize = 3;
 /// While the worker is nearly full, a gateway's client that holds over this part of the budget waits.
 const WAITING_PART: usize = 16;
+
+/// Past this part of the budget, the ledger is kept up to date at each step.
+const FILLING_PART: usize = 4;
 
 /// However much is stuck, memory is not short until the rest takes this part of the budget.
 const WORKING_PART: usize = 8;
@@ -58,6 +74,8 @@ pub(super) struct Charge {
     in_gateway: u32,
     is_established: bool,
     is_evicted: bool,
+    /// It is a handshake from a proven address.
+    may_borrow: bool,
 }
 
 impl Charge {
@@ -65,8 +83,42 @@ impl Charge {
         usize::from(self.is_evicted) * self.buffers as usize
     }
 
+    /// Remains count apart, so that they have no other session closed.
+    fn holder(self) -> Account {
+        match self.is_evicted {
+            true => Account::Own,
+            false => self.account,
+        }
+    }
+
+    fn handshake(self) -> usize {
+        usize::from(self.may_borrow) * self.buffers as usize
+    }
+
+    fn handshake_excess(self) -> usize {
+        self.handshake().saturating_sub(HANDSHAKE_BYTES)
+    }
+
     fn bytes(self) -> usize {
         self.buffers as usize + usize::from(self.is_established) * SESSION_BYTES
+    }
+}
+
+#[derive(Default)]
+struct Holders(HashMap<Account, usize>);
+
+impl Holders {
+    fn held(&self, account: Account) -> usize {
+        self.0.get(&account).copied().unwrap_or(0)
+    }
+
+    fn adjust(&mut self, account: Account, less: usize, more: usize) {
+        if account != Account::Own && less != more {
+            match self.held(account) - less + more {
+                0 => self.0.remove(&account),
+                held => self.0.insert(account, held),
+            };
+        }
     }
 }
 
@@ -78,11 +130,15 @@ pub(super) struct Ledger {
     remains: usize,
     stuck: usize,
     in_gateways: usize,
+    /// The part of `buffers` that handshakes from proven addresses hold, and of that what is unusual.
+    handshakes: usize,
+    handshakes_excess: usize,
     /// When the sessions were last searched for silent ones.
     roll_called: Time,
     /// Those that have not been heard since are silent.
     silent_before: Time,
-    accounts: HashMap<Account, usize>,
+    accounts: Holders,
+    accounts_remains: Holders,
     pub evictions: u64,
     /// When handshakes were last searched for some to displace.
     pub handshakes_searched: Time,
@@ -91,30 +147,71 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    /// What handshakes hold beyond the strangers' part.
+    fn lent(&self, budget: usize) -> usize {
+        self.handshakes.saturating_sub(budget / STRANGERS_PART)
+    }
+
+    /// How far what is not a handshake is below this many eighths of the budget.
+    fn free_below(&self, eighths: usize, budget: usize) -> usize {
+        (budget / 8 * eighths).saturating_sub(self.buffers - self.handshakes)
+    }
+
     fn is_short(&self, budget: usize) -> bool {
-        let room = budget.saturating_sub(self.stuck) / 2;
+        let room = budget.saturating_sub(self.stuck.saturating_sub(self.lent(budget))) / 2;
         self.buffers - self.stuck > room.max(budget / WORKING_PART)
     }
 
     /// What closing sessions could free or stop from growing, less what fits in the gateways' room.
     fn evictable(&self, budget: usize) -> usize {
-        self.buffers - self.remains - self.in_gateways.min(budget / 8 * GATEWAYS_EIGHTHS)
+        let in_gateways = self.in_gateways.min(budget / 8 * GATEWAYS_EIGHTHS);
+        self.buffers - self.remains - in_gateways - self.lent(budget)
+    }
+
+    /// The budget, unless remains have left less. What sessions send can grow whatever they are taken.
+    fn room(&self, budget: usize) -> usize {
+        let left = (budget / 8 * (MOST_EIGHTHS + 1)).saturating_sub(self.remains);
+        left.clamp(budget / WORKING_PART, budget)
     }
 
     fn is_nearly_full(&self, budget: usize) -> bool {
-        self.evictable(budget) > budget / 8 * 7
+        self.evictable(budget) > self.room(budget) / 4 * 3
     }
 
     fn held(&self, account: Account) -> usize {
-        self.accounts.get(&account).copied().unwrap_or(0)
+        self.accounts.held(account)
     }
 
-    fn limit(&self, account: Account, budget: usize) -> usize {
-        match account {
+    /// What a session's account may hold before that session is one to close.
+    fn limit(&self, charge: Charge, budget: usize) -> usize {
+        match charge.holder() {
             Account::Own | Account::Gateway(_) => usize::MAX,
-            Account::Stranger => budget / STRANGERS_PART,
+            Account::Stranger if charge.may_borrow => self.strangers_most(budget),
+            Account::Stranger => {
+                (budget / STRANGERS_PART + self.handshakes).min(self.strangers_most(budget))
+            }
             Account::Named(_) if self.is_short(budget) => budget / SHORT_ACCOUNT_PART,
             Account::Named(_) => budget / ACCOUNT_PART,
+        }
+    }
+
+    fn strangers_most(&self, budget: usize) -> usize {
+        budget / STRANGERS_PART + self.free_below(RECALL_EIGHTHS, budget)
+    }
+
+    fn intake(&self, account: Account, budget: usize) -> Intake {
+        let has_remains = self.remains > budget / REMAINS_PART
+            && self.accounts_remains.held(account) > budget / REMAINS_PART;
+        // Strangers share an account, and a newcomer must be able to say who it is.
+        if self.buffers > budget / 8 * MOST_EIGHTHS || (has_remains && account != Account::Stranger)
+        {
+            Intake::Nothing
+        } else if self.buffers > budget / 8 * AWAITED_EIGHTHS || has_remains {
+            Intake::Awaited
+        } else if self.is_nearly_full(budget) && self.is_short(budget) {
+            Intake::AwaitedUploads
+        } else {
+            Intake::All
         }
     }
 
@@ -124,21 +221,17 @@ impl Ledger {
         self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
         self.in_gateways = self.in_gateways - old.in_gateway as usize + new.in_gateway as usize;
         self.remains = self.remains - old.remains() + new.remains();
-        self.adjust(old.account, |held| held - old.bytes());
-        self.adjust(new.account, |held| held + new.bytes());
-        self.is_overdrawn |= self.evictable(budget) > budget
-            || self.buffers > budget + budget / REMAINS_PART
-            || self.held(new.account) > self.limit(new.account, budget)
+        self.handshakes = self.handshakes - old.handshake() + new.handshake();
+        self.handshakes_excess =
+            self.handshakes_excess - old.handshake_excess() + new.handshake_excess();
+        self.accounts.adjust(old.holder(), old.bytes(), 0);
+        self.accounts.adjust(new.holder(), 0, new.bytes());
+        self.accounts_remains.adjust(old.account, old.remains(), 0);
+        self.accounts_remains.adjust(new.account, 0, new.remains());
+        self.is_overdrawn |= self.evictable(budget) > self.room(budget)
+            || self.held(new.holder()) > self.limit(new, budget)
+            || (self.handshakes > 0 && self.held(Account::Stranger) > self.strangers_most(budget))
             || (self.is_short(budget) && !was_short);
-    }
-
-    fn adjust(&mut self, account: Account, change: impl FnOnce(usize) -> usize) {
-        if account != Account::Own {
-            match change(self.held(account)) {
-                0 => self.accounts.remove(&account),
-                held => self.accounts.insert(account, held),
-            };
-        }
     }
 }
 
@@ -150,6 +243,43 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// The handshakes that fit in the strangers' part, beside those that are about to say who they are.
     pub(super) fn affordable_handshakes(&self) -> usize {
         (self.config.memory / STRANGERS_PART / 4 * 3 / HANDSHAKE_BYTES).max(1)
+    }
+
+    /// The further ones that fit in what is free now.
+    pub(super) fn lendable_handshakes(&self) -> usize {
+        let free = self.ledger.free_below(LENDING_EIGHTHS, self.config.memory);
+        free.saturating_sub(self.ledger.handshakes_excess) / HANDSHAKE_BYTES
+    }
+
+    /// Comes before a session is given packets.
+    #[inline]
+    pub(super) fn ration_intake(&mut self, key: u32) {
+        let slot = &mut self.slots[key as usize];
+        (slot.session).set_intake(self.ledger.intake(slot.charge.account, self.config.memory));
+    }
+
+    /// Sessions are charged when they have sent. Near the limits that is too late, since a batch of
+    /// packets can double many buffers.
+    #[inline]
+    pub(super) fn charge_if_filling(&mut self, key: u32) {
+        if self.ledger.buffers > self.config.memory / FILLING_PART {
+            self.charge(key);
+        }
+    }
+
+    /// A gateway's many tasks may all run before any session sends, and each must see what the others took.
+    #[inline]
+    pub(super) fn keep_up_with_gateway(&mut self, key: u32) {
+        let Slot {
+            session, charge, ..
+        } = &self.slots[key as usize];
+        if !matches!(session.account(), Account::Gateway(_)) {
+            return;
+        }
+        match session.application_bytes() > charge.buffers as usize + SESSION_BYTES {
+            true => self.charge(key),
+            false => self.charge_if_filling(key),
+        }
     }
 
     /// Finds the sessions that have fallen silent, unless it has done so lately.
@@ -182,18 +312,17 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Account::Gateway(_) => 0,
             _ => units(held.unread + usize::from(!is_silent) * held.in_transit),
         };
-        let is_evicted = slot.session.is_evicted();
-        let is_gateway = !is_evicted && matches!(slot.session.account(), Account::Gateway(_));
+        let (account, is_evicted) = (slot.session.account(), slot.session.is_evicted());
+        let is_gateway = matches!(account, Account::Gateway(_));
         let charge = Charge {
-            account: if is_evicted {
-                Account::Own
-            } else {
-                slot.session.account()
-            },
+            account,
+            may_borrow: !is_evicted && slot.handshake.as_ref().is_some_and(|it| it.1.is_some()),
             is_evicted,
             buffers,
             stuck: buffers - draining,
-            in_gateway: units(usize::from(is_gateway) * slot.session.application_bytes()),
+            in_gateway: units(
+                usize::from(is_gateway && !is_evicted) * slot.session.application_bytes(),
+            ),
             is_established: slot.session.is_established(),
         };
         if charge != slot.charge {
@@ -204,10 +333,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             let (ledger, budget) = (&self.ledger, self.config.memory);
             // One session's requests fit, so they never wait for each other alone.
             let others = ledger.buffers - charge.buffers as usize;
+            let is_tight = ledger.is_nearly_full(budget);
+            let held = || ledger.held(account) + ledger.accounts_remains.held(account);
+            slot.session.streams.set_tight(is_tight);
             slot.session.set_should_wait(
-                ledger.is_nearly_full(budget)
-                    && others > budget / WAITING_PART
-                    && ledger.held(charge.account) > budget / WAITING_PART,
+                is_tight && others > budget / WAITING_PART && held() > budget / WAITING_PART,
             );
         }
     }
@@ -223,7 +353,6 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if self.ledger.is_overdrawn {
             self.call_roll(now);
             self.evict_worst(now);
-            self.discard_remains();
             self.ledger.is_overdrawn = false;
         }
     }
@@ -232,18 +361,17 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     #[cold]
     fn evict_worst(&mut self, now: Time) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
-        let is_worker_over = ledger.evictable(budget) > budget;
+        let room = ledger.room(budget);
+        let is_worker_over = ledger.evictable(budget) > room;
         let is_clogged = is_worker_over && ledger.stuck > budget / 2;
         // While most of the budget is stuck, those that are making progress are not the cause.
         let weight = |charge: Charge| match is_clogged {
             true => charge.stuck as usize,
             false => charge.bytes(),
         };
-        let mut weights = HashMap::<Account, usize>::new();
+        let mut weights = Holders::default();
         for (_, slot) in self.slots.iter().filter(|_| is_clogged) {
-            if slot.charge.account != Account::Own {
-                *weights.entry(slot.charge.account).or_default() += weight(slot.charge);
-            }
+            weights.adjust(slot.charge.holder(), 0, weight(slot.charge));
         }
         let weights = if is_clogged {
             &weights
@@ -257,11 +385,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             .filter(|(_, slot)| !slot.charge.is_evicted)
         {
             let Charge { account, .. } = slot.charge;
-            let (bytes, limit) = (slot.charge.bytes(), ledger.limit(account, budget));
+            let (bytes, limit) = (slot.charge.bytes(), ledger.limit(slot.charge, budget));
             let held = ledger.held(account).max(bytes);
             if (held > limit && bytes > 0) || (is_worker_over && slot.charge.buffers > 0) {
                 let bytes = weight(slot.charge);
-                let held = weights.get(&account).copied().unwrap_or(bytes);
+                let held = weights.held(account).max(bytes);
                 // A newcomer that is about to say who it is has held little, and only briefly.
                 let burden = bytes as u128 * u128::from(now.micros_since(slot.started) + 1000);
                 // Ordinary handshakes are admitted only as they fit, so longer ones are the cause.
@@ -272,8 +400,16 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         suspects.sort_unstable_by_key(|&(rank, key, ..)| (rank, key));
         for (_, key, account, limit) in suspects {
-            if self.ledger.held(account) > limit / 8 * 7
-                || (is_worker_over && self.ledger.is_nearly_full(budget))
+            let most = match account {
+                // Their limit moves with the loan.
+                Account::Stranger => {
+                    let limit = self.ledger.limit(self.slots[key as usize].charge, budget);
+                    limit - budget / STRANGERS_PART / 8
+                }
+                _ => limit / 8 * 7,
+            };
+            if self.ledger.held(account) > most
+                || (is_worker_over && self.ledger.evictable(budget) > room / 8 * 7)
             {
                 self.evict(now, key);
             }
@@ -286,27 +422,5 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         session.evict(now);
         self.charge(key);
         self.touch(key);
-    }
-
-    /// The last resort against running out of memory. Those that are not being read go first.
-    #[cold]
-    fn discard_remains(&mut self) {
-        let most = self.config.memory + self.config.memory / REMAINS_PART;
-        if self.ledger.buffers <= most {
-            return;
-        }
-        // Open sessions are asked too, so that a read long before an eviction does not pass for a late one.
-        let holders = self.slots.iter().filter(|(_, it)| it.charge.buffers > 0);
-        let mut holders: Vec<_> = holders.map(|(key, _)| key).collect();
-        holders.sort_by_cached_key(|&key| {
-            let slot = &mut self.slots[key];
-            (slot.session.was_read(), Reverse(slot.charge.buffers))
-        });
-        for key in holders {
-            if self.slots[key].charge.is_evicted && self.ledger.buffers > most / 8 * 7 {
-                self.slots[key].session.discard_unread();
-                self.charge(key as u32);
-            }
-        }
     }
 }

@@ -291,6 +291,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.load_sessions(&[id.0]);
         }
         self.touch(id.0);
+        self.keep_up_with_gateway(id.0);
         Some(&mut self.slots[id.0 as usize].session)
     }
 
@@ -444,6 +445,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             _ => return Err(DropReason::Malformed),
         };
         let (key, id) = owner.ok_or(DropReason::UnknownId)?;
+        self.ration_intake(key);
         let slot = &mut self.slots[key as usize];
         let asked = slot.session.unanswered_since();
         let result = slot.session.receive_under(now, route, ecn, id, datagram);
@@ -456,6 +458,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.end_handshake(key);
         }
         self.note_heard(now, key, asked);
+        self.charge_if_filling(key);
         self.touch(key);
         result
     }

@@ -94,6 +94,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 |&at: &usize| self.receive(now, route, ecn, run[at]) == Received::NoSession;
             return places.filter(is_stray).collect();
         };
+        self.ration_intake(key);
         let slot = &mut self.slots[key as usize];
         self.stats.datagrams_received += run.len() as u64;
         run.iter().for_each(|it| self.governor.on_arrival(it));
@@ -102,6 +103,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         slot.session.receive_run(now, route, ecn, id, run, dropped);
         self.stats.new_addresses += u64::from(slot.session.take_address_claims());
         self.note_heard(now, key, asked);
+        self.charge_if_filling(key);
         self.touch(key);
         SmallVec::new()
     }

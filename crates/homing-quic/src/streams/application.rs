@@ -3,7 +3,7 @@
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::uploads::Turn;
-use super::{Dir, Reading, StreamId, Streams};
+use super::{Dir, StreamId, Streams};
 use crate::recovery::Delivery;
 use crate::wire::varint::VARINT_MAX;
 use crate::{ReadError, WriteError};
@@ -108,7 +108,6 @@ impl Streams {
             return self.review(index);
         }
         let len = receive.buffer.consume(len);
-        self.reading = Reading::Lately;
         receive.credit.release(len);
         self.receive_credit.release(len);
         self.control_pending |= receive.announcement().is_some();

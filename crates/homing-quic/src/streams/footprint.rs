@@ -1,7 +1,9 @@
-//! The memory that a server's streams take, and how a closed session gives it up.
+//! The memory that a server's streams take, and how it is kept from growing or given up.
+
+use std::ops::Range;
 
 use super::uploads::Turn;
-use super::{Stream, Streams};
+use super::{Stream, StreamId, Streams};
 use crate::heap::spilled;
 
 /// What an application and the listener keep for an upload, apart from its bytes.
@@ -37,17 +39,36 @@ impl Streams {
         sum
     }
 
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    /// While memory is tight, send buffers give up their spare capacity.
+    pub fn set_tight(&mut self, is_tight: bool) {
+        self.is_tight = is_tight;
+        for stream in self.table.iter_mut().filter(|_| is_tight) {
+            stream.send.buffer.shrink();
+        }
+    }
+
+    pub fn is_upload(&self, id: StreamId) -> bool {
+        (self.find(id)).is_some_and(|index| self.table[index].turn != Turn::NotAnUpload)
+    }
+
+    /// Whether these bytes fill a gap, or are the next for a reader that has read all before them.
+    pub fn awaits(&self, id: StreamId, bytes: Range<u64>) -> bool {
+        let Some(receive) = self.find(id).map(|index| &self.table[index].receive) else {
+            return bytes.start == 0;
+        };
+        !receive.is_arriving()
+            || bytes.end <= receive.credit.used()
+            || (bytes.start <= receive.buffer.ordered_end() && receive.buffer.readable().is_empty())
+    }
+
     /// For a closed session: drops what lies beyond gaps, which nothing will fill.
     pub fn discard_unordered(&mut self) {
         for Stream { receive, .. } in &mut self.table {
             receive.buffer.drop_unordered();
-        }
-    }
-
-    /// For a closed session: drops what was received and not read.
-    pub fn discard_received(&mut self) {
-        for Stream { receive, .. } in &mut self.table {
-            receive.discard();
         }
     }
 

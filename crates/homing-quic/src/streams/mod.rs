@@ -32,6 +32,10 @@ use crate::TransportConfig;
 use crate::event_queue::EventQueue;
 use crate::wire::parameters::Parameters;
 
+/// What a session's streams take from their writers while memory is tight, and the least for each.
+const TIGHT_SESSION: usize = 128 << 10;
+const TIGHT_STREAM: usize = 8 << 10;
+
 #[derive(Debug)]
 pub(crate) struct Streams {
     /// Sorted by ID. Two streams lie in the session, and are loaded with it.
@@ -61,19 +65,10 @@ pub(crate) struct Streams {
     turns_wanted: bool,
     /// A stream that owes the peer nothing more is reported.
     ends_watched: bool,
-    pub reading: Reading,
+    /// The worker is nearly full.
+    is_tight: bool,
     download: Download,
     pub events: EventQueue,
-}
-
-/// When the application last took bytes from any stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reading {
-    Never,
-    /// Before the worker last had to drop unread bytes.
-    #[cfg(feature = "server")]
-    Earlier,
-    Lately,
 }
 
 #[derive(Debug)]
@@ -124,7 +119,7 @@ impl Streams {
             is_busy: false,
             turns_wanted: false,
             ends_watched: false,
-            reading: Reading::Never,
+            is_tight: false,
             download: Download::default(),
             events: EventQueue::default(),
         }
@@ -269,6 +264,10 @@ impl Streams {
         let buffer = &self.table[index].send.buffer;
         let share = self.windows.shared as usize / self.table.len();
         let most = share.max(self.send_buffer.max(self.windows.reserve) as usize);
+        let most = match self.is_tight {
+            true => most.min((TIGHT_SESSION / self.table.len()).max(TIGHT_STREAM)),
+            false => most,
+        };
         let unsent_room = (self.send_buffer as usize).saturating_sub(buffer.unsent() as usize);
         unsent_room.min(most.saturating_sub(buffer.len()))
     }

@@ -103,14 +103,6 @@ impl ReceiveHalf {
         self.state == ReceiveState::Open && !self.size_known
     }
 
-    /// Drops the unread bytes of a closed session, whose reader then learns of the close.
-    #[cfg(feature = "server")]
-    pub fn discard(&mut self) {
-        if let ReceiveState::Open | ReceiveState::Reset = self.state {
-            *self = Self::new(Some(0));
-        }
-    }
-
     pub fn is_whole(&self) -> bool {
         self.size_known && self.buffer.ordered_end() == self.credit.used()
     }

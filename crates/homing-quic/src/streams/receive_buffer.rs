@@ -21,6 +21,9 @@ const FRAME_BYTES: u64 = 8;
 /// What a frame that is set aside takes beyond its data: its entry, and the allocator's share.
 const ASIDE_OVERHEAD: usize = 80;
 
+/// A full buffer grows only if less than this part of it has been read.
+const READ_PART: usize = 8;
+
 /// Callers bound how far ahead of the reader data may lie.
 #[derive(Debug, Default)]
 pub(crate) struct ReceiveBuffer {
@@ -92,16 +95,16 @@ impl ReceiveBuffer {
         }
         let start = offset.max(self.ordered);
         let data = &data[(start - offset) as usize..];
-        if self.read > self.base && end - self.base > self.bytes.capacity() as u64 {
-            self.compact();
-        }
-        let at = (start - self.base) as usize;
         if self.bytes.capacity() == 0 {
             self.bytes = spare::take(match data.len() {
                 ..BULK_FRAME => spare::Size::Small,
                 _ => spare::Size::Bulk,
             });
         }
+        if end - self.base > self.bytes.capacity() as u64 {
+            self.make_room(end);
+        }
+        let at = (start - self.base) as usize;
         if at > self.bytes.len() {
             self.bytes.resize(at, 0);
         }
@@ -145,18 +148,29 @@ impl ReceiveBuffer {
         if done == self.bytes.len() {
             spare::give(std::mem::take(&mut self.bytes));
             self.base = self.read;
-        } else if self.bytes.capacity() > spare::LARGEST_BULK && self.compact() {
+        } else if self.bytes.capacity() > spare::LARGEST_BULK && self.compact(2) {
             // Or streams that were each once full could together hold more than the window.
             self.bytes.shrink_to(spare::BULK.max(4 * self.bytes.len()));
         }
         len
     }
 
-    /// Drops the bytes that were read, if they are at least half. A reader that keeps up empties
+    /// Bytes that were read must not double the buffer, or a slow reader's would take two windows.
+    fn make_room(&mut self, end: u64) {
+        self.compact(READ_PART);
+        if end - self.base > self.bytes.capacity() as u64 {
+            let unread = ((end - self.read) as usize).next_power_of_two();
+            let read = usize::from(self.read > self.base) * unread.div_ceil(READ_PART - 1);
+            let capacity = (unread + read).max((end - self.base) as usize);
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
+    }
+
+    /// Drops the bytes that were read, if they are at least this part. A reader that keeps up empties
     /// the buffer, so this waits until the room is needed.
-    fn compact(&mut self) -> bool {
+    fn compact(&mut self, part: usize) -> bool {
         let done = (self.read - self.base) as usize;
-        let is_worth_it = done >= self.bytes.len() / 2;
+        let is_worth_it = done >= self.bytes.len() / part;
         if is_worth_it {
             self.bytes.drain(..done);
             self.base = self.read;

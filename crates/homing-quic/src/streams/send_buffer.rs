@@ -47,6 +47,11 @@ impl SendBuffer {
         self.bytes.capacity() + self.acked.allocated() + self.lost.allocated()
     }
 
+    #[cfg(feature = "server")]
+    pub fn shrink(&mut self) {
+        (self.bytes).shrink_to(self.bytes.len().next_power_of_two().max(spare::BULK / 2));
+    }
+
     pub fn end(&self) -> u64 {
         self.base + self.bytes.len() as u64
     }

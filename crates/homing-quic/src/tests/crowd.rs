@@ -18,6 +18,8 @@ pub struct Crowd {
     pub most_buffered: u64,
     /// The phones that neither send nor hear by themselves.
     pub cut_off: HashSet<usize>,
+    /// The application lets go of a session as soon as it has closed.
+    pub releases_closed: bool,
 }
 
 impl Crowd {
@@ -40,6 +42,7 @@ impl Crowd {
             phones: Vec::new(),
             most_buffered: 0,
             cut_off: HashSet::new(),
+            releases_closed: false,
         }
     }
 
@@ -104,8 +107,7 @@ impl Crowd {
                 let port = self.listener.session(id).unwrap().route().remote.port();
                 self.phones[usize::from(port)].1 = Some(id);
             }
-            while let Some(Transmit { route, len }) = self.listener.poll_transmit(now, &mut buffer)
-            {
+            while let Some(Transmit { route, len }) = self.poll_transmit(&mut buffer) {
                 let phone = usize::from(route.remote.port());
                 if self.cut_off.contains(&phone) {
                     continue;
@@ -117,6 +119,17 @@ impl Crowd {
             }
             self.most_buffered = self.most_buffered.max(self.stats().buffered_bytes);
         }
+    }
+
+    fn poll_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.listener.poll_transmit(self.now, buffer).or_else(|| {
+            let sessions = self.releases_closed.then(|| self.listener.sessions())?;
+            let closed = sessions.filter(|(_, it)| it.close_reason().is_some());
+            for id in Vec::from_iter(closed.map(|(id, _)| id)) {
+                self.listener.release(self.now, id);
+            }
+            self.listener.poll_transmit(self.now, buffer)
+        })
     }
 
     pub fn stats(&self) -> OverloadStats {

@@ -266,13 +266,21 @@ fn strangers_with_many_streams_cost_a_newcomer_nothing_and_are_each_evicted_once
     assert_eq!(crowd.stats().evictions, closed as u64);
 }
 
+const HOARD: usize = MEMORY / 4 * 3;
+
+/// Handshakes then have only the strangers' part.
+fn with_nothing_to_lend(mut crowd: Crowd) -> Crowd {
+    crowd.hoard(HOARD);
+    crowd
+}
+
 #[test]
 fn a_flood_of_handshakes_is_turned_away_and_evicts_no_session() {
-    let mut crowd = Crowd::new();
+    let mut crowd = with_nothing_to_lend(Crowd::new());
     let newcomer = crowd.join(Account::Stranger);
     (0..200).for_each(|host| half_open(&mut crowd, [10, 0, 1, host], 0, 100));
     assert!(crowd.is_open(newcomer) && crowd.stats().evictions == 0);
-    let charged = crowd.stats().buffered_bytes as usize;
+    let charged = crowd.stats().buffered_bytes as usize - HOARD;
     assert!((MEMORY / 16..=MEMORY / 8).contains(&charged), "{charged}");
 }
 
@@ -280,7 +288,7 @@ fn a_flood_of_handshakes_is_turned_away_and_evicts_no_session() {
 fn handshakes_whose_clients_are_silent_give_way() {
     // They fill the worker, or the share of the newcomer's own address.
     for ip in [|host| [10, 0, 1, host], |_| [10, 0, 0, 1]] {
-        let mut crowd = Crowd::new();
+        let mut crowd = with_nothing_to_lend(Crowd::new());
         (0..200).for_each(|host| half_open(&mut crowd, ip(host), 0, 100));
         wait(&mut crowd, 2100);
         let phone = crowd.dial(&wordy_client(0));
@@ -291,7 +299,7 @@ fn handshakes_whose_clients_are_silent_give_way() {
 
 #[test]
 fn a_few_addresses_that_take_every_handshake_keep_no_other_out() {
-    let mut crowd = Crowd::new();
+    let mut crowd = with_nothing_to_lend(Crowd::new());
     (0..200).for_each(|count| half_open(&mut crowd, [10, 0, 1, count / 50], 0, 100));
     wait(&mut crowd, 100);
     let phone = crowd.dial(&wordy_client(0));
@@ -411,7 +419,7 @@ fn a_gateways_client_gives_way_as_one_holder_and_never_makes_memory_short() {
 
 #[test]
 fn handshakes_over_slow_paths_are_not_displaced_before_they_could_finish() {
-    let mut crowd = Crowd::new();
+    let mut crowd = with_nothing_to_lend(Crowd::new());
     // Each Retry takes 2.3 s to come back, and so will each server's flight.
     let rush = |crowd: &mut Crowd, hosts: std::ops::Range<u8>| {
         let phones = Vec::from_iter(hosts.map(|host| (host, crowd.dial(&wordy_client(0)))));
@@ -439,7 +447,7 @@ fn handshakes_over_slow_paths_are_not_displaced_before_they_could_finish() {
 
 #[test]
 fn long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older() {
-    let mut crowd = Crowd::new();
+    let mut crowd = with_nothing_to_lend(Crowd::new());
     let phone = crowd.dial(&wordy_client(0));
     crowd.cut_off.insert(phone);
     send_first_flight(&mut crowd, [10, 0, 0, 1], phone, usize::MAX);
@@ -459,7 +467,7 @@ fn handshakes_that_answered_their_retries_late_still_give_way() {
         retry_above: 0,
         ..ServerConfig::new(tls::server(1))
     };
-    let mut crowd = Crowd::serving(config);
+    let mut crowd = with_nothing_to_lend(Crowd::serving(config));
     let phones = Vec::from_iter((0..200).map(|host| (host, crowd.dial(&wordy_client(0)))));
     for pause in [4500, 7100] {
         for &(host, phone) in &phones {
@@ -472,4 +480,46 @@ fn handshakes_that_answered_their_retries_late_still_give_way() {
     let phone = crowd.dial(&wordy_client(0));
     crowd.run(10);
     assert!(crowd.is_open(phone));
+}
+
+/// Begins `count` handshakes, from addresses that `ip` gives, whose Retries come back after `rtt_ms`.
+fn slow_rush(crowd: &mut Crowd, count: usize, ip: impl Fn(usize) -> [u8; 4], rtt_ms: u64) {
+    let phones = Vec::from_iter((0..count).map(|_| crowd.dial(&wordy_client(0))));
+    for pause in [rtt_ms, 50] {
+        for &phone in &phones {
+            crowd.cut_off.insert(phone);
+            send_first_flight(crowd, ip(phone), phone, usize::MAX);
+            take_retry(crowd, phone);
+        }
+        wait(crowd, pause);
+    }
+}
+
+#[test]
+fn a_rush_of_handshakes_borrows_free_memory_and_gives_it_back() {
+    let mut crowd = Crowd::with_memory(32 << 20);
+    let driver = crowd.join(Account::named(b"ann"));
+    let hoarder = crowd.join(Account::Own);
+    slow_rush(&mut crowd, 900, |_| [10, 0, 1, 1], 2300);
+    let begun = crowd.listener.stats().handshakes_in_progress;
+    assert!(begun >= 750, "{begun}");
+    assert_eq!(
+        (crowd.stats().evictions, crowd.stats().load),
+        (0, Load::Normal)
+    );
+    crowd.served(driver).set_application_bytes(7 << 20);
+    crowd.served(hoarder).set_application_bytes(8 << 20);
+    crowd.run(5);
+    assert!(crowd.stats().evictions > 0 && crowd.stats().buffered_bytes <= 28 << 20);
+    assert!(crowd.is_open(driver) && crowd.is_open(hoarder));
+}
+
+#[test]
+fn handshakes_that_answer_their_retries_late_leave_places_for_quick_ones() {
+    let mut crowd = Crowd::new();
+    slow_rush(&mut crowd, 800, |it| [10, 0, 1, it as u8], 4500);
+    assert!(crowd.stats().buffered_bytes <= MEMORY as u64 / 4 * 3);
+    let phone = crowd.dial(&wordy_client(0));
+    crowd.run(10);
+    assert!(crowd.is_open(phone) && crowd.stats().evictions == 0);
 }

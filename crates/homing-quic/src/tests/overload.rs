@@ -10,6 +10,7 @@ use crate::*;
 #[test]
 fn strangers_share_an_eighth_of_the_budget_and_a_newcomer_is_not_the_one_to_go() {
     let mut crowd = Crowd::new();
+    crowd.releases_closed = true;
     let driver = crowd.join(Account::named(b"ann"));
     for _ in 0..6 {
         let stranger = crowd.join(Account::Stranger);
@@ -47,6 +48,7 @@ fn idle_strangers_cannot_fill_the_table_and_the_oldest_go_first() {
 #[test]
 fn one_driver_holds_a_quarter_of_the_budget_over_all_its_sessions() {
     let mut crowd = Crowd::new();
+    crowd.releases_closed = true;
     let other = crowd.join(Account::named(b"bob"));
     crowd.stuff(other, 4);
     let before = crowd.stats().buffered_bytes;
@@ -61,6 +63,7 @@ fn one_driver_holds_a_quarter_of_the_budget_over_all_its_sessions() {
 #[test]
 fn sessions_with_no_account_keep_to_the_workers_budget_and_the_largest_go() {
     let mut crowd = Crowd::new();
+    crowd.releases_closed = true;
     let modest = crowd.join(Account::Own);
     crowd.stuff(modest, 2);
     for _ in 0..8 {
@@ -91,15 +94,20 @@ fn what_a_peer_will_not_read_counts_too_and_all_is_given_back() {
 }
 
 #[test]
-fn an_evicted_stream_is_never_taken_for_a_finished_one() {
+fn an_evicted_session_that_was_never_read_keeps_its_bytes_and_no_cut_stream_looks_finished() {
     let mut crowd = Crowd::new();
     let phone = crowd.join(Account::Stranger);
     let session = &mut crowd.phones[phone].0;
-    let id = session.open(Dir::Bidi).unwrap();
-    session.write(id, b"whole").unwrap();
-    session.finish(id).unwrap();
+    let [whole, cut] = [(); 2].map(|()| session.open(Dir::Bidi).unwrap());
+    session.write(whole, b"whole").unwrap();
+    session.finish(whole).unwrap();
+    session.write(cut, b"cut").unwrap();
     crowd.stuff(phone, 90);
-    assert_eq!(crowd.served(phone).peek(id), Err(ReadError::Closed));
+    assert!(!crowd.is_open(phone));
+    let (served, buffer) = (crowd.served(phone), &mut [0; 9]);
+    assert_eq!([(); 2].map(|()| served.read(whole, buffer)), [Ok(5), Ok(0)]);
+    let reads = [(); 2].map(|()| served.read(cut, buffer));
+    assert_eq!(reads, [Ok(3), Err(ReadError::Closed)]);
 }
 
 /// Fills a session whose application has begun to read its first stream, which has arrived whole.
@@ -129,22 +137,84 @@ fn a_session_closed_for_memory_keeps_the_bytes_that_are_being_read() {
     }
 }
 
+/// Whether a new message reaches the server's application.
+fn is_heard(crowd: &mut Crowd, phone: usize) -> bool {
+    let id = crowd.phones[phone].0.open(Dir::Uni).unwrap();
+    crowd.phones[phone].0.write(id, b"ping").unwrap();
+    crowd.run(100);
+    crowd.served(phone).read(id, &mut [0; 4]) == Ok(4)
+}
+
 #[test]
-fn what_evicted_sessions_keep_is_bounded_and_stalled_readers_lose_theirs_first() {
+fn a_worker_that_is_full_of_unread_bytes_drops_none_and_acknowledges_no_more() {
+    let mut crowd = Crowd::with_memory(4 << 20);
+    let (bystander, mut sent) = (crowd.join(Account::Own), Vec::new());
+    for _ in 0..30 {
+        let phone = crowd.join(Account::Own);
+        crowd.stuff(phone, 10);
+        sent.extend((0..10).map(|index| (phone, StreamId(4 * index))));
+    }
+    assert!(crowd.stats().evictions > 0);
+    // It looks at its memory once for each batch of packets.
+    assert!(crowd.most_buffered <= (6 << 20) + (200 << 10));
+    assert!(!is_heard(&mut crowd, bystander));
+    for (phone, id) in sent {
+        let acknowledged = crowd.phones[phone].0.watch_delivery(id).map(|it| it.start);
+        let readable = crowd.served(phone).peek(id).map_or(0, <[u8]>::len);
+        assert!(readable as u64 >= acknowledged.unwrap_or(1), "{phone}");
+    }
+    crowd.releases_closed = true;
+    crowd.run(5000);
+    assert!(is_heard(&mut crowd, bystander));
+}
+
+#[test]
+fn the_remains_of_one_clients_sessions_stop_that_client_and_no_other() {
     let mut crowd = Crowd::new();
-    let mut readers = Vec::new();
-    let mut is_lost = false;
-    while !is_lost {
-        readers.push(join_reader(&mut crowd));
-        is_lost = (readers.iter()).any(|&(phone, id)| crowd.served(phone).peek(id).is_err());
+    let other = crowd.join(Account::gateway(b"bob"));
+    let quiet = crowd.join(Account::gateway(b"ann"));
+    for _ in 0..20 {
+        let phone = crowd.join(Account::gateway(b"ann"));
+        crowd.stuff(phone, 30);
     }
-    readers.retain(|&(phone, id)| !crowd.is_open(phone) && crowd.served(phone).peek(id).is_ok());
-    let (diligent, id) = readers[0];
-    for _ in 0..12 {
-        assert_eq!(crowd.served(diligent).read(id, &mut [0]), Ok(1));
-        join_reader(&mut crowd);
+    assert!(is_heard(&mut crowd, other) && !is_heard(&mut crowd, quiet));
+    crowd.releases_closed = true;
+    crowd.run(5000);
+    assert!(is_heard(&mut crowd, quiet));
+}
+
+#[test]
+fn phones_that_spend_their_credit_together_wait_and_keep_their_sessions() {
+    const PHOTO: usize = 200_000;
+    let mut crowd = Crowd::with_memory(32 << 20);
+    let mut uploads = Vec::new();
+    for name in 0..250 {
+        let phone = crowd.join(Account::named(&[name]));
+        let id = crowd.begin_upload(phone);
+        let read = crowd.pour(phone, id, 1);
+        crowd.served(phone).streams.grant_turn(id, 512 << 10);
+        uploads.push((phone, id, read));
     }
-    assert!(crowd.most_buffered <= MEMORY as u64 / 2 * 3);
+    // The application takes 40 kB of one upload in each millisecond.
+    for ms in 0..20_000 {
+        for &(phone, id, _) in &uploads {
+            _ = crowd.phones[phone].0.write(id, &[7; 8000]);
+        }
+        crowd.run(1);
+        assert_eq!(crowd.stats().evictions, 0);
+        let at = ms % uploads.len();
+        let (phone, id, read) = &mut uploads[at];
+        let served = crowd.served(*phone);
+        *read += served.read(*id, &mut [0; 40_000]).unwrap_or(0);
+        if *read >= PHOTO {
+            served.stop(*id, 0);
+            uploads.swap_remove(at);
+            if uploads.is_empty() {
+                return;
+            }
+        }
+    }
+    panic!("{} uploads hang", uploads.len());
 }
 
 #[test]
