@@ -159,6 +159,7 @@ async fn answer(
     let is_unframed =
         body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
     headers::remove_hop_by_hop(&mut head.headers);
+    headers::remove_odd_length(head.status, &mut head.headers);
     // A service that is still owed the request's body may not read on until it has written.
     let unless_owed = |sent: Result<(), StreamError>| match sent {
         Err(_) if is_success && upload.outlet.is_underway() && session.close_reason().is_some() => {

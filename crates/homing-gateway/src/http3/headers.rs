@@ -101,6 +101,13 @@ pub(super) fn remove_hop_by_hop(headers: &mut HeaderMap) {
     }
 }
 
+/// hyper accepts lengths that RFC 9110 §8.6 forbids passing on, and that end some clients' sessions.
+pub(super) fn remove_odd_length(status: StatusCode, headers: &mut HeaderMap) {
+    if status == StatusCode::NO_CONTENT || content_length(headers).is_err() {
+        headers.remove(header::CONTENT_LENGTH);
+    }
+}
+
 /// Whether a body has a transfer coding that hyper has not undone, for which HTTP/3 has no label.
 pub(super) fn is_coded(headers: &HeaderMap) -> bool {
     let mut values = headers.get_all(header::TRANSFER_ENCODING).iter();

@@ -41,8 +41,7 @@ const MAX_HEADER_BYTES: u64 = 64 * 1024;
 /// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
 const MAX_HEADERS: usize = MAX_HEADER_BYTES as usize / 32;
 
-/// What `h3` and the task take for a session, and a request that has yet to be read.
-const SESSION_BYTES: usize = 4 << 10;
+/// What a request takes that has yet to be read. A session's own state is bounded by `max_sessions`.
 const WAITING_BYTES: usize = 1536;
 
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
@@ -94,7 +93,6 @@ impl HttpGateway {
 
     async fn accept_requests(&self, session: &Session) -> Result<(), ConnectionError> {
         let tab = Tab::open(session.clone());
-        let _charge = tab.charge(SESSION_BYTES);
         let mut builder = h3::server::builder();
         builder
             .max_field_section_size(MAX_HEADER_BYTES)

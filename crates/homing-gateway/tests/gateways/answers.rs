@@ -67,6 +67,25 @@ async fn trailers_that_are_all_removed_leave_no_empty_section() {
 }
 
 #[tokio::test]
+async fn a_length_that_http_3_forbids_is_removed() {
+    for (answer, body) in [
+        ("200 OK\r\nContent-Length: 3, 3\r\n\r\none", "one"),
+        (
+            "200 OK\r\nContent-Length: 3\r\nContent-Length: 3\r\n\r\none",
+            "one",
+        ),
+        ("204 OK\r\nContent-Length: 3\r\n\r\n", ""),
+    ] {
+        let mut browser = Browser::start().await;
+        let (mut stream, mut service, _) = browser.get(&[]).await;
+        let answer = format!("HTTP/1.1 {answer}");
+        service.write_all(answer.as_bytes()).await.unwrap();
+        let response = response(&mut stream).await.unwrap();
+        assert!(response.headers().is_empty() && response.body() == body.as_bytes());
+    }
+}
+
+#[tokio::test]
 async fn a_request_that_was_answered_with_nonsense_is_not_repeated() {
     let clock = StillClock::start();
     let mut browser = Browser::start_on(&clock).await;

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::http3::read_until;
+use crate::http3::{Browser, read_until, response};
 use crate::rig::{MEMORY, Rig, contents, flood, soon};
 
 /// In QPACK: GET https://a/.
@@ -186,6 +186,15 @@ async fn a_full_session_of_downloads_outlasts_a_pause_of_the_client() {
 }
 
 #[tokio::test]
+async fn an_idle_http3_session_counts_for_nothing() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    service.write_all(b"HTTP/1.1 204 OK\r\n\r\n").await.unwrap();
+    response(&mut stream).await.unwrap();
+    counts(&browser.rig, |bytes| bytes == 0).await;
+}
+
+#[tokio::test]
 async fn an_idle_response_counts_for_one_buffer() {
     let rig = http3().await;
     let (_client, session) = dial(&rig).await;
@@ -202,7 +211,12 @@ async fn a_large_holders_request_waits_while_the_worker_is_nearly_full() {
     let (rig, mut sessions) = watched_http3().await;
     let _holder = dial(&rig).await;
     let holder = sessions.recv().await.unwrap();
-    counts(&rig, |bytes| bytes > 0).await;
+    soon(async {
+        while holder.with_connection(|it| it.account()) == homing::quic::Account::Own {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
     holder.with_connection(|it| it.set_application_bytes(MEMORY / 16 * 21));
     counts(&rig, |bytes| bytes > MEMORY as u64).await;
     let (_client, session) = dial(&rig).await;
