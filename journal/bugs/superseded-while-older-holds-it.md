@@ -11,7 +11,7 @@ is sent to the older. The newer returns and reads 4, so a retry of 3 is `superse
 and is `superseded` only if every backend that the balancers know of denies that another phone has it. That replaces the check along the way.
 We first waited for the balancers' complete count, as `offline` does. That gave `unknown` for a fleet's first 12 s, and gained nothing, since a backend that stays unheard is then taken for dead.
 
-**Tests.** `an_update_that_an_older_phone_may_yet_show_is_not_called_superseded`, and the seeded test of answers, which now checks that no phone shows an update after `superseded`.
+**Tests.** `an_update_that_an_older_phone_may_yet_show_is_not_called_superseded` and `an_overtaken_update_is_superseded_only_if_every_backend_denies_that_another_phone_has_it`.
 
 **Cost.** `superseded` takes a roll call, and becomes `unknown` while a living backend has no NATS.
 

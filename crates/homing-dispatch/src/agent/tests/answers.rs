@@ -57,10 +57,6 @@ struct World {
     phones: [[Phone; 2]; DRIVERS],
     /// Updates that a slow phone has yet to take: when, which phone, and the update.
     late: Vec<(Duration, usize, Push)>,
-    /// Each driver and update that was called superseded while a living backend knew of its copies.
-    superseded: BTreeSet<(usize, u64)>,
-    /// The backend that sent each slow phone its copy, by driver and update.
-    senders: BTreeMap<(usize, u64), Vec<BackendId>>,
     errands: [Errand; DRIVERS],
     tries: Vec<Try>,
     seen: BTreeSet<&'static str>,
@@ -170,8 +166,6 @@ impl World {
             Some(UpdateOutcome::Unknown) => return Verdict::Unknown,
             None => {
                 assert!(phone.shown.last() < Some(&request.update), "shown late");
-                let was_superseded = self.superseded.contains(&(request.driver, request.update));
-                assert!(!was_superseded, "shown after `superseded`");
                 push.highest = None;
                 phone.memory.remember(UpdateId { sender, sequence });
                 phone.shown.push(request.update);
@@ -215,10 +209,6 @@ impl World {
                 (Some(phone), 1) => {
                     let when = self.now + STEP * self.rng.u32(..300);
                     self.late.push((when, phone, push.clone()));
-                    let (request, agent) = (&self.tries[number], &mut self.nodes[at].agent);
-                    agent.host.unanswered.push(push.overtaken());
-                    let senders = self.senders.entry((request.driver, request.update));
-                    senders.or_default().push(agent.id);
                     Verdict::Unknown
                 }
                 (Some(phone), _) => self.show(phone, &mut push),
@@ -258,13 +248,6 @@ impl World {
             other => other == Verdict::Unknown,
         };
         assert!(is_true, "a false {verdict:?}");
-        let update = (request.driver, request.update);
-        let lives = |id: &BackendId| self.nodes.iter().any(|it| it.agent.id == *id);
-        if verdict == Verdict::Superseded
-            && self.senders.get(&update).into_iter().flatten().all(lives)
-        {
-            self.superseded.insert(update);
-        }
         self.seen.insert(verdict.name());
         let errand = &mut self.errands[request.driver];
         if errand.awaited == number {
@@ -292,12 +275,6 @@ fn every_answer_is_true_and_each_phone_shows_its_updates_once_and_in_order() {
             for (_, phone, mut push) in Vec::from_iter(world.late.extract_if(.., |it| it.0 <= now))
             {
                 world.show(phone, &mut push);
-                for node in &mut world.nodes {
-                    node.agent
-                        .host
-                        .unanswered
-                        .retain(|it| *it != push.overtaken());
-                }
             }
             for at in 0..BACKENDS {
                 if world.nodes[at].hung_until <= now {
