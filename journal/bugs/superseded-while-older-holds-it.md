@@ -7,15 +7,16 @@ is sent to the older. The newer returns and reads 4, so a retry of 3 is `superse
 
 **Cause.** One phone's word was taken for every phone's. Only the backends that a try visited were asked for copies.
 
-**Fix.** Each backend remembers the updates that a phone was sent and has not answered, even after the session's end. An overtaken update goes into a roll call,
+**Fix.** Each backend remembers the updates that a phone was sent and has not answered, until ten minutes after the session's end. An overtaken update goes into a roll call,
 and is `superseded` only if every backend that the balancers know of denies that another phone has it. That replaces the check along the way.
 We first waited for the balancers' complete count, as `offline` does. That gave `unknown` for a fleet's first 12 s, and gained nothing, since a backend that stays unheard is then taken for dead.
+We also first took each run of an app for another phone. The Kotlin phone's job then retried for ever an update that had gone to a killed run. So runs with one folder share half of their instance.
 
 **Tests.** `an_update_that_an_older_phone_may_yet_show_is_not_called_superseded` and `an_overtaken_update_is_superseded_only_if_every_backend_denies_that_another_phone_has_it`.
 
 **Cost.** `superseded` takes a roll call, and becomes `unknown` while a living backend has no NATS.
 
-**What is left.** The memory dies with its backend. A phone that holds an unread update, out of everyone's reach, then looks the same as no phone at all,
+**What is left.** The memory dies with its backend, and ends after those ten minutes. A phone that holds an unread update, out of everyone's reach, then looks the same as no phone at all,
 so only a durable record of each update before it is sent could tell. `faults/run copy-outlives-its-backend` shows it.
 
 **Two phones cannot share "at most once".** A phone that falls silent after it was sent an update has either shown it or died first, and the backends see the same in both cases.

@@ -239,7 +239,7 @@ impl Host for Link {
         let key = (update.driver.clone(), update.sender, update.sequence);
         let awaited = self.unanswered.get(&key).map(|it| &it.0);
         let mut sessions = awaited.into_iter().chain(self.stranded.sessions(&key));
-        sessions.any(|session| session.run() != update.run)
+        sessions.any(|session| session.phone() != update.phone)
     }
 
     fn enforce(&mut self, revocation: &Revocation) {

@@ -183,8 +183,8 @@ pub struct Overtaken {
     pub driver: String,
     pub sender: u64,
     pub sequence: u64,
-    /// That phone's run.
-    pub run: Option<u64>,
+    /// The one that has refused it.
+    pub phone: Option<u32>,
 }
 
 impl Push {
@@ -198,7 +198,7 @@ impl Push {
             driver: self.driver.clone(),
             sender: self.sender,
             sequence: self.sequence,
-            run: self.answered_on.and_then(Since::run),
+            phone: self.answered_on.and_then(Since::phone),
         }
     }
 
@@ -218,8 +218,9 @@ pub struct Since {
 }
 
 impl Since {
-    pub fn run(self) -> Option<u64> {
-        self.origin.map(|(run, _)| run)
+    /// It is the same for runs of an application that share their memory of updates.
+    pub fn phone(self) -> Option<u32> {
+        self.origin.map(|(run, _)| (run >> 32) as u32)
     }
 
     pub fn is_after(self, other: Self) -> bool {

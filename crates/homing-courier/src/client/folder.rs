@@ -1,7 +1,8 @@
 //! The folder in which a client keeps what must survive the application.
 //!
 //! `v1/lock` is locked while a client has the folder. `v1/driver` names its owner, `v1/updates`
-//! lists the updates that were read, and `v1/photos/` is the queue.
+//! lists the updates that were read, `v1/phone` tells that list from other phones',
+//! and `v1/photos/` is the queue.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -22,6 +23,8 @@ pub(super) struct Folder {
     pub gate: Arc<Gate>,
     pub queue: Arc<Queue>,
     pub update_log: Mutex<UpdateLog>,
+    /// The top half of each run's [instance](crate::Origin::instance).
+    pub phone: u32,
     owner_file: PathBuf,
     /// The driver whom that file names.
     owner: Mutex<Option<Name>>,
@@ -56,6 +59,7 @@ impl Folder {
             queue: Arc::new(Queue::open(photos, gate.clone())?),
             gate,
             update_log: update_log.into(),
+            phone: phone_number(&layout.join("phone")),
             owner_file,
             owner: owner.into(),
         };
@@ -77,6 +81,16 @@ impl Folder {
                 .map(|()| *unowned = Some(driver.clone())),
         })
     }
+}
+
+/// If the disk loses it, the next run passes for another phone, which is safe.
+fn phone_number(path: &Path) -> u32 {
+    let kept = fs::read(path).ok().and_then(|it| it.try_into().ok());
+    kept.map(u32::from_be_bytes).unwrap_or_else(|| {
+        let number = crate::random_number() as u32;
+        _ = fs::write(path, number.to_be_bytes());
+        number
+    })
 }
 
 pub(super) fn check_driver(owner: &Name, driver: &Name) -> io::Result<()> {

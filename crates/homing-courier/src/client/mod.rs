@@ -235,7 +235,11 @@ impl CourierClient {
         folder: Option<(Folder, Vec<Logged>)>,
     ) -> (Self, Updates) {
         let (commands, received) = mpsc::channel(COMMAND_BACKLOG);
-        let (mut phone, mut tasks) = (Phone::new(crate::random_number()), Vec::new());
+        let mut instance = crate::random_number();
+        if let Some((folder, _)) = &folder {
+            instance = u64::from(folder.phone) << 32 | instance >> 32;
+        }
+        let (mut phone, mut tasks) = (Phone::new(instance), Vec::new());
         let folder = folder.map(|(folder, logged)| {
             logged.into_iter().for_each(|it| match it.is_doubtful {
                 true => phone.doubt_update(it.id),

@@ -7,7 +7,8 @@ use super::Fault;
 /// Says which run of the phone's application opened a session, and in what order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Origin {
-    /// A random number, drawn each time the application starts.
+    /// A random number, drawn each time the application starts. Runs that share their memory of
+    /// updates keep its top half.
     pub instance: u64,
     /// A later session of the same instance has a higher number.
     pub session: u32,

@@ -289,6 +289,29 @@ async fn an_update_that_was_being_handed_over_when_the_application_died_is_unkno
 }
 
 #[tokio::test]
+async fn runs_that_share_a_folder_are_one_phone_and_others_are_not() {
+    let (depot, _server) = Depot::start(config()).await;
+    let [one, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut instances = Vec::new();
+    for folder in [&one, &one, &other] {
+        let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        instances.push(
+            depot
+                .courier
+                .visit(&driver())
+                .unwrap()
+                .origin
+                .unwrap()
+                .instance,
+        );
+    }
+    assert_ne!(instances[0], instances[1]);
+    assert_eq!(instances[0] >> 32, instances[1] >> 32);
+    assert_ne!(instances[0] >> 32, instances[2] >> 32);
+}
+
+#[tokio::test]
 async fn an_update_that_is_peeked_at_is_read_only_once_it_is_confirmed() {
     let (depot, _server) = Depot::start(config()).await;
     let folder = tempfile::tempdir().unwrap();

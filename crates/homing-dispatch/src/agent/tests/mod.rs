@@ -22,7 +22,7 @@ struct Backend {
     sequences: Vec<Option<u64>>,
     arriving: Vec<Push>,
     revoked: BTreeMap<String, u64>,
-    /// Updates that a phone has been sent and has not answered, each with that phone's run.
+    /// Updates that a phone has been sent and has not answered.
     unanswered: Vec<Overtaken>,
 }
 
@@ -59,7 +59,7 @@ impl Host for Backend {
     fn holds(&self, update: &Overtaken) -> bool {
         let is_copy =
             |it: &&Overtaken| (&it.driver, it.sequence) == (&update.driver, update.sequence);
-        (self.unanswered.iter().filter(is_copy)).any(|it| it.run != update.run)
+        (self.unanswered.iter().filter(is_copy)).any(|it| it.phone != update.phone)
     }
 
     fn enforce(&mut self, revocation: &Revocation) {
@@ -424,9 +424,9 @@ fn an_overtaken_update_is_superseded_only_if_every_backend_denies_that_another_p
         fleet.answers.remove("1").unwrap()
     };
     assert_eq!(ask(&mut fleet), Verdict::Superseded);
-    let run = Some(7);
+    let phone = Some(7);
     (fleet.agents[2].host.unanswered).push(Overtaken {
-        run,
+        phone,
         ..push.overtaken()
     });
     assert_eq!(ask(&mut fleet), Verdict::Unknown);
