@@ -5,78 +5,53 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
-- [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
-- [A backend whose `$TMPDIR` is full refuses large photos for ever, but stays ready and keeps its phones](broken-tmpdir-keeps-phones.md)
-- [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
-- [`homing check` passes a store that the backend refuses as older](check-passes-an-older-store.md)
+- [A receipt can be false if the store's address alternates between stores](address-alternates-between-stores.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
-- [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
-- [After a scale-down and a restart, the key never rotates and lost backends are never declared dead](drained-balancers-still-vote.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
-- [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
-- [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
+- [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
-- [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A backend that was cut from NATS numbers updates below a dead backend's](lead-unheard-by-survivor.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
-- [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
-- [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
-- [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
-- [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
-- [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
-- [A backend with no `[dispatch]` table admits revoked drivers](no-dispatch-ignores-revocations.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
-- [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
-- [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
-- [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
-- [A balancer that reaches the backends only by a relay stays ready, and loses every new session](relay-drops-handshakes.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
-- [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
-- [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
-- [A slow store is given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
-- [A store stays full until 512 KiB are free for each backend](store-stays-full.md)
-- [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
-- [An update is `superseded`, and a driver's older phone then shows it](superseded-while-older-holds-it.md)
-- [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
-- [Updates that follow `via` go on reaching a driver's older phone](via-sticks-to-older-phone.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
-- [A copy under a minute old gets receipts when it is put behind running backends](young-copy-gets-receipts.md)
 
 ## Partly fixed
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
-- [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
-- [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
-- [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
-- [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
-- [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
-- [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
-- [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
+- [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
-- [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
+- [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
+- [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
+- [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
+- [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
+- [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
+- [A copy that lacks the last few seconds gets receipts when it is put behind running backends](young-copy-gets-receipts.md)
 
 ## Proven impossible to fix
 
+- [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
+- [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
 - [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
+- [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 
 ## Fixed
@@ -85,17 +60,27 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
+- [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
+- [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
 - [Of balancers that start together on one address, one sometimes exits with `Address already in use`](balancers-started-together.md)
 - [Uploads that had sent only a header took about 1 kB each, and counted as a quarter of that](begun-uploads-escape-the-budget.md)
 - [After an HTTP/1.0 reply, the next upload of unknown length lost its body and got 200](body-dropped-after-http10-reply.md)
+- [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
+- [A backend whose `$TMPDIR` was full refused large photos for ever, but stayed ready and kept its phones](broken-tmpdir-keeps-phones.md)
 - [After a bucket was copied to a folder, every user could read the photos in its claims](bucket-copied-to-a-folder-is-readable.md)
 - [With `[courier.s3]` set and `courier.photos` left out or mistyped, receipts came from the local disk](bucket-settings-silently-unused.md)
+- [A burst of downloads through a gateway had sessions closed for memory](burst-of-downloads-closes-sessions.md)
+- [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
+- [One client's cancelled upload destroyed another's accepted upload](cancel-cuts-another-clients-upload.md)
 - [An upload that was cancelled in a dead zone was sent afterwards](cancelled-upload-is-sent.md)
 - [Cancelled HTTP/3 uploads kept their streams](cancelled-uploads-block-session.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
+- [`homing check` passed a store that the backend refused as older](check-passes-an-older-store.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
+- [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
+- [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
@@ -112,16 +97,20 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
+- [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
+- [After a scale-down and a restart, the key never rotates and lost backends are never declared dead](drained-balancers-still-vote.md)
 - [A node that drained on SIGTERM dropped SIGHUP](draining-node-ignores-sighup.md)
 - [A handler that returned lost a stream finished through `with_connection`, and the codes of resets and stops](dropped-session-loses-last-frames.md)
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
 - [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
 - [A short cut, stall or planned restart of NATS lost confirmed pings and photo events, uncounted](events-lost-in-a-nats-cut.md)
+- [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
+- [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
 - [Ann's folder took Bob's photos without an error, and stored them as Ann's](folder-takes-another-drivers-photos.md)
 - [A backend that was not allowed to go first held up the one that was](founder-that-may-not-found.md)
 - [A front that answered 404 for two seconds let a retake overwrite a photo on Garage](front-404-overwrites-photo.md)
@@ -129,35 +118,48 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that refused every new session said that it was ready](full-backend-says-ready.md)
 - [An update that was read on a full disk was shown again by a later run](full-disk-shows-update-twice.md)
 - [A drain closed an HTTP/3 session a second after a GOAWAY that had not arrived](goaway-lost-in-a-short-outage.md)
+- [Over HTTP/3, a service that wrote while it read lost the end of an acknowledged upload](h3-close-drops-acknowledged-upload.md)
 - [A service that answered 202 and half-closed got only the start of the upload](half-close-after-202-cuts-upload.md)
+- [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
 - [Half-open handshakes held 250 MiB on a worker that allows them 4](half-open-handshakes-escape-the-budget.md)
 - [Sixty anonymous HTTP/3 sessions held 390 MiB on a budget of 32](headers-escape-memory-budget.md)
 - [The histogram of handovers had no `+Inf` bucket](histogram-lacks-inf.md)
 - [An update without a sequence that waited in a hung backend was shown after a newer one](hung-backend-shows-old-update-last.md)
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
 - [Idle event streams were closed while memory was free](idle-event-streams-evicted.md)
+- [A worker closed idle HTTP/3 sessions past about 11,000](idle-h3-sessions-are-evicted.md)
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [`photos import` and `list` left out what they could not stat, and exited with 0](import-skips-what-it-cannot-stat.md)
+- [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
+- [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
+- [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
+- [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
+- [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
 - [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
+- [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
+- [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
+- [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
 - [A restarted balancer found a majority by an old count of the fleet, and ended living sessions](newcomer-counts-new-backends.md)
 - [While the store was down, a new backend on an old copy gave receipts](newcomer-on-copy-while-others-ail.md)
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
+- [A backend with no `[dispatch]` table admitted revoked drivers](no-dispatch-ignores-revocations.md)
+- [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
 - [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
@@ -166,16 +168,23 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An update showed twice when the app replaced its client](old-reader-shows-update-twice.md)
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
+- [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
+- [A gateway's only session was closed for memory](one-gateway-session-is-evicted.md)
 - [A backend dropped pages of `homing.online` when the answers added up to 16 MiB](online-pages-dropped.md)
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)
+- [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
+- [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
+- [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
+- [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
 - [A maintenance page in front of the bucket gave false conflicts and false receipts](redirect-gives-false-conflict.md)
 - [A refused reload still chose the backend's store](refused-reload-pins-its-store.md)
 - [A service's 413 became a reset or a 502](refused-upload-loses-response.md)
+- [A balancer that reaches the backends only by a relay stays ready, and loses every new session](relay-drops-handshakes.md)
 - [Relayed sessions were answered from another balancer's public address](relay-replies-wrong-address.md)
 - [SIGHUP divided a backend's limits by threads that did not run](reload-shrinks-limits-by-threads.md)
 - [SIGHUP took a certificate that was not yet valid](reload-takes-a-certificate-not-yet-valid.md)
@@ -186,12 +195,17 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
 - [After a restore, a revocation silently ended at the next full restart](restore-forgets-revocations-later.md)
+- [An idle backend logged too early an end for the interval that a restore lost](restore-gives-wrong-times.md)
+- [The manual's restore accepted the copy before it imported the damaged store](restore-imports-too-late.md)
+- [A restore into a new folder gave receipts before its photos came, if it got the old inode number](restored-folder-accepts-itself.md)
 - [A ticket kept a client certificate alive after its issuer had expired](resumption-ignores-issuers.md)
 - [After a store outage, a retaken photo was stored in place of the first](retake-overtakes-first-photo.md)
+- [`retire-secret` succeeded while a paused backend needed the old secret](retire-forgets-paused-backend.md)
 - [`retire-secret` succeeded while a backend that its balancer did not hear still needed the old secret](retire-misses-a-backend.md)
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
 - [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
+- [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
@@ -207,16 +221,21 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
 - [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
+- [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
+- [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
+- [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
+- [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
+- [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
 - [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
@@ -237,6 +256,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
 - [After a rolling restart, the `via` subjects of the first backends had no responders](via-after-a-rolling-restart.md)
 - [A `via` subject failed once the driver had left its backend](via-after-leaving.md)
+- [Updates that followed `via` went on reaching a driver's older phone](via-sticks-to-older-phone.md)
 - [A connection that waited in `homing connect` was reset with the draining session](waiting-connections-die-with-old-session.md)
+- [Small requests to a slow service had sessions closed for memory](waiting-gets-are-evicted.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
