@@ -129,3 +129,21 @@ def overload_outlasts_its_cause(control: bool) -> None:
     expect(late <= 15, f"moves are slow for {late} s after the load")
     expect(not sessions["broken"], f"{sessions['broken']} sessions broke")
     expect(sessions["peak"] >= 3400, f"only {sessions['peak']} phones got a session")
+
+
+def flood_from_one_address(control: bool) -> dict[str, Any]:
+    scenario = (ROOT / "faults/scenarios/flood-from-one-address.toml").read_text()
+    return simulate(without(scenario, "attack") if control else scenario)
+
+
+@case()
+def one_senders_flood_stops_moves(control: bool) -> None:
+    """One address floods a balancer that is short of CPU. The control has no flood."""
+    expect_promises(flood_from_one_address(control))
+
+
+@case()
+def floods_crowd_out_others(control: bool) -> None:
+    """The same flood's large packets compete with photos, which take under a second without it."""
+    took = flood_from_one_address(control)["photo_ms"]["p50"] / 1000
+    expect(took <= 3, f"photos wait {took:.0f} s behind one sender's flood")

@@ -180,10 +180,7 @@ impl PacketThread {
         {
             let sieve = self.shedding.sieve();
             // Without its sieve the thread still forwards, from a longer queue.
-            let _ = match &sieve {
-                Some(sieve) => socket.set_sieve(sieve, Framing::Bare),
-                None => socket.remove_sieve(),
-            };
+            let _ = self.shedding.apply(socket, Framing::Bare);
             tally.set_sieve(sieve);
             if sieve.is_some() && wait() > STALE {
                 self.drop_backlog(tally);
@@ -267,7 +264,7 @@ impl PacketThread {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 self.crowd.note(datagram.from);
-                self.shedding.took(datagram.bytes);
+                self.shedding.took(datagram.bytes, || datagram.from.into());
                 let len = HEADER_LEN + datagram.bytes.len();
                 let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);

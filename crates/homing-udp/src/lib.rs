@@ -5,6 +5,7 @@
 //! trip (GSO), and a [`RecvBatch`] takes such runs whole (GRO). Callers see single datagrams, and
 //! never an IPv4-mapped address.
 
+mod hogs;
 mod recv;
 mod send;
 mod shedding;
@@ -15,5 +16,5 @@ mod sys;
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use send::{Envelope, Room, SendBatch, Sent};
 pub use shedding::Shedding;
-pub use sieve::{Class, Framing, Sieve};
+pub use sieve::{Class, Framing, Sender, Sieve};
 pub use socket::{Options, Socket};

@@ -1,13 +1,19 @@
 //! Decides what a packet thread that is past its capacity leaves out (P11).
 //!
 //! The thread keeps its queue short by having the kernel turn senders away: those of photos first,
-//! then new clients, then handshakes under way, and those of moves and small messages last. It
-//! remembers no sender. `journal/balancer-overload.md` compares this with a short queue alone.
+//! then new clients, then handshakes under way, and those of moves and small messages last.
+//! Before all of them goes a sender that floods it with small packets, and it remembers no other.
+//! `journal/balancer-overload.md` compares this with a short queue alone.
 
+use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::sieve::is_newcomers;
-use crate::{Class, Sieve};
+use socket2::SockRef;
+
+use crate::hogs::Hogs;
+use crate::sieve::{is_newcomers, places};
+use crate::{Class, Framing, Sender, Sieve, Socket};
 
 /// The thread measures for as long as its target before it decides, up to this.
 const LONGEST_PERIOD: Duration = Duration::from_millis(20);
@@ -41,7 +47,7 @@ const DATAGRAMS_A_HANDSHAKE: f32 = 4.0;
 const LEAST_SHARE: f32 = 1.0 / 256.0;
 /// A small share measures the demand badly, so it grows by this factor at most.
 const MOST_GROWTH: f32 = 4.0;
-const RANKS: usize = 4;
+const RANKS: usize = 5;
 const OPEN: [f32; RANKS] = [1.0; RANKS];
 
 /// The order in which datagrams are given room. It parts a new client's first packets from the
@@ -52,6 +58,8 @@ enum Rank {
     Handshake,
     Newcomer,
     Bulk,
+    /// The small packets of [`Hogs`].
+    Hog,
 }
 
 impl Rank {
@@ -86,6 +94,7 @@ pub struct Shedding {
     capacity: Rate,
     /// By rank, what would arrive if all were let in.
     demand: [Rate; RANKS],
+    hogs: Hogs,
 }
 
 #[derive(Default)]
@@ -134,6 +143,7 @@ impl Shedding {
             last_open: Duration::ZERO,
             capacity: Rate::default(),
             demand: Default::default(),
+            hogs: Hogs::default(),
         }
     }
 
@@ -144,7 +154,7 @@ impl Shedding {
 
     /// The sieve that the socket should have, if any.
     pub fn sieve(&self) -> Option<Sieve> {
-        let arcs @ [small, handshake, newcomer, bulk] = self.arcs();
+        let arcs @ [small, handshake, newcomer, bulk, _] = self.arcs();
         (arcs != OPEN).then_some(Sieve {
             shares: [small, handshake, bulk],
             start: self.start,
@@ -152,11 +162,33 @@ impl Shedding {
         })
     }
 
+    /// Gives the socket that sieve, or takes its last one away.
+    pub fn apply(&self, socket: &Socket, framing: Framing) -> io::Result<()> {
+        let Some(sieve) = self.sieve() else {
+            return socket.remove_sieve();
+        };
+        let program = sieve.program(
+            framing,
+            self.hogs.senders(),
+            self.shares[Rank::Hog as usize],
+        );
+        SockRef::from(socket).attach_filter(&program)
+    }
+
+    /// What the kernel then decides, as in [`Sieve::lets_in`].
+    pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
+        let is_hog = self.hogs.senders().any(|it| it == sender.into());
+        match is_hog && Class::of(datagram) == Class::Small {
+            true => u32::from(random) < places(self.shares[Rank::Hog as usize]),
+            false => (self.sieve()).is_none_or(|it| it.lets_in(sender, datagram, random)),
+        }
+    }
+
     /// By rank, the share of senders that is let in.
     fn arcs(&self) -> [f32; RANKS] {
-        let [small, handshake, newcomer, bulk] = self.shares;
+        let [small, handshake, newcomer, bulk, hog] = self.shares;
         let newcomer = newcomer.min(handshake * self.newcomers.1);
-        [small, handshake, newcomer, bulk]
+        [small, handshake, newcomer, bulk, hog]
     }
 
     /// Sets the most that [`Sieve::newcomers`] may be, from the next `review` on.
@@ -165,8 +197,20 @@ impl Shedding {
     }
 
     #[inline]
-    pub fn took(&mut self, datagram: &[u8]) {
-        self.period.taken[Rank::of(datagram) as usize] += 1;
+    pub fn took(&mut self, datagram: &[u8], sender: impl FnOnce() -> Sender) {
+        let mut rank = Rank::of(datagram);
+        if self.is_pressed()
+            && matches!(rank, Rank::Small)
+            && self.hogs.count(sender(), self.shares[Rank::Hog as usize])
+        {
+            rank = Rank::Hog;
+        }
+        self.period.taken[rank as usize] += 1;
+    }
+
+    #[inline]
+    fn is_pressed(&self) -> bool {
+        self.growth > 0 || self.shares != OPEN
     }
 
     /// Call it after each turn, with how long the last datagram taken had been in the balancer.
@@ -186,6 +230,8 @@ impl Shedding {
         let grew = wait > self.target && wait > period.first_wait;
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
+        let is_cutting = self.shares[Rank::Small as usize] < 1.0;
+        (self.hogs).review(now, period.taken.iter().sum(), is_cutting);
 
         let is_news = now - self.changed >= wait + self.period_len() / 2;
         let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
@@ -239,8 +285,8 @@ impl Shedding {
         let changes: [_; RANKS] = std::array::from_fn(|rank| {
             (self.shares[rank] - shares[rank]).abs() * self.demand[rank].get()
         });
-        let [small, handshake, newcomer, bulk] = changes;
-        small + handshake + newcomer * DATAGRAMS_A_HANDSHAKE + bulk
+        let [small, handshake, newcomer, bulk, hog] = changes;
+        small + handshake + newcomer * DATAGRAMS_A_HANDSHAKE + bulk + hog
             < WORTH_A_CHANGE.1 * self.capacity.get()
     }
 
@@ -291,7 +337,7 @@ impl Shedding {
 
     /// Sets the shares so that the queue comes to its target, with the most urgent let in first.
     fn share_out(&mut self, now: Duration, backlog: Duration) {
-        let [small, handshake, newcomer, bulk] = self.demand.map(|it| it.get().max(1.0));
+        let [small, handshake, newcomer, bulk, hog] = self.demand.map(|it| it.get().max(1.0));
         let most = self.room(backlog, self.target.max(WAIT_FOR_SMALL));
         let mut room = self
             .room(backlog, self.target)
@@ -316,6 +362,7 @@ impl Shedding {
             (handshake, 0.0),
             (newcomer, 0.0),
             (bulk, kept_for_bulk),
+            (hog, 0.0),
         ];
         for (share, (demand, kept)) in self.shares.iter_mut().zip(claims) {
             // Rounding must not turn anyone away.
@@ -376,7 +423,8 @@ mod tests {
                 }
                 let mut wait = Duration::ZERO;
                 for (arrived, class) in self.queue.drain(..capacity.min(self.queue.len())) {
-                    self.shedding.took(DATAGRAMS[class]);
+                    let sender = SocketAddr::from(([10, 0, 0, 1], self.random.u16(..)));
+                    self.shedding.took(DATAGRAMS[class], || sender.into());
                     outcome.forwarded[class] += 1;
                     wait = self.now - arrived;
                 }
@@ -436,6 +484,77 @@ mod tests {
             assert!(model.shedding.sieve().is_none_or(|it| it.shares[0] == 1.0));
         }
         assert!(model.shedding.sieve().is_some());
+    }
+
+    fn address(port: u16) -> SocketAddr {
+        ([127, 0, 0, 1], port).into()
+    }
+
+    /// Phones need 40% of the thread, and each of `floods` sends twice its capacity. Returns the
+    /// part of the phones' datagrams that passed in the last two seconds of four.
+    fn flood(shedding: &mut Shedding, floods: &[SocketAddr], seed: u64) -> f64 {
+        let (mut queue, mut random) = (VecDeque::new(), fastrand::Rng::with_seed(seed));
+        let mut passed = 0;
+        for ms in 1..=4000 {
+            let now = MS * ms;
+            let phones = [(); 40].map(|()| ([10, 0, 0, random.u8(..)], random.u16(..)).into());
+            let mut senders = [&phones, &floods.repeat(2 * CAPACITY)[..]].concat();
+            random.shuffle(&mut senders);
+            senders.retain(|&it| shedding.lets_in(it, DATAGRAMS[0], random.u16(..)));
+            queue.extend(senders.into_iter().map(|it| (now, it)));
+            let mut wait = Duration::ZERO;
+            for (arrived, sender) in queue.drain(..CAPACITY.min(queue.len())) {
+                shedding.took(DATAGRAMS[0], || sender.into());
+                wait = now - arrived;
+                passed += u32::from(ms > 2000 && wait < 3 * TARGET && !floods.contains(&sender));
+            }
+            shedding.review(now, || wait);
+        }
+        f64::from(passed) / 80_000.0
+    }
+
+    #[test]
+    fn floods_of_small_packets_from_a_few_senders_crowd_nobody_out() {
+        for seed in 0..12 {
+            let floods = Vec::from_iter((0..=seed % 4).map(|it| address(5000 + 7 * seed + it)));
+            let mut shedding = Shedding::new(TARGET);
+            let passed = flood(&mut shedding, &floods, seed.into());
+            assert!(passed > 0.97, "seed {seed}: {passed}");
+            for ms in 4001..5000 {
+                shedding.review(MS * ms, Duration::default);
+            }
+            assert_eq!((shedding.sieve(), shedding.hogs.senders().len()), (None, 0));
+        }
+    }
+
+    #[test]
+    fn the_kernel_thins_only_the_small_packets_of_hogs() {
+        let senders = [(); 4].map(|()| std::net::UdpSocket::bind(address(0)).unwrap());
+        let hogs = [0, 1, 2].map(|it| senders[it].local_addr().unwrap());
+        let mut shedding = Shedding::new(TARGET);
+        flood(&mut shedding, &hogs, 0);
+        shedding.shares = [1.0, 1.0, 1.0, 1.0, 0.0];
+        let socket = Socket::bind(address(0), crate::Options::default()).unwrap();
+        shedding.apply(&socket, Framing::Bare).unwrap();
+        let mut expected = Vec::new();
+        for (sender, datagram) in senders
+            .iter()
+            .flat_map(|it| DATAGRAMS.map(|bytes| (it, bytes)))
+        {
+            sender.send_to(datagram, socket.local_addr()).unwrap();
+            let from = sender.local_addr().unwrap();
+            if datagram.len() > 100 || !hogs.contains(&from) {
+                expected.push((from, datagram.len()));
+            }
+        }
+        let (mut batch, mut heard) = (crate::RecvBatch::new(16), Vec::new());
+        while heard.len() + (socket.kernel_drops().unwrap() as usize) < 12 {
+            _ = socket.recv(&mut batch);
+            heard.extend(batch.iter_mut().map(|it| (it.from, it.bytes.len())));
+        }
+        heard.sort();
+        expected.sort();
+        assert_eq!(heard, expected);
     }
 
     #[test]

@@ -8,8 +8,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
-    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_AD_OFF,
-    SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_MEM, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR,
+    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
@@ -59,6 +59,26 @@ pub(crate) fn is_newcomers(datagram: &[u8]) -> bool {
     datagram.get(ID_LEN_AT as usize) != Some(&(ISSUED_ID_LEN as u8))
 }
 
+/// A source address and port, as a sieve knows it: by its place on the circle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender(u32);
+
+impl Sender {
+    fn new(ip: u32, port: u16) -> Self {
+        Self((ip ^ u32::from(port)).wrapping_mul(SCATTER))
+    }
+}
+
+impl From<SocketAddr> for Sender {
+    fn from(address: SocketAddr) -> Self {
+        let ip = match address.ip().to_canonical() {
+            IpAddr::V4(v4) => v4.to_bits(),
+            IpAddr::V6(v6) => (v6.to_bits() >> 64) as u32,
+        };
+        Self::new(ip, address.port())
+    }
+}
+
 /// Which senders' datagrams a socket takes.
 ///
 /// Each source address and port has a place on a circle. The senders on an arc of that circle are
@@ -92,6 +112,17 @@ impl Framing {
         self == Self::Tunnel && kind.is_some_and(|&it| u32::from(it) & TUNNEL_KIND.1 != 0)
     }
 
+    /// The phone that sent a datagram which came `from` there.
+    pub fn sender(self, from: SocketAddr, datagram: &[u8]) -> Sender {
+        let field = |at: u32| datagram.get(at as usize..).filter(|_| self == Self::Tunnel);
+        let ip = field(TUNNEL_CLIENT_IP_END_AT).and_then(<[u8]>::first_chunk);
+        let port = field(TUNNEL_CLIENT_PORT_AT).and_then(<[u8]>::first_chunk);
+        match ip.zip(port) {
+            Some((ip, port)) => Sender::new(u32::from_be_bytes(*ip), u16::from_be_bytes(*port)),
+            None => from.into(),
+        }
+    }
+
     pub const fn packet_at(self) -> usize {
         match self {
             Self::Bare => 0,
@@ -110,12 +141,8 @@ impl Sieve {
     /// What the kernel decides about a bare datagram, for a simulation that has none. It draws `random`
     /// anew for each.
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
-        let ip = match sender.ip() {
-            IpAddr::V4(v4) => v4.to_bits(),
-            IpAddr::V6(v6) => (v6.to_bits() >> 64) as u32,
-        };
         let (start, [small, handshake, newcomer, bulk]) = self.arcs();
-        let place = (ip ^ u32::from(sender.port())).wrapping_mul(SCATTER);
+        let Sender(place) = sender.into();
         let arc = match Class::of(datagram) {
             Class::Small => small,
             Class::Handshake if is_newcomers(datagram) => newcomer,
@@ -136,12 +163,17 @@ impl Sieve {
             handshake * self.newcomers,
             (bulk / small.max(f32::MIN_POSITIVE)).min(1.0),
         ];
-        let places = |share: f32| (share * 65_536.0) as u32;
         (places(self.start) << 16, shares.map(places))
     }
 
-    /// A classic BPF program, which sees a datagram from its UDP header on.
-    fn program(&self, framing: Framing) -> Vec<SockFilter> {
+    /// A classic BPF program, which sees a datagram from its UDP header on. The small datagrams of
+    /// `hogs` have no arc, and `hogs_share` of them pass at random.
+    pub(crate) fn program(
+        &self,
+        framing: Framing,
+        hogs: impl ExactSizeIterator<Item = Sender>,
+        hogs_share: f32,
+    ) -> Vec<SockFilter> {
         let op = |code: u32, value: u32| SockFilter::new(code as u16, 0, 0, value);
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
             SockFilter::new((BPF_JMP | test) as u16, skip_if_so, skip_if_not, value)
@@ -167,6 +199,40 @@ impl Sieve {
             op(BPF_LD | BPF_H | BPF_ABS, port_at),
             op(BPF_ALU | BPF_XOR | BPF_X, 0),
             op(BPF_ALU | BPF_MUL, SCATTER),
+        ]);
+        let thin = |chance| {
+            [
+                op(
+                    BPF_LD | BPF_W | BPF_ABS,
+                    (SKF_AD_OFF + SKF_AD_RANDOM) as u32,
+                ),
+                op(BPF_ALU | BPF_RSH, 16),
+                branch(BPF_JGE, chance, 1, 0),
+                op(BPF_RET, u32::MAX),
+                op(BPF_RET, 0),
+            ]
+        };
+        if let count @ 1.. = hogs.len() as u8 {
+            let thinning = thin(places(hogs_share));
+            let to_the_rest = thinning.len() as u8;
+            program.extend([
+                op(BPF_ST, 0),
+                op(BPF_LD | BPF_W | BPF_LEN, 0),
+                branch(BPF_JGE, packet + LARGE as u32, 1 + count + to_the_rest, 0),
+                op(BPF_LD | BPF_MEM, 0),
+            ]);
+            program.extend(hogs.zip((0..count).rev()).map(|(Sender(place), left)| {
+                branch(
+                    BPF_JEQ,
+                    place,
+                    left,
+                    if left == 0 { to_the_rest } else { 0 },
+                )
+            }));
+            program.extend(thinning);
+            program.push(op(BPF_LD | BPF_MEM, 0));
+        }
+        program.extend([
             op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),
@@ -184,23 +250,21 @@ impl Sieve {
             branch(BPF_JGE, handshake, 6, 5),
             op(BPF_MISC | BPF_TXA, 0),
             branch(BPF_JGE, small, 4, 0),
-            op(
-                BPF_LD | BPF_W | BPF_ABS,
-                (SKF_AD_OFF + SKF_AD_RANDOM) as u32,
-            ),
-            op(BPF_ALU | BPF_RSH, 16),
-            branch(BPF_JGE, bulk, 1, 0),
-            op(BPF_RET, u32::MAX),
-            op(BPF_RET, 0),
         ]);
+        program.extend(thin(bulk));
         program
     }
+}
+
+/// A share, out of 2^16.
+pub(crate) fn places(share: f32) -> u32 {
+    (share * 65_536.0) as u32
 }
 
 impl Socket {
     /// Replaces the socket's sieve. What it drops counts among the [`kernel_drops`](Self::kernel_drops).
     pub fn set_sieve(&self, sieve: &Sieve, framing: Framing) -> io::Result<()> {
-        SockRef::from(self).attach_filter(&sieve.program(framing))
+        SockRef::from(self).attach_filter(&sieve.program(framing, std::iter::empty(), 1.0))
     }
 
     /// Takes every datagram again.

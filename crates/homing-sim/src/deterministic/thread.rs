@@ -1,6 +1,7 @@
 //! A balancer's packet thread that is short of CPU, with the product's own rules for shedding.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing_route::tunnel::HEADER_LEN;
@@ -23,6 +24,7 @@ pub(super) struct Thread {
 struct Queued {
     came: Duration,
     leaves: Duration,
+    sender: SocketAddr,
     bytes: Vec<u8>,
 }
 
@@ -44,7 +46,7 @@ impl Thread {
     /// Whether the sieve lets in a datagram that would be forwarded at `leaves`.
     pub fn takes(&mut self, now: Duration, leaves: Duration, arrival: &Arrival) -> bool {
         while let Some(next) = self.queue.pop_front_if(|it| it.leaves <= now) {
-            self.shedding.took(&next.bytes);
+            self.shedding.took(&next.bytes, || next.sender.into());
             (self.shedding).review(next.leaves, || next.leaves - next.came);
         }
         if self.queue.is_empty() {
@@ -55,14 +57,13 @@ impl Thread {
         };
         let bytes = &buffer[HEADER_LEN..];
         let random = self.random.random();
-        let is_let_in = self
-            .sieve()
-            .is_none_or(|it| it.lets_in(*sender, bytes, random));
+        let is_let_in = self.shedding.lets_in(*sender, bytes, random);
         if is_let_in {
             let (came, bytes) = (now, bytes.to_vec());
             self.queue.push_back(Queued {
                 came,
                 leaves,
+                sender: *sender,
                 bytes,
             });
         }

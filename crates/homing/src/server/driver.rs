@@ -156,9 +156,9 @@ impl Driver {
         state.core.engine.look_ahead(&turn);
         self.shedder.begin_turn(now, wait, backlog);
         let mut datagrams = 0;
-        let batch = turn.into_iter_mut().filter(|(_, bytes)| {
+        let batch = turn.into_iter_mut().filter(|(passage, bytes)| {
             datagrams += 1;
-            self.shedder.takes(bytes)
+            self.shedder.takes(passage.from, bytes)
         });
         let served = state
             .core

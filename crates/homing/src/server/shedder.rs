@@ -4,6 +4,7 @@
 //! lobby has no time for, and at last some phones' moves and messages, so that the others' are
 //! answered while their senders still wait. See `journal/worker-overload.md`.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing_quic::{IdIssuer, Listener, Time};
@@ -80,12 +81,13 @@ impl Shedder {
 
     /// Whether to serve a datagram of this turn.
     #[inline]
-    pub fn takes(&mut self, datagram: &[u8]) -> bool {
+    pub fn takes(&mut self, from: SocketAddr, datagram: &[u8]) -> bool {
         if self.discarding.is_some() {
             return self.framing.is_between_nodes(datagram);
         }
         let packet = datagram.get(self.framing.packet_at()..);
-        self.shedding.took(packet.unwrap_or_default());
+        let sender = || self.framing.sender(from, datagram);
+        self.shedding.took(packet.unwrap_or_default(), sender);
         true
     }
 
@@ -134,10 +136,7 @@ impl Shedder {
             let sieve = self.shedding.sieve();
             // Without its sieve the worker still serves, from a longer queue.
             let _ = socket.set_joining(sieve.is_none());
-            let _ = match sieve {
-                Some(sieve) => socket.set_sieve(&sieve, self.framing),
-                None => socket.remove_sieve(),
-            };
+            let _ = self.shedding.apply(socket, self.framing);
         }
         let sieve = self.shedding.sieve();
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
@@ -160,6 +159,7 @@ impl Shedder {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::collections::VecDeque;
     use std::net::UdpSocket;
 
@@ -188,9 +188,16 @@ mod tests {
             };
             let header = header.seal(&TunnelKey::new([1; 16]), packet);
             let datagram = [&header, packet].concat();
+            assert_eq!(Framing::Tunnel.sender(anyone(), &datagram), client.into());
             balancer.send_to(&datagram, socket.local_addr()).unwrap();
         }
         200 - socket.kernel_drops().unwrap()
+    }
+
+    fn anyone() -> SocketAddr {
+        thread_local!(static PORT: Cell<u16> = const { Cell::new(0) });
+        PORT.set(PORT.get().wrapping_add(1));
+        ([198, 51, 100, 1], PORT.get()).into()
     }
 
     /// Plays turns of 10 ms with these backlogs, and says which of them were served.
@@ -200,7 +207,9 @@ mod tests {
             let backlog = Duration::from_millis(ms);
             now += Duration::from_millis(10);
             shedder.begin_turn(now, backlog, backlog);
-            let taken = (0..50).filter(|_| shedder.takes(&[0x40; 100])).count();
+            let taken = (0..50)
+                .filter(|_| shedder.takes(anyone(), &[0x40; 100]))
+                .count();
             shedder.review_sieve(now);
             taken > 0
         };
@@ -235,7 +244,7 @@ mod tests {
                 shedder.begin_turn(now, backlog, backlog);
                 let mut time = 0;
                 while time < 35 && socket.pop_front().is_some() {
-                    let is_served = shedder.takes(&[0x40; 200]);
+                    let is_served = shedder.takes(anyone(), &[0x40; 200]);
                     time += if is_served { 7 } else { 1 };
                     served += u32::from(is_served && ms >= 3000);
                 }
@@ -252,7 +261,7 @@ mod tests {
             let backlog = Duration::from_millis(ms);
             now += Duration::from_millis(10);
             shedder.begin_turn(now, backlog, backlog);
-            assert!((0..50).all(|_| shedder.takes(&[0x40; 1200])));
+            assert!((0..50).all(|_| shedder.takes(anyone(), &[0x40; 1200])));
             let queue = shedder.strain.queue();
             shedder.shedding.review(now - Time::ZERO, || queue);
         }
