@@ -32,6 +32,9 @@ const UPLOADS_STOP: Duration = Duration::from_millis(500);
 const MOST_FOR_BULK: f32 = 0.5;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
+/// Stalls in a row make a queue grow too, which then clears at once. So in a period that took twice
+/// its length, a balancer's growth counts only from this wait on.
+const WAIT_AFTER_STALLS: Duration = Duration::from_millis(400);
 /// Senders of small packets are turned away only to hold the wait to this, or to the target.
 const WAIT_FOR_SMALL: Duration = Duration::from_millis(30);
 /// Nor are they while they need less than this part of the capacity.
@@ -77,6 +80,8 @@ impl Rank {
 /// Its times are counted from any origin.
 pub struct Shedding {
     target: Duration,
+    /// It is zero if the owner tells stalls from queues itself.
+    wait_after_stalls: Duration,
     /// By rank, the share of senders that the thread has room for.
     shares: [f32; RANKS],
     /// The owner's limit on newcomers: for the sieve's next change, and in the present sieve.
@@ -133,6 +138,7 @@ impl Shedding {
     pub fn new(target: Duration) -> Self {
         Self {
             target,
+            wait_after_stalls: Duration::ZERO,
             shares: OPEN,
             newcomers: (1.0, 1.0),
             start: 0.0,
@@ -149,7 +155,10 @@ impl Shedding {
 
     /// For a balancer's packet thread.
     pub fn of_balancer() -> Self {
-        Self::new(Duration::from_millis(8))
+        Self {
+            wait_after_stalls: WAIT_AFTER_STALLS,
+            ..Self::new(Duration::from_millis(8))
+        }
     }
 
     /// The sieve that the socket should have, if any.
@@ -227,7 +236,8 @@ impl Shedding {
             taken: [0; RANKS],
         };
         let period = std::mem::replace(&mut self.period, next);
-        let grew = wait > self.target && wait > period.first_wait;
+        let is_stall = now - period.began > 2 * self.period_len() && wait < self.wait_after_stalls;
+        let grew = wait > self.target && wait > period.first_wait && !is_stall;
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
         let is_cutting = self.shares[Rank::Small as usize] < 1.0;
@@ -555,6 +565,23 @@ mod tests {
         heard.sort();
         expected.sort();
         assert_eq!(heard, expected);
+    }
+
+    /// The thread runs for 1 ms in each 50, and takes half of what came meanwhile.
+    #[test]
+    fn stalls_in_a_row_shed_nothing_unless_they_go_on() {
+        let mut model = Model::new(0);
+        model.shedding = Shedding::of_balancer();
+        let mut stall = |times| {
+            model.run(500, [4, 0, 0], CAPACITY);
+            (0..times).any(|_| {
+                model.run(49, [4, 0, 0], 0);
+                model.run(1, [4, 0, 0], CAPACITY);
+                model.shedding.sieve().is_some()
+            })
+        };
+        assert!(!stall(2) && !stall(4) && !stall(10));
+        assert!(stall(20));
     }
 
     #[test]
