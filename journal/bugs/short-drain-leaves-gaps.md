@@ -9,3 +9,12 @@ without a session for a while, and restarts 4 photos.
 stops](../planned-stops.md) has the design.
 
 **Test.** `faults/run short-drain-leaves-gaps` shows it.
+
+## Why no backend can close those gaps
+
+A phone whose NAT has rebound cannot be reached until it sends, and does not know that it must. If it is quiet for the whole grace, it cannot tell a run with the stop from
+one without. So it holds a second session in both or in neither, and its first packet after the grace finds no backend for its only one. Of 264 gaps, 245 were of this kind, and in the other 19 the
+phone sent too late for a handshake. Likewise a photo that needs longer than the grace has left cannot finish on that backend.
+
+What would close them is in the operator's or the phone's hands: a grace above the 20 s for which a phone may be quiet, as the default of 30 s is, or a keep-alive shorter than the grace.
+Otherwise every phone would have to keep two sessions at all times. The proof does not cover a photo that a phone begins in the last second, before it has heard of the stop.
