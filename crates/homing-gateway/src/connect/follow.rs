@@ -5,23 +5,34 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use homing::{Client, DefaultRoute, Network, PathId};
+use homing::{Client, ClientEvent, DefaultRoute, Network, PathId};
 
 use super::route::HostRoute;
 
 /// Asking the kernel for its routes catches a lost link, a new address and a changed default route
 /// alike. The interval is spent out of a handover's 200 ms.
 const ROUTE_CHECK: Duration = Duration::from_millis(50);
+/// How many earlier routes are remembered while the current one does not answer.
+const MOST_FALLBACKS: usize = 8;
 
 /// The routes to all of the fleet's addresses, as they were at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Uplink(BTreeSet<HostRoute>);
 
-/// Moves the client whenever the routes change. The path that last worked stays as the standby
-/// until the new one answers, since a network can take the default route and lead nowhere.
+/// An uplink that the system has left. It has a path while the machine can send by it.
+struct Fallback {
+    uplink: Uplink,
+    path: Option<PathId>,
+    has_answered: bool,
+}
+
+/// Moves the client whenever the routes change. A network can take the default route and lead
+/// nowhere, so earlier routes are remembered until the new one answers, and one is the standby.
 pub(super) async fn follow_routes(client: &Client) {
     let mut current: Option<(Uplink, PathId)> = None;
-    let mut fallback: Option<(Uplink, PathId)> = None;
+    // The likeliest to work is first.
+    let mut fallbacks: Vec<Fallback> = Vec::new();
+    let (mut standby, mut events) = (None, client.events());
     loop {
         let servers = client.server_addresses();
         // A failed check says nothing of the routes, and the next one follows shortly.
@@ -33,25 +44,72 @@ pub(super) async fn follow_routes(client: &Client) {
             let path = client.add_network(uplink.clone());
             client.switch_to(path);
             if let Some((old, old_path)) = current.replace((uplink, path)) {
-                if fallback.is_none() || client.has_answered(old_path) {
-                    lose(client, fallback.replace((old, old_path)));
-                    client.stand_by(old_path);
-                } else {
-                    client.path_lost(old_path);
-                }
+                remember(client, &mut fallbacks, old, old_path);
             }
         }
-        let has_answered = |(_, path): &(Uplink, PathId)| client.has_answered(*path);
-        let is_settled = current.as_ref().is_some_and(has_answered);
-        let done_with = fallback.take_if(|(old, _)| is_settled || !old.is_usable(&servers));
-        lose(client, done_with);
+        if let Some((uplink, path)) = &current {
+            if client.has_answered(*path) {
+                fallbacks.drain(..).for_each(|mut it| it.lose(client));
+            }
+            for fallback in &mut fallbacks {
+                fallback.review(client, uplink, &servers);
+            }
+        }
+        let mut news = std::iter::from_fn(|| events.try_recv().ok());
+        let has_failed = news.any(|event| matches!(event, ClientEvent::DialFailed(_)));
+        let first_usable = |all: &[Fallback]| all.iter().position(|it| it.path.is_some());
+        // Every failure passes the turn.
+        if let Some(place) = first_usable(&fallbacks).filter(|_| has_failed) {
+            fallbacks[place..].rotate_left(1);
+        }
+        let best = fallbacks.iter().find_map(|it| it.path);
+        if let Some(path) = best.filter(|_| best != standby) {
+            client.stand_by(path);
+        }
+        standby = best;
         tokio::time::sleep(ROUTE_CHECK).await;
     }
 }
 
-fn lose(client: &Client, way: Option<(Uplink, PathId)>) {
-    if let Some((_, path)) = way {
-        client.path_lost(path);
+fn remember(client: &Client, fallbacks: &mut Vec<Fallback>, uplink: Uplink, path: PathId) {
+    let mut has_answered = client.has_answered(path);
+    if let Some(place) = fallbacks.iter().position(|it| it.uplink == uplink) {
+        let mut twin = fallbacks.remove(place);
+        has_answered |= twin.has_answered;
+        twin.lose(client);
+    }
+    let fallback = Fallback {
+        uplink,
+        path: Some(path),
+        has_answered,
+    };
+    let place = fallbacks
+        .iter()
+        .position(|it| has_answered || !it.has_answered);
+    fallbacks.insert(place.unwrap_or(fallbacks.len()), fallback);
+    if fallbacks.len() > MOST_FALLBACKS {
+        let place = fallbacks.iter().rposition(|it| !it.has_answered);
+        fallbacks
+            .remove(place.unwrap_or(MOST_FALLBACKS))
+            .lose(client);
+    }
+}
+
+impl Fallback {
+    /// Gives up its path while the link is down, and takes a new one when the link is back.
+    fn review(&mut self, client: &Client, current: &Uplink, servers: &[SocketAddr]) {
+        self.has_answered |= self.path.is_some_and(|path| client.has_answered(path));
+        if !self.uplink.is_usable(servers) {
+            self.lose(client);
+        } else if self.path.is_none() && self.uplink != *current {
+            self.path = Some(client.add_network(self.uplink.clone()));
+        }
+    }
+
+    fn lose(&mut self, client: &Client) {
+        if let Some(path) = self.path.take() {
+            client.path_lost(path);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
-use crate::recovery::Fate;
+use crate::recovery::{Fate, Settled};
 use crate::{CloseReason, Load, Path, Space, Time};
 
 impl Connection {
@@ -30,6 +30,27 @@ impl Connection {
             lost.inspect(|&name| paths.drop_path(name, context));
             paths.follow(choice, context);
         });
+    }
+
+    /// Client: gives up the path of this name for another, which `choice` has in its place.
+    pub(crate) fn replace_path(&mut self, now: Time, paths: (u32, Path), choice: Choice) {
+        if self.closing.is_none() {
+            let change =
+                self.with_client_paths(now, |it, context| it.replace_path(paths, choice, context));
+            self.apply(now, change.unwrap_or_default());
+            self.review_paths(now);
+        }
+    }
+
+    /// Client: an open session's active path if it works, and whether it has carried full packets.
+    pub(crate) fn working_path(&self) -> Option<(Path, bool)> {
+        let paths = self.paths.as_client().filter(|_| self.closing.is_none());
+        paths?.working_path()
+    }
+
+    pub(crate) fn has_validated(&self, name: u32) -> bool {
+        let paths = self.paths.as_client();
+        paths.is_some_and(|paths| paths.has_validated(name))
     }
 
     /// Client: whether this port's socket is still needed.
@@ -77,8 +98,15 @@ impl Connection {
             return self.abandon(now, CloseReason::OutOfIds);
         }
         if change.switched {
-            for frame in self.data.sent.take_all_frames() {
-                self.settle(Space::Data, frame, Fate::Lost);
+            self.issued_ids.on_move();
+            let frames = self.data.sent.take_all_frames();
+            let lost: Settled = frames.map(|frame| (frame, Fate::Lost)).collect();
+            // On a narrow path, changes of port may come faster than losses are found.
+            if change.same_path || self.paths.is_server() {
+                self.note_full_packets(now, &lost);
+            }
+            for (frame, fate) in lost {
+                self.settle(Space::Data, frame, fate);
             }
             if change.same_path {
                 self.recovery.on_new_port(change.rtt);

@@ -76,9 +76,11 @@ impl Connection {
     /// Homing's server pings only when its packets go unacknowledged, which a client that has
     /// nothing to send would not otherwise notice.
     pub(super) fn on_ping(&mut self, now: Time) {
-        let is_sign_of_loss = self.homing && self.confirmed && self.fleet_load(now) == Load::Normal;
+        let load = self.fleet_load(now);
+        let is_sign_of_loss = self.homing && self.confirmed && load < Load::Full;
         if let Some(paths) = self.paths.client().filter(|_| is_sign_of_loss) {
-            self.ping_owed |= paths.search_at_once(now);
+            paths.on_sign_of_loss(now);
+            self.ping_owed |= load == Load::Normal && paths.search_at_once(now);
         }
     }
 
@@ -92,15 +94,32 @@ impl Connection {
         }
     }
 
+    /// A server's later probes give up no frame, and are full themselves if data waits to be sent.
+    fn has_probed_in_full(&self) -> bool {
+        let log = &self.data.sent;
+        self.paths.is_server()
+            && log.probes_owed > 0
+            && (log.packets.iter().last()).is_some_and(|packet| packet.size >= FULL_FRAME)
+    }
+
     /// A path that loses every full packet is as good as dead, though small ones pass.
     pub(super) fn note_full_packets(&mut self, now: Time, settled: &Settled) {
-        let Some(paths) = self.paths.client() else {
-            return;
-        };
-        let is_full = |frame| matches!(frame, SentFrame::Stream { len, .. } if len >= FULL_FRAME);
-        let full = settled.iter().filter(|(frame, _)| is_full(*frame));
-        if let Some(arrived) = full.map(|(_, fate)| *fate == Fate::Acked).max() {
-            paths.on_full_packet(now, arrived);
+        // Several small frames fill a packet too. A false suspicion costs one padded challenge.
+        let mut lost = 0;
+        for (frame, fate) in settled.iter() {
+            match (*frame, *fate) {
+                (SentFrame::Stream { len, .. }, Fate::Lost) => lost += usize::from(len),
+                (SentFrame::Stream { len, .. }, _) if len >= FULL_FRAME => {
+                    return self.paths.on_full_packet(now, true);
+                }
+                _ => {}
+            }
+        }
+        let is_lost =
+            lost >= FULL_FRAME.into() || (settled.is_empty() && self.has_probed_in_full());
+        // A full fleet sheds large packets first.
+        if is_lost && !self.is_crowded(now) {
+            self.paths.on_full_packet(now, false);
         }
     }
 }

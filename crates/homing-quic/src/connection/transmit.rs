@@ -189,6 +189,9 @@ impl Connection {
             backlog = self.streams.backlog();
         }
         let small = backlog.small || self.has_control_frames();
+        // The IDs that lead off a narrow path must cross it, so they go in a small packet.
+        backlog.bulk &= !(self.paths.is_losing_full_packets()
+            && (self.issued_ids.has_unsent() || self.peer_ids.has_unsent()));
         if self.data.sent.probes_owed > 0 {
             // RFC 9002 §7.5: a probe is never held back.
             return Plan {

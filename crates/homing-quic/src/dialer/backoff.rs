@@ -14,11 +14,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Silence after which a first handshake is given up: its backend may have died midway.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
-/// How long a handshake goes unanswered before another joins it, in the first race and the second.
-/// Later ones have a single handshake.
+/// How long a handshake goes unanswered before another joins it, in the first race and the second
+/// after a session.
 const STAGGERS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(800)];
-/// The same before any handshake has been timed. It leaves room for the Retry that such a one asks for.
-const BLIND_STAGGER: Duration = Duration::from_millis(450);
 /// A longer round trip was probably a stall, and says little of the next handshake.
 const LONGEST_RTT: Duration = Duration::from_secs(1);
 /// An answered handshake is given this many round trips for each step, which covers one loss.
@@ -44,7 +42,8 @@ pub(super) struct Backoff {
     /// The session that has just ended did so at a moment of this phone's own.
     ended_alone: bool,
     was_reset: bool,
-    has_failed: bool,
+    /// How many races have failed in a row.
+    turn: u8,
     failures: u8,
     timeouts: u8,
 }
@@ -59,7 +58,7 @@ impl Backoff {
             woke: Time::ZERO,
             ended_alone: false,
             was_reset: false,
-            has_failed: false,
+            turn: 0,
             failures: 0,
             timeouts: 0,
         }
@@ -75,7 +74,12 @@ impl Backoff {
 
     /// Whether the last race failed.
     pub fn has_failed(&self) -> bool {
-        self.has_failed
+        self.turn > 0
+    }
+
+    /// Whose turn it is among the paths. Every failure passes it on.
+    pub fn turn(&self) -> u8 {
+        self.turn
     }
 
     pub fn timeouts(&self) -> u8 {
@@ -92,28 +96,29 @@ impl Backoff {
         self.patience().max(rtt.min(LONGEST_RTT) * PATIENT_RTTS)
     }
 
-    /// Whether this is the first race of all, so that a slow path cannot be told from a dead node.
+    /// Whether no handshake has succeeded yet, so that a slow path cannot be told from a dead node.
     pub fn is_blind(&self) -> bool {
-        self.rtt.is_none() && self.timeouts == 0
+        self.rtt.is_none()
     }
 
-    /// How long after one handshake of a race the next starts, if any does.
+    /// How long after one handshake the next starts, if this is an early race after a session.
     pub fn stagger(&self) -> Option<Duration> {
-        if self.is_blind() {
-            return Some(BLIND_STAGGER);
-        }
-        let least = self.rtt.unwrap_or_default() * 5 / 4;
-        Some(least.max(*STAGGERS.get(usize::from(self.timeouts))?))
+        Some(self.answer_wait(*STAGGERS.get(usize::from(self.timeouts))?))
+    }
+
+    /// How long a handshake's answer should take, and at least this long.
+    pub fn answer_wait(&self, least: Duration) -> Duration {
+        least.max(self.rtt.unwrap_or_default() * 5 / 4)
     }
 
     pub fn connected(&mut self, now: Time, rtt: Duration) {
         (self.connected_at, self.rtt) = (now, Some(rtt.min(LONGEST_RTT)));
-        (self.timeouts, self.has_failed) = (0, false);
+        (self.timeouts, self.turn) = (0, 0);
     }
 
     pub fn forgive(&mut self) {
         self.failures = 0;
-        (self.timeouts, self.has_failed) = (0, false);
+        (self.timeouts, self.turn) = (0, 0);
     }
 
     pub fn on_sent(&mut self, now: Time) {
@@ -144,9 +149,9 @@ impl Backoff {
     }
 
     pub fn pause_after_failure(&mut self, timed_out: bool) -> Duration {
-        self.has_failed = true;
-        // 255 wraps to 2, which keeps both the patience and the turns of the paths.
-        self.timeouts = self.timeouts.checked_add(timed_out.into()).unwrap_or(2);
+        // 255 wraps to 4, which keeps the turns of up to four paths.
+        self.turn = self.turn.checked_add(1).unwrap_or(4);
+        self.timeouts = self.timeouts.saturating_add(timed_out.into());
         let half = self.next_pause() / 2;
         half + self.up_to(half)
     }

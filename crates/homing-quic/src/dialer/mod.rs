@@ -51,6 +51,8 @@ pub struct Dialer {
     /// Oldest first.
     slots: SmallVec<[Dialled; 1]>,
     choice: Choice,
+    /// The port that last carried a session. Its balancer was alive, so the next dial begins there.
+    last_port: Option<(Path, u32)>,
     backoff: Backoff,
     goal: Goal,
     /// When the current session went silent, if that is why another is wanted.
@@ -90,6 +92,7 @@ impl Dialer {
             config,
             slots: SmallVec::new(),
             choice: Choice::default(),
+            last_port: None,
             backoff: Backoff::new(seed),
             goal: Goal::Satisfied,
             silent_since: None,
@@ -148,6 +151,34 @@ impl Dialer {
         }
     }
 
+    /// The path of this name is lost, and `path` takes each of its roles, as after a socket's death.
+    pub fn replace_path(&mut self, now: Time, name: u32, path: impl Into<Path>) {
+        let path = path.into();
+        let is_chosen = self.active_path() == Some(name);
+        let was_dialed = self.is_dialing_on(name);
+        self.choice.replace(name, path);
+        for slot in &mut self.slots {
+            match slot.is_held() {
+                true => slot.connection.replace_path(now, (name, path), self.choice),
+                false => slot.connection.path_lost(now, name),
+            }
+        }
+        if was_dialed || is_chosen {
+            self.dial_afresh(now);
+        }
+    }
+
+    /// Whether a session has been answered on the path of this name, and may use it.
+    pub fn has_validated(&self, name: u32) -> bool {
+        let mut held = self.slots.iter().filter(|slot| slot.is_held());
+        held.any(|slot| slot.connection.has_validated(name))
+    }
+
+    /// False until a race has begun on each path and failed. A failure may be one network's alone.
+    pub fn has_failed_on_every_path(&self) -> bool {
+        usize::from(self.backoff.turn()) >= self.choice.for_dials().count()
+    }
+
     /// The application has woken, and `now` counts the sleep. Sessions that have expired close, the
     /// others find out at once whether they still work, and a pause before dialling ends.
     pub fn wake(&mut self, now: Time) {
@@ -167,7 +198,9 @@ impl Dialer {
     /// False once the socket of this path, or of this further port, may be closed.
     pub fn uses_path(&self, local: u32) -> bool {
         let uses = |slot: &Dialled| slot.connection.uses_path(local);
-        self.choice.find(local).is_some() || self.slots.iter().any(uses)
+        let last = self.last_port.filter(|(_, port)| *port == local);
+        let name = last.map_or(local, |(path, _)| path.name);
+        self.choice.find(name).is_some() || self.slots.iter().any(uses)
     }
 
     /// Whether this handshake may still become a session.
@@ -329,6 +362,11 @@ impl Dialer {
         self.mind_silence(now);
         self.pursue_goal(now);
         self.keep_vigils(now);
+        let current = self.slots.iter().find(|slot| slot.role == Role::Current);
+        if let Some((path, is_wide)) = current.and_then(|slot| slot.connection.working_path()) {
+            self.choice.on_carried(path, is_wide);
+            self.last_port = current.and_then(|slot| slot.connection.active_port());
+        }
     }
 
     /// Dials a second session when the current one goes silent, and stops if it is heard again.

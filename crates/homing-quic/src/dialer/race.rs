@@ -14,6 +14,16 @@ const FIRST_CLAIM: Duration = Duration::from_millis(350);
 /// A silence that has lasted is probably lost coverage, which the silent session will notice the
 /// end of. So a second is dialled only after as long again, up to this.
 const LONGEST_SILENT_PAUSE: Duration = Duration::from_secs(30);
+/// A client's very first race tries this many ports quickly, and five within half a second. With one of four
+/// balancers hung, all five lead there once in a thousand races. The rest allow for an uneven hash.
+const QUICK_RACERS: u8 = 8;
+const QUICK_GAP: Duration = Duration::from_millis(110);
+/// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
+const REPEAT_GAP: Duration = Duration::from_millis(375);
+/// A race keeps to one path for this long, before it gives the next a turn.
+const TURN: Duration = Duration::from_millis(350);
+/// The most handshakes in an early race beside a silent session.
+const SILENT_RACERS: u8 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) enum Goal {
@@ -28,6 +38,9 @@ pub(super) enum Goal {
 pub(super) struct Race {
     /// How many handshakes have started.
     racers: u8,
+    /// Whose turn it is among the paths, and until when.
+    turn: u8,
+    turn_ends: Time,
     next_racer_at: Time,
     give_up_at: Time,
     answered: bool,
@@ -68,6 +81,8 @@ impl Dialer {
         if matches!(self.goal, Goal::DialAt(at) if at <= now) {
             let race = Race {
                 racers: 0,
+                turn: self.backoff.turn(),
+                turn_ends: now + TURN,
                 next_racer_at: Time::NEVER,
                 give_up_at: now + self.backoff.patience(),
                 answered: false,
@@ -127,12 +142,10 @@ impl Dialer {
     }
 
     fn start_handshake(&mut self, now: Time, mut race: Race) {
-        // A race's second handshake goes by the other path, and the next race begins there.
-        let turn = self
-            .backoff
-            .timeouts()
-            .wrapping_add((race.racers == 1).into());
-        let Some(path) = self.choice.for_dial(turn) else {
+        if race.turn_ends <= now {
+            (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
+        }
+        let Some(path) = self.choice.for_dial(race.turn) else {
             if race.racers > 0 {
                 race.next_racer_at = Time::NEVER;
                 self.goal = Goal::Racing(race);
@@ -153,20 +166,21 @@ impl Dialer {
                 }
             };
         // On a slow path the first handshake is about to be answered, and this one will be dropped.
-        if race.racers > 0 && self.backoff.is_blind() {
+        let stagger = self.silent_stagger(now);
+        if race.racers > 0 && stagger.is_none() && !self.is_first_redial() {
             connection.ask_for_retry();
         }
         for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
             slot.role = Role::Listening;
         }
         race.racers += 1;
-        let has_room = path.has_ports && race.racers < self.most_racers(now);
-        let stagger = self.backoff.stagger().filter(|_| has_room);
-        race.next_racer_at = stagger.map_or(Time::NEVER, |stagger| now + stagger);
+        let gap = self.gap(now, race.racers).filter(|_| path.has_ports);
+        race.next_racer_at = gap.map_or(Time::NEVER, |gap| now + gap);
         self.goal = Goal::Racing(race);
-        // A silence has cost the phone many packets already, so its racers send once.
-        let sends_once = self.silent_since.is_some() && self.most_racers(now) > 1;
-        let role = match sends_once && path.has_ports && self.backoff.stagger().is_some() {
+        // The next handshake takes the place of this one's repeats, unless those are urgent.
+        let is_replaced = gap.is_some() && !self.is_first_redial();
+        let sends_once = (is_replaced && !urgent) || (stagger.is_some() && path.has_ports);
+        let role = match sends_once {
             true => Role::Listening,
             false => Role::Handshake,
         };
@@ -178,16 +192,47 @@ impl Dialer {
         });
     }
 
-    /// A full fleet is slow to answer every handshake, and another would only join the queue. So
-    /// handshakes race most where a dead node is likeliest: a session that worked has gone silent.
-    fn most_racers(&self, now: Time) -> u8 {
-        let crowded = self.slots.iter().any(|it| it.connection.is_crowded(now));
-        match self.silent_since {
-            _ if crowded || self.false_alarms.any(now) => 1,
-            Some(_) => 3,
-            None if self.backoff.has_failed() => 1,
-            None => 2,
+    /// How long after this many handshakes of a race the next starts, if any does.
+    fn gap(&self, now: Time, racers: u8) -> Option<Duration> {
+        if self.is_crowded(now) {
+            return None;
         }
+        if let Some(stagger) = self.silent_stagger(now) {
+            return (racers < SILENT_RACERS).then_some(stagger);
+        }
+        // Whole backends' phones dial again together, into a fleet that has just lost capacity.
+        if self.is_first_redial() {
+            return self.backoff.stagger().filter(|_| racers == 1);
+        }
+        let is_quick = self.backoff.is_blind() && !self.backoff.has_failed();
+        // One handshake that is repeated gets through a flood or a crowd sooner than several that
+        // are not. So later races have more only to give each path its turn.
+        if !is_quick && self.choice.for_dials().count() == 1 {
+            return None;
+        }
+        let hurried = if is_quick { QUICK_RACERS } else { 1 };
+        let least = match racers.checked_sub(hurried) {
+            Some(repeats) => REPEAT_GAP * (1 << repeats.min(4)),
+            None => QUICK_GAP,
+        };
+        Some(self.backoff.answer_wait(least))
+    }
+
+    /// Whether this is the first race after a session that ended or is draining.
+    fn is_first_redial(&self) -> bool {
+        !(self.backoff.is_blind() || self.backoff.has_failed()) && self.silent_since.is_none()
+    }
+
+    /// A session that worked has gone silent, so a dead node is likely. Its successors race at this
+    /// pace, and each sends once, since the silence has cost the phone many packets already.
+    fn silent_stagger(&self, now: Time) -> Option<Duration> {
+        let is_likely = self.silent_since.is_some() && !self.false_alarms.any(now);
+        (self.backoff.stagger()).filter(|_| is_likely && !self.is_crowded(now))
+    }
+
+    /// A full fleet is slow to answer every handshake, and another would only join the queue.
+    fn is_crowded(&self, now: Time) -> bool {
+        self.slots.iter().any(|it| it.connection.is_crowded(now))
     }
 
     /// The port that is known to work, or else the path's first. After silence or a failure, a
@@ -198,7 +243,7 @@ impl Dialer {
             return path.port(self.next_number);
         }
         let current = self.current().and_then(|number| self.session(number));
-        let in_use = current.and_then(Connection::active_port);
+        let in_use = current.and_then(Connection::active_port).or(self.last_port);
         in_use
             .filter(|it| it.0 == path)
             .map_or(path.name, |it| it.1)
@@ -234,7 +279,9 @@ impl Dialer {
         self.end_race(now, None);
         let timed_out = reason == CloseReason::HandshakeTimeout;
         let mut pause = self.backoff.pause_after_failure(timed_out);
-        if let Some(since) = self.silent_since.filter(|_| self.backoff.timeouts() >= 2) {
+        // A race that a wrong server cut short has not tried the other paths.
+        let is_out_of_coverage = timed_out && self.backoff.timeouts() >= 2;
+        if let Some(since) = self.silent_since.filter(|_| is_out_of_coverage) {
             pause = pause.max((now - since).min(LONGEST_SILENT_PAUSE));
         }
         self.goal = Goal::DialAt(now + pause);

@@ -15,6 +15,10 @@ use crate::{ErrorCode, ID_BLOCK, ResetToken, SERVER_ID_LEN, Serial, Time, Transp
 /// A client that retires IDs as fast as it can gets one per this many microseconds.
 const ISSUE_INTERVAL: Duration = Duration::from_millis(20);
 const ISSUE_BURST: u32 = 128;
+/// A validated move has cost its client a round trip, and earns this many IDs beyond that rate.
+const EARNED_BY_A_MOVE: u32 = 4;
+/// That ends at this many blocks, which bounds a session's memory. It is 32,000 IDs a second.
+const MOST_EARNED_BLOCKS: usize = 1024;
 /// Old IDs are forgotten this long after a client is seen to have moved on to new ones.
 const STRAGGLERS: Duration = Duration::from_secs(3);
 /// A retirement may overtake a move's packets on a slower path, so a spent block still leads to its
@@ -137,6 +141,16 @@ impl IssuedIds {
         (self.pool, self.refill_at) = (pool, Some(Time::ZERO));
         // The call may have come during the handshake.
         self.renewal_due = true;
+    }
+
+    /// The session has come to a new address, which has answered its challenge.
+    pub fn on_move(&mut self) {
+        if self.pool > 0 && self.blocks.len() < MOST_EARNED_BLOCKS {
+            let earned = crate::time::micros(EARNED_BY_A_MOVE * ISSUE_INTERVAL);
+            let clock = self.issue_clock.as_micros().saturating_sub(earned);
+            self.issue_clock = Time::from_micros(clock);
+            self.refill_at = self.refill_at.map(|_| Time::ZERO);
+        }
     }
 
     /// Less the one in use.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::challenge::Purpose;
+use super::challenge::{Purpose, WANTS_NO_IDS};
 use super::gate::Budget;
 use super::repeats::back_off;
+use super::way_back::WayBack;
 use super::{Arrival, Context, ProbeData};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{Route, Time};
@@ -54,14 +55,15 @@ pub(super) struct Candidate {
     last_owed: Option<u64>,
     /// It has sent a packet that no other address sent first.
     pub original: bool,
-    /// Its last challenge was padded, which from Homing's client asks for IDs.
+    /// Its last challenge was padded, which from Homing's client may ask for IDs.
     wants_ids: bool,
+    /// That challenge tests the path's width, so the response is padded too.
+    pub tests_width: bool,
     /// All that it has sent is one copy of a packet that the active address had delivered.
     pub mere_replay: bool,
     /// Its last packet came from a port that Homing's client is trying among others.
     pub only_checks: bool,
-    /// One more than the number of the packet that set the way back.
-    pub delivered_below: u64,
+    pub way: WayBack,
     last_challenge: Option<Time>,
     challenge_at: Time,
     /// The challenge that is due was drawn by a packet, not by the timer.
@@ -85,9 +87,10 @@ impl Candidate {
             last_owed: None,
             original: false,
             wants_ids: false,
+            tests_width: false,
             mere_replay: false,
             only_checks: false,
-            delivered_below: 0,
+            way: WayBack::new(route),
             last_challenge: None,
             challenge_at: Time::NEVER,
             drawn: false,
@@ -99,10 +102,8 @@ impl Candidate {
     /// `leads` says that the packet is numbered above all of the active address's.
     pub fn on_arrival(&mut self, now: Time, arrival: &Arrival, leads: bool, homing: bool) {
         self.mere_replay = self.claim.is_none() && arrival.non_probing && !arrival.fresh && !leads;
+        self.way.follow(now, &mut self.route, arrival, self.id);
         (self.id, self.last_heard) = (arrival.id, now);
-        if arrival.fresh && arrival.number >= self.delivered_below {
-            (self.route, self.delivered_below) = (arrival.route, arrival.number + 1);
-        }
         let is_check = |data| Purpose::of(data) == Purpose::Check;
         self.only_checks = homing && arrival.challenges.iter().any(is_check);
         self.budget.earn(arrival.len);
@@ -121,7 +122,8 @@ impl Candidate {
         for data in arrival.challenges.iter() {
             if self.last_owed.replace(data) != Some(data) {
                 self.owed.push(data);
-                self.wants_ids = arrival.padded;
+                self.wants_ids = arrival.padded && data & WANTS_NO_IDS == 0;
+                self.tests_width = arrival.tests_width(data);
             }
         }
     }

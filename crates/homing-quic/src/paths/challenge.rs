@@ -19,6 +19,8 @@ const TICK_MASK: u64 = 0x7fff;
 const HASH_BITS: u32 = 48;
 /// A new address may be sent only probes (P7), so this bit is how it hears of the server's load.
 pub(crate) const FLEET_IS_FULL: u64 = 1;
+/// The same bit in a client's challenge says that it tests the path's width, and asks for no IDs.
+pub(super) const WANTS_NO_IDS: u64 = FLEET_IS_FULL;
 const LIFETIME: Duration = Duration::from_secs(6);
 
 /// Why a challenge was sent.

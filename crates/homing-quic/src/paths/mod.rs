@@ -13,6 +13,9 @@ mod repeats;
 mod reply_ids;
 #[cfg(feature = "server")]
 mod server;
+#[cfg(feature = "server")]
+mod way_back;
+mod width;
 
 use std::time::Duration;
 
@@ -83,6 +86,14 @@ impl Arrival {
             _ => {}
         }
     }
+
+    /// Whether this challenge in it, from Homing's client, asks for a response in a full packet.
+    /// Data may have left no room for padding.
+    #[cfg(feature = "server")]
+    fn tests_width(&self, data: u64) -> bool {
+        let asks = self.padded || data & challenge::WANTS_NO_IDS != 0;
+        asks && self.len >= crate::wire::header::MIN_DATAGRAM
+    }
 }
 
 /// The path frames that one packet should carry, and how.
@@ -100,6 +111,8 @@ pub(crate) struct PathFrames {
     pub with_copies: bool,
     /// The client is short of IDs: it adds its retirements, and the server its new IDs.
     pub with_ids: bool,
+    /// Add a PING, which from Homing's server is a sign of loss.
+    pub with_ping: bool,
 }
 
 impl PathFrames {
@@ -126,6 +139,9 @@ impl PathFrames {
                 out.varint(kind);
                 out.bytes(&data.to_be_bytes());
             }
+        }
+        if self.with_ping {
+            out.try_varints(&[kind::PING]);
         }
         // The request must show even if data fills the packet.
         if self.with_ids && self.padded {
@@ -263,6 +279,16 @@ impl Paths {
         if let Self::Server(paths) = self {
             paths.on_bulk(now);
         }
+    }
+
+    /// A full packet of stream data has arrived, or has been given up.
+    pub fn on_full_packet(&mut self, now: Time, arrived: bool) {
+        either!(self, paths => paths.on_full_packet(now, arrived))
+    }
+
+    /// Whether the active path has lost a full packet since one last arrived.
+    pub fn is_losing_full_packets(&self) -> bool {
+        either!(self, paths => paths.is_losing_full_packets())
     }
 
     /// Whether a datagram that came by `route` may be looked at. A handshake keeps to one path.

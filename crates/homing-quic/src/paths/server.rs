@@ -10,6 +10,8 @@ use super::challenge::Purpose;
 use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
+use super::way_back::WayBack;
+use super::width::FullLosses;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Route, Time};
 
@@ -32,10 +34,12 @@ pub(crate) struct ServerPaths {
     budget: Option<Budget>,
     /// One more than the highest-numbered non-probing packet from the active address.
     claimed_below: u64,
-    /// One more than the number of the packet that set the way back.
-    delivered_below: u64,
+    way: WayBack,
     reply_ids: ReplyIds,
     owed: ProbeData,
+    /// The last of those challenges tests the path's width.
+    tests_width: bool,
+    full_losses: FullLosses,
     /// When the active path is next challenged, when it last was, and when it last answered.
     check_at: Time,
     last_check: Option<Time>,
@@ -56,9 +60,11 @@ impl ServerPaths {
             route,
             budget: Some(Budget::default()),
             claimed_below: 0,
-            delivered_below: 0,
+            way: WayBack::new(route),
             reply_ids: ReplyIds::new(),
             owed: ProbeData::default(),
+            tests_width: false,
+            full_losses: FullLosses::default(),
             check_at: Time::NEVER,
             last_check: None,
             last_answer: None,
@@ -77,7 +83,7 @@ impl ServerPaths {
     /// A fresh packet of the handshake has come by `route`, which becomes the way back.
     pub fn on_long_packet(&mut self, route: Route) {
         if route.remote == self.route.remote {
-            self.route = route;
+            (self.route, self.way) = (route, WayBack::new(route));
         }
     }
 
@@ -91,6 +97,14 @@ impl ServerPaths {
         if self.size_checks_left == SIZE_CHECKS {
             self.check_at = now;
         }
+    }
+
+    pub(super) fn on_full_packet(&mut self, now: Time, arrived: bool) {
+        self.full_losses.note(now, arrived);
+    }
+
+    pub(super) fn is_losing_full_packets(&self) -> bool {
+        self.full_losses.any()
     }
 
     pub(super) fn route(&self) -> Route {
@@ -153,10 +167,8 @@ impl ServerPaths {
         }
         let (mut from, mut persists) = (None, false);
         if from_active {
-            // A replay to another address of the server must not turn the replies that way.
-            if arrival.fresh && arrival.number >= self.delivered_below {
-                (self.route, self.delivered_below) = (arrival.route, arrival.number + 1);
-            }
+            let id = self.reply_ids.active().0;
+            self.way.follow(now, &mut self.route, arrival, id);
             if is_highest {
                 self.claimed_below = arrival.number + 1;
                 self.reply_ids.activate(arrival.id, context.ids);
@@ -166,10 +178,10 @@ impl ServerPaths {
             }
             // A duplicate's too, as its first copy may have come from a forged address.
             if arrival.fresh || !self.candidates.is_empty() {
-                arrival
-                    .challenges
-                    .iter()
-                    .for_each(|data| self.owed.push(data));
+                for data in arrival.challenges.iter() {
+                    self.owed.push(data);
+                    self.tests_width = arrival.tests_width(data);
+                }
             }
             if arrival.responses.is_empty() {
                 return Change::default();
@@ -234,7 +246,8 @@ impl ServerPaths {
                 _ => now + 3 * context.rtt + CHALLENGE_INTERVAL,
             };
         }
-        probe.padded = !context.homing && !probe.is_empty();
+        let tests_width = std::mem::take(&mut self.tests_width);
+        probe.padded = (tests_width || !context.homing) && !probe.is_empty();
         probe
     }
 
@@ -243,6 +256,15 @@ impl ServerPaths {
         context: &mut Context<'_>,
     ) -> Option<(Outlet, PathFrames)> {
         let now = context.now;
+        // Only a small packet can tell the client of a path that has become too narrow.
+        if self.full_losses.are_many() && context.homing && !context.crowded {
+            self.full_losses = FullLosses::default();
+            let sign = PathFrames {
+                with_ping: true,
+                ..PathFrames::default()
+            };
+            return Some((self.active()?, sign));
+        }
         let Some(index) = self
             .candidates
             .iter()
@@ -268,15 +290,20 @@ impl ServerPaths {
         let last_chance =
             last_chance(rtt, context.crowded).filter(|_| context.homing && drawn.is_some());
         let (responses, with_ids) = candidate.take_responses(context.homing);
+        let pads = match context.homing {
+            true => candidate.tests_width,
+            false => candidate.original,
+        };
         let probe = PathFrames {
             challenge: drawn.map(|_| context.challenge(Purpose::Move, candidate.route.remote)),
             // Our own challenge needs no padding, so a forged address gets a few dozen bytes.
-            padded: !context.homing && candidate.original && !responses.is_empty(),
+            padded: pads && !responses.is_empty(),
             repeated: drawn != Some(false) && candidate.take_hurry(now, last_chance),
             // A client whose window is full may be unable to respond until it is acknowledged.
             with_ack: candidate.claim.is_some(),
             with_copies: false,
             with_ids,
+            with_ping: false,
             responses,
         };
         let id = self.reply_ids.choose(candidate.id, context.ids);
@@ -372,10 +399,10 @@ impl ServerPaths {
         self.candidates.shrink_to_fit();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
         self.route = candidate.route;
-        (self.claimed_below, self.delivered_below) = (claim.number + 1, candidate.delivered_below);
+        (self.claimed_below, self.way) = (claim.number + 1, candidate.way);
         self.reply_ids.choose(claim.id, context.ids);
         self.reply_ids.activate(claim.id, context.ids);
-        self.owed = candidate.owed;
+        (self.owed, self.tests_width) = (candidate.owed, candidate.tests_width);
         self.last_answer = Some(now);
         self.check_at = Time::NEVER;
         self.size_checks_left = if context.homing { 0 } else { SIZE_CHECKS };

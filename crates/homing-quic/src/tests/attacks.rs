@@ -26,6 +26,33 @@ fn racing_every_packet_from_many_addresses_delays_nothing() {
 }
 
 #[test]
+fn replies_follow_a_raced_client_to_another_balancer() {
+    let mut setup = Setup::new(60);
+    setup.client.extensions = false;
+    let mut world = setup.connect();
+    world.network.fresh_racers = 1;
+    world.echo(32);
+    world.server.way = 1;
+    assert!(world.echo(32) <= 500);
+}
+
+#[test]
+fn a_copy_that_comes_first_by_another_way_has_the_replies_only_until_its_original_comes() {
+    let mut world = Setup::new(60).connect();
+    for _ in 0..5 {
+        let (now, remote) = (world.now, world.address(0));
+        let mut packet = world.phone.session.forge(now, &[1]);
+        for local in [1, 2] {
+            let (route, listener) = (Route { remote, local }, &mut world.server.listener);
+            listener.receive(now, route, Ecn::NotEct, &mut packet.clone());
+        }
+        world.server.receive(now, remote, &mut packet);
+        assert_eq!(world.server.session().route().local, 0);
+        world.run(2000);
+    }
+}
+
+#[test]
 fn a_move_in_mid_upload_is_followed_though_copies_are_always_ahead() {
     let mut world = Setup::new(60).connect();
     world.network.fresh_racers = 2;

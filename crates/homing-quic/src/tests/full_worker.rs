@@ -58,3 +58,15 @@ fn messages_that_have_piled_up_pass_a_node_that_sheds_uploads_and_bulk_data_does
         assert_eq!(has_passed, passes, "{len} bytes at priority {priority}");
     }
 }
+
+#[test]
+fn a_soft_move_finishes_while_large_packets_are_shed() {
+    let mut fleet = Fleet::connect();
+    run_full(&mut fleet, 5000);
+    fleet.write(200);
+    run_full(&mut fleet, 300);
+    fleet.loses_up = Box::new(|_, len| len >= 1000);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    run_full(&mut fleet, 300);
+    assert_eq!(fleet.first().route().local, CELL);
+}

@@ -53,6 +53,17 @@ fn the_default_pool_outlasts_twenty_dead_paths_and_then_ends_with_a_typed_error(
 }
 
 #[test]
+fn hundreds_of_working_moves_a_second_never_run_out_of_ids() {
+    let mut world = Setup::new(1).connect();
+    for _ in 0..2000 {
+        world.hard_move(1);
+        world.phone.send(0, 32);
+        world.await_echo(100);
+    }
+    assert_eq!(world.phone.session.stats().id_waits, 0);
+}
+
+#[test]
 fn paths_that_each_last_one_round_trip_keep_the_pool_from_running_dry() {
     let mut world = with_pool(TransportConfig::default().id_pool);
     for _ in 0..200 {

@@ -1,6 +1,7 @@
 //! A client and a server on a virtual clock, with a network between them.
 
 mod admission;
+mod any_way;
 mod attacks;
 mod congestion;
 mod crowd;

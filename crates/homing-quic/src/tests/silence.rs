@@ -1,6 +1,6 @@
 //! How a phone gets round a failed balancer, network or backend, on a path of 40 ms.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -74,6 +74,90 @@ fn a_handshake_that_meets_a_dead_balancer_is_outrun_by_another() {
     let connected = fleet.run_until(600, |fleet| fleet.dialer.current().is_some());
     assert!(connected.is_some());
     assert_eq!(fleet.dialer.connections().count(), 1);
+}
+
+#[test]
+fn a_dial_tries_five_ports_within_half_a_second_and_eight_within_one() {
+    for (dead_ports, limit_ms) in [(4, 600), (7, 950), (8, 1300)] {
+        let mut fleet = Fleet::dial();
+        let seen = RefCell::new(Vec::new());
+        fleet.loses = Box::new(move |port, _| {
+            let mut dead = seen.borrow_mut();
+            if dead.len() < dead_ports && !dead.contains(&port) {
+                dead.push(port);
+            }
+            dead.contains(&port)
+        });
+        // A Retry and the handshake take 120 ms of that.
+        let connected = fleet.run_until(limit_ms, |fleet| fleet.dialer.current().is_some());
+        assert!(connected.is_some(), "{dead_ports}");
+    }
+}
+
+#[test]
+fn the_next_dial_begins_on_the_port_that_got_round_a_dead_balancer() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| port == WIFI);
+    fleet.write(200);
+    fleet.run(6000);
+    fleet.dialer.release(fleet.now, SessionNumber(0));
+    fleet.run(3000);
+    fleet.dialer.dial(fleet.now);
+    fleet.run(2000);
+    assert_eq!(fleet.dialer.current(), Some(SessionNumber(1)));
+}
+
+#[test]
+fn a_standby_path_leaves_a_port_that_does_not_answer() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| port == CELL);
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    let ready = Event::Path(PathEvent::StandbyReady { local: CELL });
+    assert!(fleet.await_event(2000, ready).is_some());
+}
+
+#[test]
+fn a_dead_standby_path_takes_new_ports_seldom_and_drains_no_ids() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| path_of(port) == CELL);
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    fleet.run(330_000);
+    let stats = fleet.first().stats();
+    assert!((22..30).contains(&stats.ports_tried), "{stats:?}");
+    assert_eq!(stats.spare_ids, 26);
+}
+
+#[test]
+fn a_soft_move_keeps_off_a_path_that_is_narrow_in_either_direction() {
+    for is_up in [false, true] {
+        let mut fleet = Fleet::connect();
+        let narrow = Box::new(|port, len| path_of(port) == CELL && len >= 1200);
+        match is_up {
+            true => fleet.loses_up = narrow,
+            false => fleet.loses_down = narrow,
+        }
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        assert_eq!(fleet.run_until(10_000, |it| runs_on(it, CELL)), None);
+        assert!(fleet.has_raised(Event::Path(PathEvent::Unresponsive { local: CELL })));
+    }
+}
+
+#[test]
+fn a_download_leaves_a_narrow_path_though_small_messages_pass() {
+    for chatters in [false, true] {
+        let mut fleet = with_standby();
+        fleet.loses_down = Box::new(|port, len| path_of(port) == WIFI && len >= 1200);
+        let id = fleet.backends[0].sessions().next().unwrap().0;
+        let far = fleet.backends[0].session_mut(id).unwrap();
+        let stream = far.open(Dir::Uni).unwrap();
+        far.write(stream, &[0; 30_000]).unwrap();
+        for _ in 0..60 {
+            chatters.then(|| fleet.write(10));
+            fleet.run(50);
+        }
+        assert!(fleet.has_raised(Event::Acceptable(Dir::Uni)), "{chatters}");
+        assert_eq!(fleet.run_until(10_000, |it| runs_on(it, WIFI)), None);
+    }
 }
 
 #[test]
@@ -385,8 +469,8 @@ fn a_slow_path_costs_the_backend_one_handshake_for_each_session() {
     fleet.dialer.release(fleet.now, SessionNumber(0));
     fleet.dialer.dial(fleet.now);
     fleet.run(3000);
-    // Number 1 asked for a Retry. The second race knew the round trip, and had one handshake.
-    assert_eq!(fleet.dialer.current(), Some(SessionNumber(2)));
+    // Numbers 1 to 5 asked for a Retry. The second race knew the round trip, and had one handshake.
+    assert_eq!(fleet.dialer.current(), Some(SessionNumber(6)));
     assert_eq!(fleet.backends[0].stats().handshakes_in_progress, 0);
 }
 

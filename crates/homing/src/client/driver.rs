@@ -122,7 +122,8 @@ impl Driver {
                 }
             }
             if is_heard {
-                state.core.paths.heard(port);
+                let phone = &mut state.core;
+                phone.paths.heard(&phone.dialer, port);
             }
         }
         more

@@ -102,8 +102,8 @@ impl Client {
     /// never skipped. It is returned once, even if it has ended or been followed by another.
     ///
     /// # Errors
-    /// At once if TLS fails or the server breaks the protocol; otherwise the last failure, after
-    /// the handshake timeout. The client goes on dialling either way.
+    /// If TLS fails or the server breaks the protocol, as soon as every path has been tried;
+    /// otherwise the last failure, after the handshake timeout. The client goes on dialling either way.
     pub async fn session(&self) -> Result<Session, CloseReason> {
         let mut events = self.events();
         let mut failure = CloseReason::HandshakeTimeout;
@@ -114,7 +114,8 @@ impl Client {
                 }
                 if let Ok(ClientEvent::DialFailed(reason)) = events.recv().await {
                     failure = reason;
-                    if !is_passing(&failure) {
+                    let is_final = |phone: &Phone| phone.dialer.has_failed_on_every_path();
+                    if !is_passing(&failure) && is_final(&self.0.hub.state.lock().core) {
                         return None;
                     }
                 }
@@ -191,7 +192,7 @@ impl Client {
         phone.paths.id_of(phone.dialer.active_path()?)
     }
 
-    /// Whether the fleet has ever been heard on this path.
+    /// Whether a session has ever been answered on this path.
     pub fn has_answered(&self, path: PathId) -> bool {
         self.0.hub.state.lock().core.paths.has_answered(path)
     }

@@ -26,7 +26,6 @@ pub(super) struct PathSockets {
     host: Host,
     port: u16,
     paths: Vec<Attachment>,
-    standby: Option<PathId>,
     /// The addresses last found to work. A new path tries them while its own lookup is under way.
     latest: Addresses,
     /// Why the last lookup or socket failed. Any answer from the fleet clears it.
@@ -47,6 +46,8 @@ struct Attachment {
     addresses: Addresses,
     lookup: LookupState,
     heard_from: Option<SocketAddr>,
+    /// A session has validated it. A wrong server or a narrow path is only heard.
+    has_answered: bool,
     /// Ports asked for since the fleet was last heard here.
     unanswered: u32,
     /// The last port asked for got no socket.
@@ -91,7 +92,6 @@ impl PathSockets {
             host,
             port,
             paths: Vec::new(),
-            standby: None,
             error: None,
             next_id: 0,
             next_name: 0,
@@ -117,6 +117,7 @@ impl PathSockets {
                 Host::Address(_) => LookupState::Idle,
             },
             heard_from: None,
+            has_answered: false,
             unanswered: 0,
             is_stranded: false,
             may_renew_at: Time::ZERO,
@@ -130,12 +131,8 @@ impl PathSockets {
     }
 
     pub fn stand_by(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
-        let Some(path) = self.describe(dialer, id) else {
-            return false;
-        };
-        self.standby = Some(id);
-        dialer.set_standby(now, path);
-        true
+        let path = self.describe(dialer, id);
+        path.map(|path| dialer.set_standby(now, path)).is_some()
     }
 
     pub fn lose(&mut self, dialer: &mut Dialer, now: Time, id: PathId) {
@@ -178,7 +175,7 @@ impl PathSockets {
 
     pub fn has_answered(&self, id: PathId) -> bool {
         self.index_of(id)
-            .is_some_and(|index| self.paths[index].heard_from.is_some())
+            .is_some_and(|index| self.paths[index].has_answered)
     }
 
     pub fn servers(&self) -> Vec<SocketAddr> {
@@ -212,13 +209,14 @@ impl PathSockets {
     }
 
     /// An authentic datagram has come to this port.
-    pub fn heard(&mut self, port: &Port) {
+    pub fn heard(&mut self, dialer: &Dialer, port: &Port) {
         self.error = None;
         if let Some(index) = self.index_of_port(port.local) {
             let path = &mut self.paths[index];
             let is_news = path.unanswered > 0 || path.heard_from != Some(port.server);
             (path.unanswered, path.is_stranded) = (0, false);
             path.heard_from = Some(port.server);
+            path.has_answered = path.has_answered || dialer.has_validated(path.name);
             path.addresses.answered(port.server);
             if is_news {
                 self.latest = path.addresses.clone();
@@ -288,12 +286,7 @@ impl PathSockets {
         let path = &mut self.paths[index];
         let old = std::mem::replace(&mut path.name, name);
         path.is_stranded = false;
-        if dialer.active_path() == Some(old) {
-            dialer.migrate(now, path.description());
-        } else if self.standby == Some(path.id) && dialer.uses_path(old) {
-            dialer.set_standby(now, path.description());
-        }
-        dialer.path_lost(now, old);
+        dialer.replace_path(now, old, path.description());
     }
 
     /// A name that the dialer has let go of never serves again.

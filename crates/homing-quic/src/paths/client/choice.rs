@@ -40,14 +40,20 @@ pub const fn path_of(local: u32) -> u32 {
 }
 
 /// The paths that the application wants used. A dialer holds one, and its sessions follow it.
+///
+/// A wish proves nothing, so a path that has worked is forgotten only when another has.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Choice {
     /// The path to be on.
     pub chosen: Option<Path>,
     /// The path to keep validated whenever the session is on another.
     pub standby: Option<Path>,
+    /// The path that last carried a session, if it has not been lost since.
+    proven: Option<Path>,
     /// The path that was chosen before, if it has not been lost since.
     earlier: Option<Path>,
+    /// The chosen path has carried a session since it was chosen.
+    is_settled: bool,
 }
 
 impl Choice {
@@ -56,6 +62,7 @@ impl Choice {
         if self.chosen != Some(path) {
             self.earlier.take_if(|earlier| *earlier == path);
             self.earlier = self.chosen.replace(path).or(self.earlier);
+            self.is_settled = false;
         }
     }
 
@@ -63,25 +70,57 @@ impl Choice {
         self.standby = self.find(path.name).or(Some(path));
     }
 
+    /// A session runs on this path, and has been answered there. It takes another path's place only
+    /// if it has carried full packets too, or if the other keeps its turn as the chosen one.
+    pub fn on_carried(&mut self, path: Path, is_wide: bool) {
+        if is_wide || self.proven.is_none() || self.proven == self.chosen {
+            self.proven = Some(path);
+        }
+        self.is_settled |= is_wide && self.chosen == Some(path);
+    }
+
+    pub fn is_proven(&self, path: Path) -> bool {
+        self.proven == Some(path)
+    }
+
     /// The standby path takes the place of a chosen one that is lost.
     pub fn lose(&mut self, name: u32) {
-        for slot in [&mut self.chosen, &mut self.standby, &mut self.earlier] {
+        for slot in self.slots() {
             slot.take_if(|path| path.name == name);
         }
         self.chosen = self.chosen.or(self.standby);
     }
 
+    /// `path` takes every role of the one with this name.
+    pub fn replace(&mut self, name: u32, path: Path) {
+        let known = self.slots().into_iter().flatten();
+        (known.filter(|it| it.name == name)).for_each(|it| *it = path);
+    }
+
     pub fn find(&self, name: u32) -> Option<Path> {
-        let mut known = [self.chosen, self.standby, self.earlier].into_iter();
+        let mut known = [self.chosen, self.standby, self.proven, self.earlier].into_iter();
         known.find_map(|slot| slot.filter(|path| path.name == name))
     }
 
-    /// The path for a handshake. The chosen and the standby path take turns.
+    /// The paths that handshakes take turns on, each once, with the chosen one first.
+    pub fn for_dials(&self) -> impl Iterator<Item = Path> + use<> {
+        let is_last_resort = self.chosen.or(self.proven).is_none();
+        let earlier = self.earlier.filter(|_| !self.is_settled || is_last_resort);
+        let all = [self.chosen, self.proven, self.standby, earlier];
+        (0..all.len()).filter_map(move |at| all[at].filter(|_| !all[..at].contains(&all[at])))
+    }
+
     pub fn for_dial(&self, turn: u8) -> Option<Path> {
-        let preferred = match turn % 2 {
-            0 => self.chosen.or(self.standby),
-            _ => self.standby.or(self.chosen),
-        };
-        preferred.or(self.earlier)
+        let place = usize::from(turn).checked_rem(self.for_dials().count())?;
+        self.for_dials().nth(place)
+    }
+
+    fn slots(&mut self) -> [&mut Option<Path>; 4] {
+        [
+            &mut self.chosen,
+            &mut self.standby,
+            &mut self.proven,
+            &mut self.earlier,
+        ]
     }
 }

@@ -1,11 +1,13 @@
 //! One port of one of a client's paths, with the ID that is sent from it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Path;
 use super::search::Search;
-use crate::paths::challenge::{PRECISION, Purpose};
+use crate::paths::challenge::{PRECISION, Purpose, WANTS_NO_IDS};
 use crate::paths::repeats::{UNTIMED_RTT, back_off, last_chance};
+use crate::paths::width::Width;
 use crate::paths::{Arrival, Context, PathFrames, ProbeData};
 use crate::{Event, PathEvent, Time};
 
@@ -14,8 +16,9 @@ use crate::{Event, PathEvent, Time};
 const LONGEST_SLOW_RETRY: Duration = Duration::from_secs(2);
 /// A path that has never answered is reported after this long.
 const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
-/// After this many losses of full packets in a row, the path may be too narrow for them.
-const NARROW_AFTER: u8 = 3;
+/// A standby path sends these tries from new ports, and after them one try in so many.
+const TRIES_FROM_NEW_PORTS: Range<u8> = 4..9;
+const TRIES_PER_PORT: u8 = 16;
 
 #[derive(Debug)]
 pub(super) struct Leg {
@@ -39,8 +42,9 @@ pub(super) struct Leg {
     pub former_rtt: Duration,
     /// It is set while an answer is awaited here.
     pub search: Option<Search>,
-    /// How often full packets have been lost since one arrived, and when that last happened.
-    pub full_losses: (u8, Time),
+    pub width: Width,
+    /// Full packets have passed both ways since it began to be tried or moved to.
+    pub carried_full: bool,
     /// When its latest challenge was sent, until that one is answered.
     pub open_challenge: Option<Time>,
     /// When the latest challenge that it has had an answer to was sent.
@@ -74,7 +78,8 @@ impl Leg {
             crossed: false,
             former_rtt: Duration::ZERO,
             search: None,
-            full_losses: (0, Time::ZERO),
+            width: Width::default(),
+            carried_full: false,
             open_challenge: None,
             answered_for: Time::ZERO,
             is_called_off: false,
@@ -83,11 +88,34 @@ impl Leg {
         }
     }
 
+    /// The first port of a path that a session may leave another for.
+    pub fn on_trial(now: Time, path: Path) -> Self {
+        let mut leg = Self::new(now, path, path.name);
+        leg.width.is_on_trial = true;
+        leg
+    }
+
+    /// Whether a standby path's next challenge should try another balancer and another address.
+    pub fn has_worn_out_port(&self) -> bool {
+        TRIES_FROM_NEW_PORTS.contains(&self.tries)
+            || self.tries >= TRIES_FROM_NEW_PORTS.end + TRIES_PER_PORT
+    }
+
+    /// Goes on trying from this port, under a fresh ID.
+    pub fn change_port(&mut self, local: u32, context: &mut Context<'_>) {
+        if let Some(id) = std::mem::replace(&mut self.id, context.ids.take_spare()) {
+            context.ids.leave(id);
+        }
+        (self.local, self.rtt, self.challenged) = (local, None, None);
+        self.tries = self.tries.min(TRIES_FROM_NEW_PORTS.end);
+    }
+
     /// Starts validation again, under the same ID.
     pub fn restart(&mut self, now: Time, first_challenge: Time) {
         *self = Self {
             id: self.id,
             former_rtt: self.former_rtt,
+            width: self.width,
             challenge_at: first_challenge,
             ..Self::new(now, self.path, self.local)
         };
@@ -114,26 +142,20 @@ impl Leg {
         self.tries == 3
     }
 
-    /// Whether it may carry small packets only. Its challenges are then padded, and nothing but
-    /// the arrival of a full packet shows that it works.
-    pub fn may_be_narrow(&self) -> bool {
-        self.full_losses.0 >= NARROW_AFTER
-    }
-
-    pub fn on_full_packet_lost(&mut self, now: Time) {
-        let (count, last) = self.full_losses;
-        self.full_losses = (count.saturating_add((last != now).into()), now);
-    }
-
     /// Takes the path frames that concern it. A response may come by any port (RFC 9000 §8.2.3).
     pub fn read(&mut self, arrival: &Arrival, context: &Context<'_>) -> News {
         let now = context.now;
         let responses = arrival.responses.iter();
-        let asked = responses.filter_map(|data| context.key.verify(now, data, self.local));
+        let asked = responses.filter_map(|data| {
+            let verify = |padded| context.key.verify(now, data, (self.local, padded));
+            let small = || verify(false).filter(|_| !self.width.needs_proof(context.crowded));
+            let full = verify(true).map(|asked| (asked, true));
+            full.or_else(|| Some((small()?, false)))
+        });
         // Homing's server responds by the way that it was asked. If that now leads to another
         // port, a NAT has taken this port's address away, and the response proves nothing of it.
         let is_astray = context.homing && self.rtt.is_none() && self.local != arrival.route.local;
-        let asked = asked.max().filter(|_| !is_astray);
+        let (asked, in_full) = asked.max().filter(|_| !is_astray).unzip();
         (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
         // A response that is sent again does not time the path.
         let asked = asked.filter(|&asked| self.rtt.is_none() || asked != self.answered_for);
@@ -142,7 +164,11 @@ impl Leg {
             .filter(|_| !self.is_called_off)
             .map(|asked| now - asked);
         if let Some(rtt) = rtt {
-            self.on_response(rtt);
+            self.rtt = Some(rtt);
+            self.carried_full |= in_full == Some(true);
+            if in_full == Some(true) || context.crowded {
+                self.width = Width::default();
+            }
         }
         let mut challenged = false;
         if self.local == arrival.route.local && !self.is_called_off {
@@ -156,13 +182,6 @@ impl Leg {
             self.crossed = last.is_some_and(|at| now < at + context.rtt);
         }
         News { rtt, challenged }
-    }
-
-    pub fn on_response(&mut self, rtt: Duration) {
-        self.rtt = Some(rtt);
-        if self.may_be_narrow() {
-            self.full_losses.0 = 0;
-        }
     }
 
     /// Ends the wait for an answer, and returns it.
@@ -221,7 +240,7 @@ impl Leg {
             ..PathFrames::default()
         };
         if self.challenge_at <= now {
-            probe.challenge = Some(self.ask(Purpose::Move, context));
+            self.ask(Purpose::Move, &mut probe, context);
             probe.repeated |= self.tries == 0;
             let wait = self.retry_wait(is_active, context.crowded);
             self.challenge_at = now + wait.max(context.queue_wait);
@@ -230,23 +249,16 @@ impl Leg {
                 self.report_unresponsive(context);
             }
         }
-        // Between Homing's ends the first data tests the path's size, and probes stay small. There,
-        // padding asks for IDs to come back with the response, and pays for them.
-        probe.with_ids = probe.challenge.is_some() && context.wants_ids();
-        let tests_size = !context.homing || self.may_be_narrow();
-        probe.padded = probe.with_ids || (tests_size && !probe.is_empty());
+        probe.padded |= !context.homing && !probe.is_empty();
         probe
     }
 
     /// A single challenge, which asks the server for a single answer.
     pub fn take_check(&mut self, context: &Context<'_>) -> PathFrames {
         self.challenge_at = Time::NEVER;
-        PathFrames {
-            challenge: Some(self.ask(Purpose::Check, context)),
-            padded: !context.homing || self.may_be_narrow() || context.wants_ids(),
-            with_ids: context.wants_ids(),
-            ..PathFrames::default()
-        }
+        let mut probe = PathFrames::default();
+        self.ask(Purpose::Check, &mut probe, context);
+        probe
     }
 
     /// If the active leg's last chance is due, goes on as if it had been sent, and returns true.
@@ -259,10 +271,15 @@ impl Leg {
         is_due
     }
 
-    /// The data of a challenge that is about to leave.
-    pub fn ask(&mut self, purpose: Purpose, context: &Context<'_>) -> u64 {
+    /// Adds a challenge to a packet that is about to leave. Between Homing's ends it is padded only
+    /// to test the path's width, or to pay for the IDs that it asks for.
+    pub fn ask(&mut self, purpose: Purpose, probe: &mut PathFrames, context: &Context<'_>) {
         self.open_challenge = Some(context.now);
-        context.key.challenge(context.now, purpose, self.local)
+        probe.with_ids = context.wants_ids();
+        probe.padded = probe.with_ids || !context.homing || self.width.needs_proof(context.crowded);
+        let data = (context.key).challenge(context.now, purpose, (self.local, probe.padded));
+        let is_test = probe.padded && !probe.with_ids;
+        probe.challenge = Some(if is_test { data | WANTS_NO_IDS } else { data });
     }
 
     fn retry_wait(&self, is_active: bool, crowded: bool) -> Duration {

@@ -17,6 +17,7 @@ use self::search::Caution;
 use super::challenge::Purpose;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
 use crate::recovery::SentFrames;
+use crate::wire::header::MIN_DATAGRAM;
 use crate::{Event, PathEvent, Route, Time};
 
 /// How often new small messages are at once also sent on a path that is still being validated.
@@ -33,6 +34,8 @@ const ID_PATIENCE: Duration = Duration::from_secs(10);
 const RETURN_AFTER: Duration = Duration::from_secs(1);
 /// After this long with no answer by any path, new IDs matter more than which path brings them.
 const ANY_PATH_AFTER: Duration = Duration::from_secs(2);
+/// How long after a move to a standby path its width is tested again.
+const PROOF_AFTER: Duration = Duration::from_secs(1);
 /// The most ports that are tried at once, however many IDs there are.
 const MAX_TRIALS: usize = 12;
 
@@ -86,7 +89,7 @@ impl ClientPaths {
     ) -> Self {
         let mut first = Leg::new(now, path, route.local);
         (first.id, first.challenged) = (Some(0), Some(Time::ZERO));
-        first.on_response(Duration::ZERO);
+        (first.rtt, first.carried_full) = (Some(Duration::ZERO), true);
         first.rest(Time::NEVER);
         let mut choice = Choice::default();
         choice.choose(path);
@@ -123,8 +126,13 @@ impl ClientPaths {
         (self.confirmed, self.may_move) = (true, may_move);
     }
 
+    /// What the application wants, with what this session has found to work.
     pub fn choice(&self) -> Choice {
-        self.choice
+        let mut choice = self.choice;
+        if let Some((path, is_wide)) = self.working_path() {
+            choice.on_carried(path, is_wide);
+        }
+        choice
     }
 
     /// Moves towards what the application now wants.
@@ -143,7 +151,7 @@ impl ClientPaths {
                     .into_iter()
                     .any(|slot| is_on(slot, path))
             {
-                self.standby = Some(Leg::new(context.now, path, path.name));
+                self.standby = Some(Leg::on_trial(context.now, path));
             }
         }
     }
@@ -156,6 +164,40 @@ impl ClientPaths {
             }
         }
         self.end_trials(|trial| trial.path.name == name, context);
+    }
+
+    /// Gives up the path of this name for `path`, which `choice` has in its place. A session that
+    /// ran on the one goes on by the other, whichever path is chosen.
+    pub fn replace_path(
+        &mut self,
+        (name, path): (u32, Path),
+        choice: Choice,
+        context: &mut Context<'_>,
+    ) -> Change {
+        let was_active = self.active.as_ref().is_some_and(|it| it.path.name == name);
+        self.drop_path(name, context);
+        self.follow(choice, context);
+        if !was_active || !self.may_move || is_on(&self.next, path) {
+            return Change::default();
+        }
+        let mut leg = Leg::new(context.now, path, path.name);
+        leg.former_rtt = context.rtt;
+        match leg.acquire_id(context) {
+            true => self.switch(leg, context),
+            false => Change::default(),
+        }
+    }
+
+    /// The active path, if it has answered and is not in doubt, and whether it has carried full packets.
+    pub fn working_path(&self) -> Option<(Path, bool)> {
+        let works = |leg: &&Leg| leg.rtt.is_some() && !self.silent && !leg.width.may_be_narrow();
+        let active = self.active.as_ref().filter(works);
+        active.map(|leg| (leg.path, leg.carried_full))
+    }
+
+    /// Whether a port of the path of this name is validated.
+    pub fn has_validated(&self, name: u32) -> bool {
+        (self.legs()).any(|leg| leg.path.name == name && leg.rtt.is_some())
     }
 
     /// The active path, and its port in use.
@@ -207,8 +249,7 @@ impl ClientPaths {
         if let Some(active) = self.active.as_mut().filter(|leg| leg.rtt.is_none())
             && context.wants_ids()
         {
-            probe.challenge = Some(active.ask(Purpose::Move, context));
-            (probe.with_ids, probe.padded) = (true, true);
+            active.ask(Purpose::Move, probe, context);
         }
     }
 
@@ -270,6 +311,11 @@ impl ClientPaths {
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
+        if let Some(active) = self.active.as_mut().filter(|_| arrival.len >= MIN_DATAGRAM)
+            && active.local == arrival.route.local
+        {
+            active.width.signs = 0;
+        }
         // A balancer that sheds load drops whole ports, so a further one that is answered must win.
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
         if context.crowded && (arrival.responses.is_empty() || !is_by_trial) {
@@ -302,6 +348,7 @@ impl ClientPaths {
         let asked = self.legs().map(|leg| leg.answered_for).max();
         self.challenges.on_response(asked.unwrap_or(Time::ZERO));
         let moved = self.review(context);
+        self.note_working_path(context);
         if moved.switched { moved } else { change }
     }
 
@@ -382,6 +429,7 @@ impl ClientPaths {
                 probe.with_copies(with_copies && is_worth_it),
             )
         } else {
+            self.move_standby_port(context);
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
             let probe = leg.take_probe(false, context);
             // The fault may be the backend's, and only the active path's silence can show that.
@@ -398,6 +446,17 @@ impl ClientPaths {
     pub(super) fn deadline(&self) -> Time {
         let others = self.id_deadline().min(self.search_deadline());
         self.legs().map(Leg::deadline).fold(others, Time::min)
+    }
+
+    /// A path that was taken without proof of its width gives that once the move is over.
+    fn note_working_path(&mut self, context: &Context<'_>) {
+        self.choice = self.choice();
+        if let Some(active) = self.active.as_mut().filter(|leg| leg.rtt.is_some())
+            && !(self.choice.is_proven(active.path) || context.crowded)
+            && !std::mem::replace(&mut active.width.is_on_trial, true)
+        {
+            active.challenge_by(context.now + PROOF_AFTER);
+        }
     }
 
     fn legs(&self) -> impl Iterator<Item = &Leg> {
@@ -434,9 +493,10 @@ impl ClientPaths {
             return self.end_trials(|trial| trial.path != path, context);
         }
         let standby = self.standby.take_if(|leg| leg.path == path);
-        let mut leg = standby.unwrap_or(Leg::new(now, path, path.name));
+        let mut leg = standby.unwrap_or(Leg::on_trial(now, path));
         self.end_trials(|trial| trial.path == path, context);
-        (leg.since, leg.former_rtt) = (now, context.rtt);
+        // A standby path's proof may be old, so the path that is left stays one to fall back on.
+        (leg.since, leg.former_rtt, leg.carried_full) = (now, context.rtt, false);
         leg.rest(now);
         self.next = Some(leg);
         (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
@@ -475,8 +535,15 @@ impl ClientPaths {
             self.show(path.name, leg.since, context);
             leg.end_search();
         }
+        // Another port is no wider than the last, whose doubts may have grown since it was tried.
+        if let Some(old) = self.active.as_ref().filter(|old| old.path == path)
+            && !leg.carried_full
+        {
+            leg.width = old.width;
+        }
+        leg.width.is_on_trial = false;
         // A standby path may have died since it answered, so it is challenged as it is taken.
-        let just_answered = rtt.is_some() && leg.since < now;
+        let just_answered = rtt.is_some() && leg.since < now && !leg.width.may_be_narrow();
         leg.rest(if just_answered { Time::NEVER } else { now });
         for slot in [&mut self.next, &mut self.standby] {
             if let Some(outrun) = slot.take_if(|other| other.path == path) {
@@ -490,6 +557,9 @@ impl ClientPaths {
             // The standby path has taken over. The search of the chosen one goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
                 (old.rtt, old.challenged) = (None, None);
+                let trials = self.trials.iter_mut().filter(|it| it.path == old.path);
+                trials.for_each(|trial| trial.width.is_on_trial = true);
+                old.width.is_on_trial = true;
                 old.rest(now + RETURN_AFTER);
                 (self.next, self.copies_left) = (Some(old), 0);
             }

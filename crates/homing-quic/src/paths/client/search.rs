@@ -9,8 +9,9 @@
 use std::time::Duration;
 
 use super::leg::Leg;
-use super::{ClientPaths, MAX_TRIALS, Path};
+use super::{ClientPaths, MAX_TRIALS, Path, is_on};
 use crate::paths::Context;
+use crate::paths::width::Width;
 use crate::{Event, Time};
 
 /// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
@@ -62,7 +63,7 @@ pub(super) struct Caution {
 struct Overdue {
     path: Path,
     since: Time,
-    full_losses: (u8, Time),
+    width: Width,
 }
 
 impl Search {
@@ -93,7 +94,7 @@ impl Leg {
         Overdue {
             path: self.path,
             since: self.since,
-            full_losses: self.full_losses,
+            width: self.width,
         }
     }
 
@@ -146,18 +147,45 @@ impl ClientPaths {
 
     /// An acknowledgement that came to port `local` shows that more of the active port's packets have arrived.
     pub fn on_progress(&mut self, local: u32, context: &mut Context<'_>) {
-        let works = |leg: &Leg| leg.local == local && leg.rtt.is_some() && !leg.may_be_narrow();
+        let works =
+            |leg: &Leg| leg.local == local && leg.rtt.is_some() && !leg.width.may_be_narrow();
         if self.active.as_ref().is_some_and(works) {
             self.on_active_answered(context);
         }
     }
 
-    /// A full packet of stream data has arrived, or has been given up.
     pub fn on_full_packet(&mut self, now: Time, arrived: bool) {
-        match &mut self.active {
-            Some(active) if arrived => active.full_losses.0 = 0,
-            Some(active) => active.on_full_packet_lost(now),
-            None => {}
+        if let Some(active) = &mut self.active {
+            active.width.up.note(now, arrived);
+        }
+    }
+
+    pub fn is_losing_full_packets(&self) -> bool {
+        self.active.as_ref().is_some_and(|leg| leg.width.up.any())
+    }
+
+    /// The server has said that its packets are being lost, in a small one that was not.
+    pub fn on_sign_of_loss(&mut self, now: Time) {
+        if let Some(active) = &mut self.active {
+            active.width.signs = active.width.signs.saturating_add(1);
+            if active.width.may_be_narrow() && !active.awaits_response() {
+                active.challenge_by(now);
+            }
+        }
+    }
+
+    /// Gives an unanswered standby path another port, while the active path can replace the ID.
+    pub(super) fn move_standby_port(&mut self, context: &mut Context<'_>) {
+        let is_stuck = |leg: &&Leg| {
+            leg.deadline() <= context.now && leg.has_worn_out_port() && leg.owed.is_empty()
+        };
+        let path = self.standby.as_ref().filter(is_stuck).map(|leg| leg.path);
+        if let Some(path) = path.filter(|path| path.has_ports && self.may_swap_id(context)) {
+            let port = self.fresh_port(path);
+            self.ports_tried += 1;
+            if let Some(standby) = &mut self.standby {
+                standby.change_port(port, context);
+            }
         }
     }
 
@@ -232,6 +260,8 @@ impl ClientPaths {
             let enough = (context.now - search.since) * 5 / 4;
             call_off(&mut self.trials, path);
             if search.rounds > 0 {
+                let fallbacks = self.choice.for_dials().filter(|it| !is_on(&self.next, *it));
+                fallbacks.for_each(|path| call_off(&mut self.trials, path));
                 self.caution = Caution {
                     wait: enough.min(LONGEST_CAUTION),
                     until: context.now + CAUTION_LASTS,
@@ -270,7 +300,7 @@ impl ClientPaths {
     pub(super) fn search(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         if let Some(active) = &mut self.active
-            && !(context.in_flight || active.awaits_response() || active.may_be_narrow())
+            && !(context.in_flight || active.awaits_response() || active.width.may_be_narrow())
         {
             active.end_search();
         }
@@ -333,7 +363,7 @@ impl ClientPaths {
         if leg.rtt.is_some() && now >= search.since + search.silence() {
             leg.report_unresponsive(context);
         }
-        if leg.may_be_narrow() && !leg.awaits_response() {
+        if leg.width.may_be_narrow() && !leg.awaits_response() {
             leg.challenge_by(now);
         }
         let overdue = leg.overdue();
@@ -351,8 +381,33 @@ impl ClientPaths {
         {
             active.challenge_by(now);
         }
+        if is_active && search.rounds >= STANDBY_ROUND && !context.crowded {
+            self.try_fallbacks(search.since, context);
+        }
+        // IDs come back slowly by a narrow path, and other paths need them more.
+        if !(search.is_young() || (is_active && overdue.width.may_be_narrow())) {
+            self.replace_oldest_trial(overdue.path, context);
+        }
         let is_quick = search.is_young() && !context.crowded;
         self.try_ports(if is_quick { QUICK_PORTS } else { 1 }, overdue, context);
+    }
+
+    /// Tries a port of each path that the session has left for one that is not yet proven.
+    fn try_fallbacks(&mut self, since: Time, context: &mut Context<'_>) {
+        for path in self.choice.for_dials() {
+            if [&self.active, &self.next, &self.standby]
+                .into_iter()
+                .any(|slot| is_on(slot, path))
+            {
+                continue;
+            }
+            self.replace_oldest_trial(path, context);
+            let width = Width {
+                is_on_trial: true,
+                ..Width::default()
+            };
+            self.try_ports(1, Overdue { path, since, width }, context);
+        }
     }
 
     /// Sends the last chance of a hard move's first flight by another port, if it is due. That
@@ -381,19 +436,46 @@ impl ClientPaths {
                 && context.ids.spare() > IDS_KEPT_FOR_MOVES
                 && self.trials.len() < MAX_TRIALS
             {
-                let mut trial = Leg::new(now, path, self.fresh_port(path));
-                trial.is_called_off = true;
-                self.open_trial(trial, context);
+                self.open_spare_trial(path, context);
             }
             // Otherwise the ports take turns, so the one that is tried goes to the back.
             let place = (self.trials.iter().position(is_fresh))
                 .or_else(|| self.trials.iter().position(|trial| trial.path == path));
             if let Some(mut trial) = place.map(|place| self.trials.remove(place)) {
                 trial.restart(overdue.since, now);
-                trial.full_losses = overdue.full_losses;
+                trial.width = overdue.width;
                 self.trials.push(trial);
             }
         }
+    }
+
+    /// If no ID can be spared, gives up a port that has failed for a new one on this path.
+    fn replace_oldest_trial(&mut self, path: Path, context: &mut Context<'_>) {
+        let is_full = context.ids.spare() <= IDS_KEPT_FOR_MOVES || self.trials.len() >= MAX_TRIALS;
+        if is_full && path.has_ports && !self.trials.is_empty() && self.may_swap_id(context) {
+            self.trials.remove(0).abandon(context);
+            self.open_spare_trial(path, context);
+        }
+    }
+
+    /// Whether one port may take another's place, which needs a server within reach to replace the
+    /// ID. If a move or a standby path has taken IDs that ports must leave, ports give them back first.
+    fn may_swap_id(&mut self, context: &mut Context<'_>) -> bool {
+        if !self.is_answered() || self.silent || context.crowded {
+            return false;
+        }
+        let lack = IDS_KEPT_FOR_MOVES.saturating_sub(context.ids.spare()) as usize;
+        for trial in self.trials.drain(..lack.min(self.trials.len())) {
+            trial.abandon(context);
+        }
+        lack == 0
+    }
+
+    /// Opens a further port, which sends nothing until it is tried.
+    fn open_spare_trial(&mut self, path: Path, context: &mut Context<'_>) {
+        let mut trial = Leg::new(context.now, path, self.fresh_port(path));
+        (trial.is_called_off, trial.challenge_at) = (true, Time::NEVER);
+        self.open_trial(trial, context);
     }
 
     fn open_trial(&mut self, mut trial: Leg, context: &mut Context<'_>) {

@@ -23,7 +23,15 @@ pub struct Fleet {
     pub cut_off: [bool; 2],
     /// It sends, and receives nothing.
     pub deaf: [bool; 2],
+    /// It applies in both directions, and the next two in one each.
     pub loses: Fault,
+    pub loses_up: Fault,
+    pub loses_down: Fault,
+    /// Says whether a datagram goes to a stranger, who speaks another protocol.
+    pub misleads: Fault,
+    stranger: Listener<LocalIssuer>,
+    /// The streams that `echo` has accepted, by backend and session.
+    echoed: Vec<(usize, SessionId, StreamId)>,
     /// The delay each way. It must not shrink while datagrams are on their way.
     pub one_way: Duration,
     pub events: Vec<DialerEvent>,
@@ -43,6 +51,10 @@ pub fn path(name: u32) -> Path {
     }
 }
 
+fn listener(now: Time, config: ServerConfig, seed: [u8; 32]) -> Listener<LocalIssuer> {
+    Listener::new(now, config, LocalIssuer::new(seed), seed)
+}
+
 impl Fleet {
     /// The phone is on Wi-Fi, and has sent nothing yet.
     pub fn dial() -> Self {
@@ -50,10 +62,10 @@ impl Fleet {
         let mut dialer = Dialer::new(setup.client_config().into(), [1; 32]);
         dialer.migrate(Time::ZERO, path(WIFI));
         dialer.dial(Time::ZERO);
-        let backend = |seed| {
-            let issuer = LocalIssuer::new([seed; 32]);
-            Listener::new(Time::ZERO, setup.server.clone(), issuer, [seed; 32])
-        };
+        let backend = |seed| listener(Time::ZERO, setup.server.clone(), [seed; 32]);
+        let mut tls = (*super::tls::server(1)).clone();
+        tls.alpn_protocols = vec![b"other".into()];
+        let stranger = ServerConfig::new(tls.into());
         Self {
             now: Time::ZERO,
             dialer,
@@ -62,6 +74,11 @@ impl Fleet {
             cut_off: [false; 2],
             deaf: [false; 2],
             loses: Box::new(|_, _| false),
+            loses_up: Box::new(|_, _| false),
+            loses_down: Box::new(|_, _| false),
+            misleads: Box::new(|_, _| false),
+            stranger: listener(Time::ZERO, stranger, [4; 32]),
+            echoed: Vec::new(),
             one_way: Duration::from_millis(20),
             events: Vec::new(),
             sent: 0,
@@ -78,6 +95,27 @@ impl Fleet {
         assert_eq!(fleet.dialer.current(), Some(SessionNumber(0)));
         (fleet.placed_on, fleet.events) = (1, Vec::new());
         fleet
+    }
+
+    /// They forget their sessions, and tell nobody.
+    pub fn restart_backends(&mut self, seeds: [[u8; 32]; 2]) {
+        self.backends = seeds.map(|seed| listener(self.now, Setup::new(40).server, seed));
+        self.echoed.clear();
+    }
+
+    /// Has the backends send back what has come on two-way streams.
+    pub fn echo(&mut self) {
+        for (index, backend) in self.backends.iter_mut().enumerate() {
+            for id in backend.sessions().map(|(id, _)| id).collect::<Vec<_>>() {
+                let session = backend.session_mut(id).unwrap();
+                let streams = std::iter::from_fn(|| session.accept(Dir::Bidi));
+                (self.echoed).extend(streams.map(|stream| (index, id, stream)));
+            }
+        }
+        self.echoed.retain(|&(index, id, stream)| {
+            let session = self.backends[index].session_mut(id);
+            session.is_some_and(|session| super::server::echo(session, stream))
+        });
     }
 
     pub fn first(&mut self) -> &mut Connection {
@@ -126,7 +164,9 @@ impl Fleet {
                 // The number of the phone's connection comes first, in place of a routable ID.
                 let number = u32::from(bytes.remove(0));
                 let owner = *self.owners.entry(number).or_insert(self.placed_on);
-                if !self.cut_off[owner] && !self.deaf[owner] {
+                if (self.misleads)(port, bytes.len()) {
+                    self.stranger.receive(now, route, Ecn::NotEct, &mut bytes);
+                } else if !self.cut_off[owner] && !self.deaf[owner] {
                     self.backends[owner].receive(now, route, Ecn::NotEct, &mut bytes);
                 }
             } else if self.dialer.uses_path(port) {
@@ -145,16 +185,18 @@ impl Fleet {
                 let first_port = *self.ports_by_id.entry(id).or_insert(port);
                 assert_eq!(first_port, port, "one ID on two ports");
             }
-            if !(self.loses)(port, sent.len) {
+            if !(self.loses)(port, sent.len) && !(self.loses_up)(port, sent.len) {
                 let bytes = [&[number.0 as u8], datagram].concat();
                 self.wire.push_back((now + self.one_way, port, true, bytes));
             }
         }
-        for (backend, cut_off) in self.backends.iter_mut().zip(self.cut_off) {
+        let backends = self.backends.iter_mut().zip(self.cut_off);
+        for (backend, cut_off) in backends.chain([(&mut self.stranger, false)]) {
             backend.handle_timeout(now);
             while backend.poll_event().is_some() {}
             while let Some(Transmit { route, len }) = backend.poll_transmit(now, &mut buffer) {
-                if !cut_off && !(self.loses)(route.local, len) {
+                let loses = |fault: &Fault| fault(route.local, len);
+                if !cut_off && !loses(&self.loses) && !loses(&self.loses_down) {
                     let bytes = buffer[..len].to_vec();
                     (self.wire).push_back((now + self.one_way, route.local, false, bytes));
                 }

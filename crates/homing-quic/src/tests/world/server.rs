@@ -16,6 +16,8 @@ pub struct Server {
     /// Each datagram's time, address, length and 1-RTT frames.
     pub sent: Vec<(Time, SocketAddr, usize, Vec<u8>)>,
     pub validated: HashSet<SocketAddr>,
+    /// The way that datagrams come by, and the only one by which replies arrive.
+    pub way: u32,
     streams: BTreeSet<StreamId>,
 }
 
@@ -28,6 +30,7 @@ impl Server {
             echoes: true,
             sent: Vec::new(),
             validated: HashSet::new(),
+            way: 0,
             streams: BTreeSet::new(),
         }
     }
@@ -38,9 +41,8 @@ impl Server {
 
     pub fn receive(&mut self, now: Time, remote: SocketAddr, datagram: &mut [u8]) -> Received {
         let proves_address = has_handshake_packet(datagram);
-        let received =
-            self.listener
-                .receive(now, Route { remote, local: 0 }, Ecn::NotEct, datagram);
+        let local = self.way;
+        let received = (self.listener).receive(now, Route { remote, local }, Ecn::NotEct, datagram);
         if proves_address && received == Received::Handled {
             self.validated.insert(remote);
         }
@@ -49,7 +51,8 @@ impl Server {
 
     pub fn receive_together(&mut self, now: Time, remote: SocketAddr, run: &mut [&mut [u8]]) {
         if run.iter().all(|datagram| short_id(datagram).is_some()) {
-            let route = Route { remote, local: 0 };
+            let local = self.way;
+            let route = Route { remote, local };
             self.listener.receive_run(now, route, Ecn::NotEct, run);
         } else {
             run.iter_mut()
@@ -74,7 +77,9 @@ impl Server {
         }
         let (mut buffer, before) = ([0; MAX_DATAGRAM], self.sent.len());
         while let Some(Transmit { route, len }) = self.listener.poll_transmit(now, &mut buffer) {
-            network.send_down(now, route.remote, &buffer[..len]);
+            if route.local == self.way {
+                network.send_down(now, route.remote, &buffer[..len]);
+            }
             let session = self.id.and_then(|id| self.listener.session(id));
             let packet =
                 session.and_then(|session| session.inspect(Direction::Sent, &mut buffer[..len]));
@@ -129,7 +134,7 @@ fn has_handshake_packet(datagram: &[u8]) -> bool {
 }
 
 /// False once the stream is over.
-fn echo(session: &mut Connection, id: StreamId) -> bool {
+pub fn echo(session: &mut Connection, id: StreamId) -> bool {
     let mut buffer = [0; 4096];
     while let Ok(room) = session.write_room(id) {
         match session.read(id, &mut buffer[..room.min(4096)]) {
