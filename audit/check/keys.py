@@ -1,6 +1,7 @@
 """Key rotation, the replacement of the secret, and what nodes remember of them."""
 
 import json
+import re
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
@@ -112,13 +113,32 @@ def dropped_keys_route_nothing(record: Record, verdict: Verdict) -> None:
                 )
 
 
+def signals(record: Record) -> set[int]:
+    """The epochs that a balancer entered while it missed another, which it tells of a cut that way."""
+    epochs = set()
+    for log in record.logs.values():
+        missing: set[str] = set()
+        for peer, news, epoch in re.findall(
+            r"balancer (\S+) is (missing|back)|now in key epoch (\d+)", log
+        ):
+            if news == "missing":
+                missing.add(peer)
+            elif news:
+                missing.discard(peer)
+            elif missing:
+                epochs.add(int(epoch))
+    return epochs
+
+
 def rotates_by_itself(record: Record, verdict: Verdict) -> None:
-    """Rotation: the epoch rises at `fleet.rotate_every`, and never sooner"""
+    """Rotation: the epoch rises at `fleet.rotate_every`, and sooner only while a balancer is missing"""
+    early = signals(record)
     began = record["started"][0].t
     first_seen = {m.epoch: record.issued[wire] for wire, m in record.meanings.items()}
     for epoch, t in first_seen.items():
+        scheduled = epoch - sum(it <= epoch for it in early)
         verdict.require(
-            t - began > epoch * ROTATE_SECONDS * 0.95,
+            t - began > scheduled * ROTATE_SECONDS * 0.95,
             f"epoch {epoch} came {record.at(t)}",
         )
     # Later ones may have to wait for a phone that is out of reach.

@@ -9,6 +9,7 @@ One backend's link then moved to the larger side, where it took new sessions. Th
 
 **Fix.** That rule is gone, so a minority gives no verdict on silence.
 
-**Test.** `a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_larger_side`. The test of the removed rule went with it.
+**Test.** `a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_larger_side`. `a_small_zone_that_starts_again_behind_a_cut_ends_no_session_of_the_rest` has the rest of the test of the removed rule.
+See also [a shift with no restart](cut-shifts-without-restart.md).
 
 **Cost.** [A fleet that starts again with few nodes](scaled-down-fleet-never-judges.md) does not find its own dead. A verdict that stays local and can be taken back might serve both.

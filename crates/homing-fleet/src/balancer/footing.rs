@@ -1,6 +1,8 @@
 //! How much of the fleet a balancer hears, which decides what it may conclude from silence.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use homing_quic::Time;
@@ -8,7 +10,7 @@ use homing_quic::Time;
 use super::Balancer;
 use crate::node::Contact;
 use crate::roll::{Counted, Roll, Told};
-use crate::timing::{SILENT_VERDICT, UNHEARD};
+use crate::timing::{MEMORY, SILENT_VERDICT, UNHEARD};
 use crate::{Event, Report, Role, State, Wait};
 
 /// A balancer's vote. A backend has the same, shared among its workers.
@@ -41,6 +43,11 @@ pub(super) struct Footing {
     agreed: Option<u64>,
     /// Another size, and since when. It is agreed once a majority has been heard after that.
     proposed: Option<(u64, Time)>,
+    /// The votes of workers that were given up in silence, and when. They may be running beyond a
+    /// cut, where they count, so for a while they count as silent here.
+    given_up: BTreeMap<SocketAddrV4, (u64, Time)>,
+    /// When an operator last said that the absent nodes are gone.
+    forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
     pub among_older: bool,
     /// The latest time at which something that it sent is known to have reached another node.
@@ -55,6 +62,13 @@ impl Footing {
     /// It has been fit for long enough to have heard every node that runs.
     pub fn is_settled(&self, now: Time) -> bool {
         self.fit_since.is_some_and(|since| now - since >= UNHEARD)
+    }
+
+    /// A worker has been declared dead, with no sign from it or its machine since it was `heard`.
+    pub fn give_up(&mut self, now: Time, worker: SocketAddrV4, report: Report, heard: Time) {
+        if self.forgot < Some(heard) {
+            self.given_up.insert(worker, (share(report), now));
+        }
     }
 
     /// How the votes that are `heard` compare with the silent ones. Newcomers tip no balance.
@@ -73,6 +87,11 @@ impl Balancer {
             (self.footing.fit_since, self.footing.judging_since) = (None, None);
             self.footing.woke = now;
         }
+        let (is_fit, members) = (self.footing.fit_since.is_some(), &self.members.by_address);
+        self.footing.given_up.retain(|worker, (_, since)| {
+            let is_back = members.get(worker).is_some_and(|it| it.report.is_some());
+            !is_back && (!is_fit || now - *since < MEMORY)
+        });
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
@@ -158,6 +177,8 @@ impl Balancer {
             return Err(Wait::OutOfTouch);
         }
         self.peers.dismiss_unheard(now);
+        self.footing.given_up.clear();
+        self.footing.forgot = Some(now);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
         self.footing.count = Some(self.count(known));
@@ -211,8 +232,9 @@ impl Balancer {
             members.filter(|it| it.report.is_some() || strangers_count && it.doubt.is_some());
         let usual = members.clone().find_map(|it| it.report).map_or(VOTE, share);
         let workers = members.map(|it| (it.report.map_or(usual, share), it.contact));
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.has_left(now));
-        let (mut heard, mut all) = (VOTE, VOTE);
+        let peers = self.peers.iter().filter(|(_, peer)| peer.has_vote(now));
+        let given_up: u64 = self.footing.given_up.values().map(|(vote, _)| vote).sum();
+        let (mut heard, mut all) = (VOTE, VOTE + given_up);
         for (vote, contact) in workers.chain(peers.map(|(_, peer)| (VOTE, peer.contact))) {
             heard += vote * u64::from(is_heard(&contact));
             all += vote;

@@ -32,8 +32,10 @@ pub(super) struct Peer {
     pub port_closed: Option<Time>,
     /// It has been reported missing.
     missing: bool,
-    /// It has been silent for as long as a dead worker, and has lost its vote.
+    /// It has been silent for as long as a dead worker.
     written_off: bool,
+    /// It was written off, and had been silent for ten minutes while this balancer was fit.
+    lapsed: bool,
     /// Another node has heard it since this one last did.
     heard_by_others: bool,
     /// It has drained, stayed away, and is not listed, so it is no likelier to run than a new one.
@@ -47,6 +49,7 @@ impl Peer {
     pub fn hear(&mut self, contact: Contact) {
         (self.contact, self.port_closed, self.written_off) = (contact, None, false);
         (self.heard_by_others, self.retired, self.dismissed) = (false, false, false);
+        self.lapsed = false;
     }
 
     /// It is not running, though its machine may not say so.
@@ -74,6 +77,12 @@ impl Peer {
     /// It no longer counts as part of the fleet, though it is still sent heartbeats for a while.
     pub fn has_left(&self, now: Time) -> bool {
         self.written_off || self.has_drained(now)
+    }
+
+    /// One that was heard and fell silent may be running beyond a cut, so it votes until it is `lapsed`.
+    pub fn has_vote(&self, now: Time) -> bool {
+        let may_run = self.report.is_some() && !self.has_drained(now) && !self.has_stopped(now);
+        !self.has_left(now) || may_run && !self.lapsed
     }
 
     fn last_heard(&self) -> Time {
@@ -205,6 +214,7 @@ impl Peers {
             let last = peer.last_heard();
             let watched = footing.judging_since.map(|since| now - since.max(last));
             peer.written_off |= watched >= Some(SILENT_VERDICT);
+            peer.lapsed |= peer.written_off && footing.fit_since.is_some() && now - last >= MEMORY;
             peer.retired = peer.written_off && peer.has_drained(now) && !seeds.contains(&address);
             if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
                 events.push(Event::BalancerBack(address));
@@ -216,7 +226,7 @@ impl Peers {
                 peer.missing = true;
                 events.push(Event::BalancerMissing(address));
             }
-            !peer.has_left(now) || now - last < MEMORY || seeds.contains(&address)
+            peer.has_vote(now) || now - last < MEMORY || seeds.contains(&address)
         });
         let heard = self.iter().filter(|(_, peer)| peer.is_heard(now));
         self.heard = heard.map(|(address, _)| address).collect();

@@ -128,6 +128,14 @@ impl Balancer {
         member.incarnations.retain(|it| *it != owner.incarnation);
         let present = member.incarnation() == Some(owner.incarnation);
         let report = member.report.take_if(|_| present);
+        let is_silence =
+            matches!(cause, Cause::Silence | Cause::Reported) && member.is_only_silent();
+        if let Some((report, heard)) = report.zip(member.heard)
+            && is_silence
+            && now - heard >= UNHEARD
+        {
+            self.footing.give_up(now, owner.worker, report, heard);
+        }
         let settled = member.doubt.take_if(|doubt| doubt.silent_since.is_empty());
         if present || settled.is_some() {
             member.heard = None;

@@ -444,3 +444,21 @@ fn a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_large
     rig.run(secs(20));
     assert!(!rig.deaths().contains(&worker(4)));
 }
+
+#[test]
+fn a_small_zone_that_starts_again_behind_a_cut_ends_no_session_of_the_rest() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::busy(2, 8, 48);
+        rig.run(secs(2));
+        let phone = [rig.phones_of(7)[0]];
+        rig.cut_off([balancer(0), worker(0), worker(1), worker(2)]);
+        rig.start_balancer(0, disk);
+        (0..3).for_each(|index| rig.start_worker(index, disk));
+        offer_ids(&mut rig, 0, &phone, 20);
+        rig.workers[0].life = Life::Vanished;
+        offer_ids(&mut rig, 0, &phone, 14);
+        assert_eq!(rig.deaths(), (0..3).map(worker).collect(), "{disk:?}");
+        rig.heal();
+        rig.assert_flowing_except(&[0, 1, 2]);
+    }
+}

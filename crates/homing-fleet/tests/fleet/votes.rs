@@ -200,3 +200,50 @@ fn half_of_a_fleet_gives_up_the_other_half_on_an_operators_word() {
     assert_eq!(rig.balancers[0].core.nodes(rig.now).len(), 4);
     (0..2).for_each(|index| rig.rotate(index));
 }
+
+#[test]
+fn news_of_deaths_gives_the_small_side_of_a_shifting_cut_no_majority() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(4, 3);
+        rig.run(secs(3));
+        rig.cut_off([balancer(0), balancer(1)]);
+        rig.run(secs(1));
+        (1..3).for_each(|index| rig.start_worker(index, Disk::Kept));
+        rig.run(secs(2));
+        rig.cut_off((0..3).map(balancer));
+        rig.run(secs(1));
+        if restarts {
+            rig.start_balancer(2, Disk::Empty);
+        }
+        rig.run(secs(30));
+        assert!(!rig.deaths().contains(&worker(0)), "{restarts}");
+    }
+}
+
+#[test]
+fn a_side_that_was_the_larger_condemns_nobody_once_the_cut_has_shifted() {
+    for first in [
+        vec![balancer(1), worker(0), worker(1)],
+        vec![worker(0), worker(1)],
+    ] {
+        let mut rig = Rig::new(2, 5);
+        rig.run(secs(3));
+        rig.cut_off(first.clone());
+        rig.run(secs(15));
+        rig.cut_off([balancer(1)].into_iter().chain((0..3).map(worker)));
+        rig.run(secs(700));
+        assert!(!rig.deaths().contains(&worker(2)), "{first:?}");
+    }
+}
+
+#[test]
+fn nodes_that_were_given_up_lose_their_votes_after_ten_minutes() {
+    let mut rig = Rig::new(2, 5);
+    rig.run(secs(3));
+    rig.balancers[1].life = Life::Vanished;
+    (0..2).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(615));
+    rig.workers[2].life = Life::Vanished;
+    rig.run(secs(13));
+    assert!(rig.deaths().contains(&worker(2)));
+}
