@@ -117,16 +117,29 @@ def short_drain_leaves_gaps(control: bool) -> None:
     )
 
 
+def expect_recovery(report: dict[str, Any], group: str, load_ends: int) -> None:
+    seconds = report["work_by_second"][group]
+    # One slow handover in a second may be the radio's doing.
+    slow = [at for at, second in enumerate(seconds) if second["slow_handovers"] > 1]
+    late = max(slow, default=0) + 1 - load_ends
+    expect(late <= 15, f"moves are slow for {late} s after the load")
+
+
+@case()
+def quiet_phones_prolong_overload(control: bool) -> None:
+    """A balancer that is two thirds busy is flooded until second 78. The control has no flood."""
+    scenario = (ROOT / "faults/scenarios/busy-thread-is-flooded.toml").read_text()
+    report = simulate(without(scenario, "attack") if control else scenario)
+    expect_recovery(report, "road", 78)
+
+
 @case()
 def overload_outlasts_its_cause(control: bool) -> None:
     """A balancer gets too many pings until second 17. In the control it gets a tenth of them."""
     scenario = (ROOT / "faults/scenarios/too-many-pings.toml").read_text()
     report = simulate(scenario.replace('"200ms"', '"2s"') if control else scenario)
-    sessions, seconds = report["sessions"], report["work_by_second"]["watchers"]
-    # One slow handover in a second may be the radio's doing.
-    slow = [at for at, second in enumerate(seconds) if second["slow_handovers"] > 1]
-    late = max(slow, default=0) + 1 - 17
-    expect(late <= 15, f"moves are slow for {late} s after the load")
+    expect_recovery(report, "watchers", 17)
+    sessions = report["sessions"]
     expect(not sessions["broken"], f"{sessions['broken']} sessions broke")
     expect(sessions["peak"] >= 3400, f"only {sessions['peak']} phones got a session")
 

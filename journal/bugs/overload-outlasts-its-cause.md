@@ -1,6 +1,6 @@
 # After 12 s of too many pings, a node stays overloaded for minutes
 
-Status: fixed
+Status: partly fixed
 
 The overload benchmark showed it, and the independent test under stress watched it for longer. At four times its capacity in pings, a balancer was
 normal after 160 s, and a worker not after 240 s. Between 10 and 100 sessions broke in each run.
@@ -37,7 +37,26 @@ These are from the virtual clock, with 25,000 pings a second for a thread that p
 | Messages go in small datagrams only while the fleet is full | About 9,500 | 23 s |
 | **The same while it is busy too** | About 12,000 | 22 s |
 
-## Costs and what is left
+## Real processes
+
+These runs shared their machine, whose load was 40 to 100 on 32 cores. The node's core was not its own, so its capacity varied widely. No session broke in any.
+
+| Node | After the load, in three runs |
+|---|---|
+| Worker | Under 5% of moves were slow after 10 to 20 s. Thousands of phones had not yet connected when the load began, and were let in at about 100 a second. |
+| Balancer | One was normal after 20 s. One was normal within 10 s, and relapsed for about 20 s half a minute later. One had not recovered after 60 s. |
+
+That balancer spends up to three quarters of its tenth of a core on the phones' usual traffic.
+
+## A node with little room to spare
+
+Quiet phones that go unanswered also search, and send about ten times their usual traffic. On the virtual clock, a thread recovers from 8 s of flood in 2 s if its usual load is a third of its
+capacity, in about 12 s at a half, and in about 20 s at two thirds. There it relapsed in one run of eight. `faults/run quiet-phones-prolong-overload` shows the slow recovery.
+
+The phones that are answered last all send their keep-alives together, so those were spread over the second half of their interval. Doing so in a full fleet made recovery 10 s slower on six seeds.
+Doing so after any load made it about 5 s quicker on three and slower on three. Neither was kept.
+
+## Costs and what else is left
 
 A pile of messages takes up to half as many packets again while the fleet is loaded. It ranks with moves, so those stay slow until it has passed.
 
