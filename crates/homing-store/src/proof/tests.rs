@@ -386,11 +386,12 @@ async fn an_idle_backend_names_the_fleets_last_receipt_as_the_end_of_what_is_los
     let copy = store.copy();
     world.upload(1).await;
     world.run(30 * SECOND).await;
-    let before = now();
+    world.set_clock_ahead(0, 2 * DAY);
     world.upload(0).await;
     (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
     world.run(10 * SECOND).await;
-    assert!(matches!(world.lack(1), Some(Doubt::Lacks(step)) if step.number > before));
+    let [busy, idle] = [0, 1].map(|it| world.lack(it).unwrap().to_string());
+    assert_eq!(idle, busy);
 }
 
 #[tokio::test]
