@@ -159,6 +159,23 @@ def no_node_remembers_the_store(control: bool) -> None:
 
 
 @case()
+def newcomer_waits_for_a_lost_machine(control: bool) -> None:
+    """One of two machines falls silent, and the other's backend loses its state. In the control it keeps it."""
+    fleet = Fleet(seeds=2).start(2, 2, program=HOMING)
+    wait_for_store(*fleet.backends)
+    backend = fleet.backends[0]
+    for node in fleet.balancers[1], fleet.backends[1]:
+        node.signal(signal.SIGSTOP)
+    backend.process.kill()
+    time.sleep(3)
+    if not control:
+        backend.lose_state()
+    backend.start()
+    is_used = until(lambda: backend.metric("homing_photo_store_ready"), 30)
+    expect(is_used, "the right store is not used in 30 s")
+
+
+@case()
 def check_passes_an_older_store(control: bool) -> None:
     """A stopped backend is given a store that was made before its own. In the control it keeps its own."""
     fleet, wrong = stopped_beside_an_earlier_store()

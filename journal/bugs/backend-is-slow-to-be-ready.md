@@ -1,6 +1,6 @@
 # A backend was slow to be ready
 
-Status: fixed
+Status: partly fixed
 
 The audit's `depot` story found it. One start took 9 s of 8 while its Garage node was refusing its peers, which did not repeat. Later the first start of the fleet passed its limit of 3 s by 5 ms.
 
@@ -8,6 +8,8 @@ The audit's `depot` story found it. One start took 9 s of 8 while its Garage nod
 A backend that joined also made 21 requests in a row, where release 0.2 made 13.
 
 **Fix.** For its first 3 s, a small fleet's rounds are 40 ms, and a founder witnesses the others at once. Joining takes [13 requests](slow-store-delays-the-proof.md).
-The least margin in `depot` was then 748 ms, in one run.
+The least margin in `depot` was then about 750 ms.
+
+**What is left.** A backend waits for its store, so it is late when Garage is. On a machine with a load of 90, one start in six runs took the whole 3 s, and its store was ready after 3.7 s.
 
 **Tests.** `faults/run backend-is-slow-to-be-ready`, and the audit's `nodes_stay_up`.

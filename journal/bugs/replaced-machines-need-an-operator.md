@@ -8,3 +8,5 @@ That backend cannot tell the store from a snapshot of it beside a backend that i
 No data is lost, the log names the remedy, and `homing photos create` ends the wait with no restart.
 
 The manual said that a state directory may safely be lost. It states this cost too. The test is `beside_a_silent_backend_only_one_that_remembers_the_store_takes_it_unaided`.
+
+`faults/run newcomer-waits-for-a-lost-machine` shows what is left.
