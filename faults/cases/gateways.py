@@ -33,5 +33,12 @@ def burst_of_downloads_closes_sessions(control: bool) -> None:
     def have_ended() -> bool:
         return all(it.child.poll() is not None for it in clients)
 
-    need(until(lambda: evicted() > 0 or have_ended(), 120), "the downloads hang")
+    def carried() -> int:
+        return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
+
+    # How long 4 GB take depends on the machine, so only a standstill is a hang.
+    before = carried()
+    while not until(lambda: evicted() > 0 or have_ended(), 20):
+        need(carried() > before + 10_000_000, "the downloads hang")
+        before = carried()
     expect(evicted() == 0, "sessions are closed for memory, not made to wait")

@@ -251,9 +251,11 @@ impl Socket {
                 _ = send.stopped() => return Ok(End::Unwanted),
             }
             // What the stream has no room for stays in the kernel, but for a small chunk.
-            let room = send
-                .session()
-                .with_connection(|it| it.write_room(send.id()));
+            let room = send.session().with_connection(|it| {
+                // A stop is told only once, and `send` must be the one to hear it.
+                let is_open = it.untold_stop(send.id()).is_none();
+                is_open.then(|| it.write_room(send.id()).ok())?
+            });
             let mut chunk =
                 Vec::with_capacity(room.unwrap_or(0).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES));
             match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
