@@ -252,9 +252,9 @@ impl Socket {
             }
             // What the stream has no room for stays in the kernel, but for a small chunk.
             let room = send.session().with_connection(|it| {
-                // A stop is told only once, and `send` must be the one to hear it.
-                let is_open = it.untold_stop(send.id()).is_none();
-                is_open.then(|| it.write_room(send.id()).ok())?
+                // A stop is told only once, and `send` must be the one to hear it, so only a live stream is asked.
+                it.watch_delivery(send.id())?;
+                it.write_room(send.id()).ok()
             });
             let mut chunk =
                 Vec::with_capacity(room.unwrap_or(0).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES));

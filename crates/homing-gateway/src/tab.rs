@@ -98,6 +98,11 @@ impl Tab {
         true
     }
 
+    pub fn should_wait(&self) -> bool {
+        self.session()
+            .with_connection(|it| it.should_wait_for_memory())
+    }
+
     pub fn is_tight(&self) -> bool {
         self.session().with_connection(|it| it.is_memory_tight())
     }

@@ -44,6 +44,20 @@ enum Failure {
     Stalled,
 }
 
+/// The memory for a request's connection to the service and for its response.
+struct Place {
+    connection: Charge,
+    /// How long the request may wait, while it has no place.
+    deadline: Option<Instant>,
+}
+
+impl Place {
+    fn take(&mut self) {
+        (self.connection).raise_to(CONNECTION_BYTES + LEAST_RESPONSE_BYTES);
+        self.deadline = None;
+    }
+}
+
 /// Ends when the response is acknowledged and the request's body has been passed on, or when either
 /// has failed. A request that has arrived whole is passed on even if its session ends.
 pub(super) async fn run(
@@ -63,16 +77,21 @@ pub(super) async fn run(
         _ = charge.tab().room(deadline, is_large) => {}
         Ok(_) = watch.stopped() => return,
     }
+    let mut place = Place {
+        connection: charge.tab().charge(0),
+        deadline: Some(deadline),
+    };
+    // If all could begin and then wait for a place, they alone could keep the worker nearly full.
+    if !charge.tab().should_wait() {
+        place.take();
+    }
     charge.add(REQUEST_BYTES);
-    Box::pin(pass_on(
-        &gateway, deadline, resolver, watch, cut_off, charge,
-    ))
-    .await;
+    Box::pin(pass_on(&gateway, place, resolver, watch, cut_off, charge)).await;
 }
 
 async fn pass_on(
     gateway: &HttpGateway,
-    deadline: Instant,
+    place: Place,
     resolver: RequestResolver<Transport, Bytes>,
     watch: Sender,
     cut_off: impl Future,
@@ -101,7 +120,7 @@ async fn pass_on(
     };
     let outcome = tokio::select! {
         biased;
-        outcome = answer(gateway, deadline, tab, request, &upload, &mut send) => outcome,
+        outcome = answer(gateway, place, tab, request, &upload, &mut send) => outcome,
         () = cancelled => Err(Failure::Cancelled),
     };
     match &outcome {
@@ -131,27 +150,26 @@ async fn pass_on(
 /// After a success it returns the spent body, since dropping that may close its connection.
 async fn answer(
     gateway: &HttpGateway,
-    deadline: Instant,
+    mut place: Place,
     tab: &Tab,
     request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
 ) -> Result<Option<Incoming>, Failure> {
-    let (session, mut connection) = (tab.session(), tab.charge(0));
-    let (mut head, mut body) =
-        match ask_service(gateway, deadline, &mut connection, request, upload).await {
-            Ok(response) => response.into_parts(),
-            Err(status) => {
-                let mut response = Response::new(());
-                *response.status_mut() = status;
-                response
-                    .headers_mut()
-                    .insert(header::CONTENT_LENGTH, 0.into());
-                send.send_response(response).await?;
-                send.finish().await?;
-                return Ok(None);
-            }
-        };
+    let session = tab.session();
+    let (mut head, mut body) = match ask_service(gateway, &mut place, request, upload).await {
+        Ok(response) => response.into_parts(),
+        Err(status) => {
+            let mut response = Response::new(());
+            *response.status_mut() = status;
+            response
+                .headers_mut()
+                .insert(header::CONTENT_LENGTH, 0.into());
+            send.send_response(response).await?;
+            send.finish().await?;
+            return Ok(None);
+        }
+    };
     let mut read_buffer = tab.charge(HEAD_COPIES * headers::footprint(&head.headers));
     let read_limit = head.extensions.remove::<ReadLimit>().unwrap_or_default();
     read_limit.reset();
@@ -188,7 +206,7 @@ async fn answer(
                 // hyper keeps a buffer of this size, and fills a second while this piece waits.
                 read_buffer.raise_to(data.len());
                 read_limit.adapt(data.len(), &mut read_buffer);
-                connection.lower_to(CONNECTION_BYTES);
+                place.connection.lower_to(CONNECTION_BYTES);
                 tab.while_waiting(data.len(), send.send_data(data)).await
             }
             Err(frame) => {
@@ -238,21 +256,23 @@ async fn unless_stalled<T>(
 
 async fn ask_service(
     gateway: &HttpGateway,
-    deadline: Instant,
-    connection: &mut Charge,
+    place: &mut Place,
     request: Request<()>,
     upload: &Upload,
 ) -> Result<Response<Incoming>, StatusCode> {
     let (mut head, ()) = request.into_parts();
-    let tab = connection.tab();
+    let tab = place.connection.tab();
     let length = headers::translate_request(&mut head, &gateway.service, tab.session())?;
     let body = RequestBody::begin(upload, length)
         .await
         .map_err(|_| StatusCode::BAD_REQUEST)?;
-    if body.is_empty() && !tab.room(deadline, |_| false).await {
+    if let Some(deadline) = place.deadline
+        && body.is_empty()
+        && !tab.room(deadline, |_| false).await
+    {
         return Err(StatusCode::SERVICE_UNAVAILABLE);
     }
-    connection.add(CONNECTION_BYTES + LEAST_RESPONSE_BYTES);
+    place.take();
     if length.is_none() && !body.is_empty() {
         // Left to itself, hyper would drop the body of a GET.
         head.headers.insert(
