@@ -205,8 +205,10 @@ async fn answer(
             Ok(data) => {
                 // hyper keeps a buffer of this size, and fills a second while this piece waits.
                 read_buffer.raise_to(data.len());
-                read_limit.adapt(data.len(), &mut read_buffer);
                 place.connection.lower_to(CONNECTION_BYTES);
+                // A larger piece, and its place in the stream, are set aside until it has come.
+                let growth = read_limit.adapt(data.len(), &mut read_buffer);
+                place.connection.add(2 * growth);
                 tab.while_waiting(data.len(), send.send_data(data)).await
             }
             Err(frame) => {

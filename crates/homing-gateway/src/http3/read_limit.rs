@@ -33,9 +33,10 @@ impl ReadLimit {
     }
 
     /// For the exchange, which has been given a piece of this length. `buffer` is its charge for hyper's.
-    pub fn adapt(&self, length: usize, buffer: &mut Charge) {
+    /// Returns the new size if it has grown, and otherwise 0.
+    pub fn adapt(&self, length: usize, buffer: &mut Charge) -> usize {
         if length < FIRST_BYTES / 2 {
-            return;
+            return 0;
         }
         let size = self.size();
         if buffer.tab().is_tight() {
@@ -44,7 +45,9 @@ impl ReadLimit {
             buffer.raise_to(2 * size);
             self.0
                 .store((2 * size / FIRST_BYTES).ilog2() as u8, Relaxed);
+            return 2 * size;
         }
+        0
     }
 
     pub fn poll_read(
