@@ -128,7 +128,8 @@ impl Streams {
     fn writable(&mut self, id: StreamId) -> Result<(usize, usize), WriteError> {
         let index = self.open_for_writing(id)?;
         let room = self.room(index);
-        self.table[index].send.writer_waiting = room == 0;
+        // Room can appear with no event, and asking about it must not strand a writer that waits.
+        self.table[index].send.writer_waiting |= room == 0;
         if room == 0 {
             Err(WriteError::Blocked)
         } else {

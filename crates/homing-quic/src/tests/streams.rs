@@ -276,3 +276,19 @@ fn small_messages_wait_for_a_higher_stream() {
     }
     assert_eq!(world.server.session().peek(id).map(<[u8]>::len), Ok(20_000));
 }
+
+#[test]
+fn a_writer_that_waited_while_memory_was_tight_is_woken_whoever_asks_about_its_room() {
+    let (mut world, id) = manual(TransportConfig::default());
+    let session = &mut world.phone.session;
+    for _ in 0..20 {
+        session.open(Dir::Bidi).unwrap();
+    }
+    session.streams.set_tight(true);
+    while session.write(id, &[7; 1000]).is_ok() {}
+    session.streams.set_tight(false);
+    assert!(session.write_room(id).is_ok());
+    world.phone.events.clear();
+    world.run(500);
+    assert!(world.phone.events.contains(&Event::Writable(id)));
+}
