@@ -6,36 +6,29 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A receipt can be false if the store's address alternates between stores](address-alternates-between-stores.md)
-- [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
-- [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
-- [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
-- [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
-- [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
-- [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
-- [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
-- [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
-- [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
-- [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
 
 ## Partly fixed
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
+- [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
+- [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
+- [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
@@ -60,7 +53,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
-- [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
 - [Of balancers that start together on one address, one sometimes exits with `Address already in use`](balancers-started-together.md)
@@ -87,11 +79,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [32 photos of one byte took a backend from 82 to 1,000 MiB](conflicts-read-outside-the-budget.md)
 - [Stopping `homing connect` left the service's connections open for three minutes](connect-exit-leaves-connections.md)
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
+- [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
+- [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
@@ -135,22 +129,26 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
+- [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
+- [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
 - [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
+- [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
+- [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
@@ -175,9 +173,9 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
-- [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
+- [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
@@ -224,9 +222,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
 - [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
+- [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
+- [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
@@ -261,3 +261,4 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Small requests to a slow service had sessions closed for memory](waiting-gets-are-evicted.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
+- [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
