@@ -8,7 +8,8 @@ The simulator found another way at dense seed 714008959: a balancer crossed a cu
 **Cause.** Nodes that were given up lost their votes on one side, and kept them on the other (`homing-fleet/src/balancer/footing.rs`).
 
 **Fix.** A worker that is declared dead in silence, and a balancer that is written off, go on counting as silent votes. Those lapse after ten minutes, and only while the balancer has a majority.
-A goodbye, a drain or a closed port still ends a vote at once.
+A goodbye or a closed port still ends a vote at once. A balancer that has drained counts against a verdict for 12 s, since it may have started again beyond the cut (plain seed 87000580,
+and `a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut`).
 
 **Tried.** Asking for half of the size that was last agreed, whatever the kind of death. A fleet with one absent balancer then lost its majority for good when most backends were replaced by fewer, and an existing test caught that.
 

@@ -120,12 +120,16 @@ impl Balancer {
         let balance = self.footing.weigh(heard, all);
         let (half, most) = (informed && balance.is_eq(), informed && balance.is_gt());
 
+        // A drain is also how a restart begins, so those balancers may be serving the silent.
+        let restarting = VOTE * self.peers.may_be_restarting(now);
+        let is_safe = all - heard < ROUNDING || 2 * heard > all + restarting + ROUNDING;
+
         let footing = &mut self.footing;
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         // A node that has retired every secret that this balancer holds seems silent to it.
         let can_hear = !self.node.is_retired && !self.needs.is_behind;
-        footing.judging_since =
-            (can_hear && (whole || most && is_sure)).then(|| footing.judging_since.unwrap_or(now));
+        footing.judging_since = (can_hear && (whole || most && is_sure && is_safe))
+            .then(|| footing.judging_since.unwrap_or(now));
         footing.leads = most || half && self.peers.hears_lowest(now);
         footing.may_be_stale =
             !(knew_fleet || witnessed || whole || self.config.new_fleet || footing.among_older);

@@ -156,6 +156,12 @@ impl Peers {
         })
     }
 
+    /// How many have drained, and have not yet been seen to stay away.
+    pub fn may_be_restarting(&self, now: Time) -> u64 {
+        let drained = (self.peers.values()).filter(|it| it.has_drained(now) && !it.written_off);
+        drained.filter(|it| !it.has_stopped(now)).count() as u64
+    }
+
     /// Whether no other is part of the fleet. A seed that has never answered, and is not running
     /// now, is not.
     pub fn is_only_balancer(&self, now: Time) -> bool {

@@ -247,3 +247,15 @@ fn nodes_that_were_given_up_lose_their_votes_after_ten_minutes() {
     rig.run(secs(13));
     assert!(rig.deaths().contains(&worker(2)));
 }
+
+#[test]
+fn a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut() {
+    let mut rig = Rig::new(3, 1);
+    rig.run(secs(3));
+    drain_and_switch_off(&mut rig, 2..3);
+    rig.run(secs(2));
+    rig.cut_off([balancer(0), balancer(1)]);
+    rig.start_balancer(2, Disk::Kept);
+    rig.run(secs(30));
+    assert!(rig.deaths().is_empty());
+}
