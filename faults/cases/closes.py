@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 
+from faults.cases.simulated import expect_promises_at_any_seed
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
 from faults.rig.network import cut, drop
@@ -198,6 +199,14 @@ def both_sides_grow(control: bool) -> None:
     time.sleep(5)
     ended = sum(bool(it.ended) for it in phones)
     expect(not ended, f"{ended} of 16 living sessions ended at the heal")
+
+
+@case()
+def restart_forgets_a_drained_balancer(control: bool) -> None:
+    """A drained balancer starts beyond a cut, and one on the near side restarts. The control has no cut."""
+    expect_promises_at_any_seed(
+        "restart-forgets-a-drained-balancer", *["cut"] * control
+    )
 
 
 @case()
