@@ -34,7 +34,7 @@ mod wire;
 pub use compact_keys::provider;
 pub use config::*;
 #[cfg(feature = "server")]
-pub use connection::Account;
+pub use connection::{Account, Valve};
 pub use connection::{Connection, Load};
 pub use dialer::Dialer;
 pub use error::*;

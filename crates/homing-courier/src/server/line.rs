@@ -149,6 +149,11 @@ impl Line {
 
     pub fn revoke(&self) {
         self.is_revoked.store(true, Ordering::Release);
+        self.dismiss();
+    }
+
+    /// Closes it as a revocation does, but what has been acknowledged is still read.
+    pub fn dismiss(&self) {
         self.close(Fault::InvalidToken, Departure::Revoked);
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
+use homing::quic::Valve;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::time::Instant;
@@ -40,6 +41,8 @@ struct Shared {
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     vetting: Arc<Vetting>,
+    /// Shut while no driver is served. An acknowledgement confirms a ping, so none may be given then.
+    valve: Arc<Valve>,
     /// The sender and the next sequence number of the updates that this backend numbers itself.
     sender: u64,
     next_sequence: AtomicU64,
@@ -51,26 +54,28 @@ impl Courier {
 
     /// Without a store, every photo is refused, except test photos that `config.load` discards.
     pub fn new(config: Config, store: Option<PhotoStore>) -> Self {
+        let vetting = Arc::new(Vetting::new());
         Self(Arc::new(Shared {
             config: ArcSwap::from_pointee(config),
             store,
             observer: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
-            vetting: Arc::new(Vetting::new()),
+            vetting: vetting.clone(),
+            valve: Valve::new(move || vetting.is_serving()),
             sender: crate::random_number(),
             next_sequence: AtomicU64::new(0),
         }))
     }
 
     /// Applies to every token and photo from now on, in open sessions too. A session whose token was
-    /// signed with a key that `config` lacks is closed, as by a revocation.
+    /// signed with a key that `config` lacks is closed, once what it has delivered has been read.
     pub fn set_config(&self, config: Config) {
         let config = Arc::new(config);
         self.0.config.store(config.clone());
         let mut lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
         lines.retain(|line| line.state.lock().protocol.has_lost_its_key(&config));
-        lines.iter().for_each(|line| line.revoke());
+        lines.iter().for_each(|line| line.dismiss());
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.
@@ -139,8 +144,8 @@ impl Courier {
     }
 
     /// Says until when every revocation is sure to have been passed to [`Self::revoke`]. From then
-    /// until the next call, what phones send waits unread, and updates get `Backlog`. `None`, as at
-    /// the start, sets no limit.
+    /// until the next call, nothing that phones send is taken or confirmed, and updates get
+    /// `Backlog`. `None`, as at the start, sets no limit.
     pub fn serve_until(&self, until: Option<Instant>) {
         self.0.vetting.serve_until(until);
     }

@@ -26,7 +26,9 @@ pub(super) struct SessionTask {
     listed: Option<(Name, Visit)>,
     /// The deadline that the session's alarm is set for.
     armed_us: Option<NonZeroU64>,
-    /// Set while the backend cannot tell whether the driver is revoked.
+    /// All that the transport has taken came while the revocations were known.
+    is_vetted: bool,
+    /// Set while the hello waits for the backend to learn who is revoked.
     held: Option<Wait<()>>,
 }
 
@@ -39,6 +41,7 @@ impl SessionTask {
             line,
             listed: None,
             armed_us: None,
+            is_vetted: false,
             held: None,
             shared,
         };
@@ -51,21 +54,36 @@ impl SessionTask {
         if let Err(fault) = ready!(self.serve(cx)) {
             self.line.refuse(fault);
             // The phone counts a ping as delivered once the transport has acknowledged it.
-            if fault == Fault::ExpiredToken && self.listed.is_some() {
+            if matches!(fault, Fault::ExpiredToken | Fault::InvalidToken)
+                && self.listed.is_some()
+                && !self.line.is_revoked()
+            {
                 _ = self.handle(Event::Closed);
             }
         }
         Poll::Ready(())
     }
 
-    fn serve(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Fault>> {
-        loop {
-            while !self.shared.vetting.is_serving() {
+    /// Holds a new session until the revocations are known. It has no welcome yet, so its phone
+    /// counts nothing as delivered. From then on the valve does the holding, and the task reads
+    /// whatever has been acknowledged.
+    fn vet(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while !self.is_vetted {
+            if !self.shared.vetting.is_serving() {
                 let serving = || Box::pin(self.shared.vetting.clone().serving()) as _;
                 ready!(self.held.get_or_insert_with(serving).as_mut().poll(cx));
-                self.held = None;
             }
             self.held = None;
+            let valve = self.shared.valve.clone();
+            self.line.session.with_connection(|it| it.set_valve(valve));
+            self.is_vetted = self.shared.vetting.is_serving();
+        }
+        Poll::Ready(())
+    }
+
+    fn serve(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Fault>> {
+        ready!(self.vet(cx));
+        loop {
             if self.line.is_revoked() {
                 return Poll::Ready(Ok(()));
             }

@@ -11,6 +11,8 @@ use tokio::net::UdpSocket;
 use tokio::sync::watch;
 
 pub struct Depot {
+    /// While it is true, the sessions' tasks get no turn, though the transport does.
+    pub is_lagging: watch::Sender<bool>,
     pub root: TempDir,
     pub store: PhotoStore,
     pub courier: Courier,
@@ -56,6 +58,7 @@ impl Depot {
             identity: rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap(),
             address: socket.local_addr().unwrap(),
             switch: watch::Sender::default(),
+            is_lagging: watch::Sender::default(),
             root,
             store,
         };
@@ -69,8 +72,8 @@ impl Depot {
         let key = PrivateKeyDer::Pkcs8(self.identity.signing_key.serialize_der().into());
         let config =
             homing::tls::server_config(vec![self.identity.cert.der().clone()], key, ALPN).unwrap();
-        let courier = self.courier.clone();
-        let serve = move |session| courier.clone().serve(session);
+        let (courier, is_lagging) = (self.courier.clone(), self.is_lagging.subscribe());
+        let serve = move |session| lag(courier.clone().serve(session), is_lagging.clone());
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, serve).unwrap();
         self.switch
             .send_modify(|switch| switch.backends.push(server.local_addr()));
@@ -109,6 +112,18 @@ impl Depot {
 
     pub fn stored(&self, delivery: u64) -> Option<Vec<u8>> {
         std::fs::read(self.store.path(&driver(), &delivery.into())).ok()
+    }
+}
+
+async fn lag(task: impl Future<Output = ()>, mut is_lagging: watch::Receiver<bool>) {
+    let mut task = std::pin::pin!(task);
+    loop {
+        tokio::select! {
+            biased;
+            true = async { is_lagging.wait_for(|&it| it).await.is_ok() } => {}
+            () = &mut task => return,
+        }
+        _ = is_lagging.wait_for(|&it| !it).await;
     }
 }
 

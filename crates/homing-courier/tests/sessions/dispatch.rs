@@ -1,8 +1,8 @@
 //! What the operator's code is told of drivers and of its updates.
 
 use homing_courier::{
-    Activity, ActivityKind, ClientError, Courier, CourierClient, Departure, Fault, UpdateError,
-    UpdateId, UpdateOutcome,
+    Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault,
+    TokenKey, UpdateError, UpdateId, UpdateOutcome,
 };
 use tokio::sync::mpsc;
 
@@ -118,7 +118,7 @@ async fn a_revoked_driver_is_closed_and_kept_out_until_a_later_token() {
 }
 
 #[tokio::test]
-async fn what_a_driver_sends_waits_while_the_backend_cannot_tell_who_is_revoked() {
+async fn what_a_driver_sends_waits_unconfirmed_while_the_backend_cannot_tell_who_is_revoked() {
     for is_revoked in [false, true] {
         let (depot, _server) = Depot::start(config()).await;
         let mut activities = observe(&depot.courier);
@@ -128,7 +128,9 @@ async fn what_a_driver_sends_waits_while_the_backend_cannot_tell_who_is_revoked(
             next(&mut activities).await;
         }
         depot.courier.serve_until(Some(tokio::time::Instant::now()));
-        soon(courier.ping_confirmed(b"meanwhile")).await.unwrap();
+        let mut confirmed = std::pin::pin!(courier.ping_confirmed(b"meanwhile"));
+        let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut confirmed);
+        assert!(early.await.is_err() && activities.is_empty());
         let sent = depot.courier.send_update(&driver(), b"route");
         assert_eq!(sent, Err(UpdateError::Backlog));
         if is_revoked {
@@ -137,6 +139,28 @@ async fn what_a_driver_sends_waits_while_the_backend_cannot_tell_who_is_revoked(
         depot.courier.serve_until(None);
         let is_ping = matches!(next(&mut activities).await, ActivityKind::Ping { .. });
         assert_eq!(is_ping, !is_revoked);
+        if !is_revoked {
+            soon(confirmed).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_confirmed_ping_is_read_though_the_backend_then_stops_serving_or_drops_the_key() {
+    for drops_key in [false, true] {
+        let (depot, _server) = Depot::start(config()).await;
+        let mut activities = observe(&depot.courier);
+        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+        depot.is_lagging.send_replace(true);
+        soon(courier.ping_confirmed(b"here")).await.unwrap();
+        match drops_key {
+            true => (depot.courier).set_config(Config::new(TokenKey::new(&[2; 32]))),
+            false => depot.courier.serve_until(Some(tokio::time::Instant::now())),
+        }
+        depot.is_lagging.send_replace(false);
+        let heard = next(&mut activities).await;
+        assert!(matches!(heard, ActivityKind::Ping { .. }), "{heard:?}");
     }
 }
 

@@ -140,6 +140,8 @@ impl Connection {
             load: Default::default(),
             #[cfg(feature = "server")]
             holdings: Default::default(),
+            #[cfg(feature = "server")]
+            valve: None,
             alarm: Time::NEVER,
             next_skipped_number: 32 + key.hash("first skip") % 256,
             moves: 0,

@@ -22,6 +22,8 @@ mod streak;
 mod stream_calls;
 mod timers;
 mod transmit;
+#[cfg(feature = "server")]
+mod valve;
 
 use std::sync::Arc;
 
@@ -36,6 +38,8 @@ use self::idle::Idle;
 #[cfg(feature = "server")]
 pub(crate) use self::intake::Intake;
 pub use self::load::Load;
+#[cfg(feature = "server")]
+pub use self::valve::Valve;
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
 use crate::paths::{Gate, Paths, SessionKey};
@@ -79,6 +83,8 @@ pub struct Connection {
     load: load::LoadNews,
     #[cfg(feature = "server")]
     holdings: holdings::Holdings,
+    #[cfg(feature = "server")]
+    valve: Option<Arc<Valve>>,
     next_skipped_number: u64,
     /// When the application wants an `Event::Alarm`.
     alarm: Time,

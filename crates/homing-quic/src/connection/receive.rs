@@ -178,6 +178,11 @@ impl Connection {
                     self.pass_over(envelope, arrival, &packet[opened.payload.clone()]);
                     return Err(DropReason::Overloaded);
                 }
+                #[cfg(feature = "server")]
+                if self.shuts_out(&packet[opened.payload.clone()]) {
+                    self.pass_over(envelope, arrival, &packet[opened.payload.clone()]);
+                    return Err(DropReason::NotAccepting);
+                }
                 let note = |frame: &Frame<'_>| arrival.note(frame);
                 let Some(eliciting) = self.read_packet(envelope, Space::Data, opened, packet, note)
                 else {

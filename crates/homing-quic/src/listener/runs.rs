@@ -87,7 +87,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         run: &mut [&mut [u8]],
     ) -> SmallVec<[usize; 4]> {
         let owner = shared_id(run).and_then(|id| self.owner(id));
-        let Some((key, id)) = owner.filter(|it| self.slots[it.0 as usize].handshake.is_none())
+        let slot = |it: &(u32, _)| &self.slots[it.0 as usize];
+        let Some((key, id)) =
+            owner.filter(|it| slot(it).handshake.is_none() && !slot(it).session.is_shut())
         else {
             let places = 0..run.len();
             let is_stray =
