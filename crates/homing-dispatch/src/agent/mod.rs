@@ -6,6 +6,7 @@
 //! so is `superseded`, once every backend has denied that another phone holds the update.
 //! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
 
+mod barred;
 mod calls;
 mod clock;
 mod counter;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use homing_courier::Presence;
 
+use self::barred::Barred;
 use self::calls::{Call, Calls};
 use self::clock::Clock;
 use self::counter::Counter;
@@ -73,6 +75,7 @@ pub struct Agent<H> {
     roster: Roster,
     hints: Hints,
     calls: Calls,
+    barred: Barred,
     revocations: Revocations,
     footing: Footing,
     clock: Clock,
@@ -101,6 +104,7 @@ impl<H: Host> Agent<H> {
             roster: Roster::new(id),
             hints: Hints::default(),
             calls: Calls::default(),
+            barred: Barred::default(),
             revocations: Revocations::default(),
             footing: Footing::default(),
             clock: Clock::default(),
@@ -230,7 +234,9 @@ impl<H: Host> Agent<H> {
                 overtaken: mut holds,
             } => {
                 self.merge(now, &revocations);
-                holds.retain(|it| self.host.holds(it));
+                for denied in holds.extract_if(.., |it| !self.host.holds(it)) {
+                    self.barred.add(&denied);
+                }
                 let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
                 let drivers = drivers.into_iter().filter_map(here).collect();
                 let fleet = self.host.presence().and_then(|it| it.backends);

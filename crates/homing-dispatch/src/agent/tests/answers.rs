@@ -60,6 +60,8 @@ struct World {
     errands: [Errand; DRIVERS],
     tries: Vec<Try>,
     seen: BTreeSet<&'static str>,
+    /// Phones of release 0.2 do not say their highest sequence.
+    phones_say_highest: bool,
 }
 
 impl World {
@@ -159,7 +161,7 @@ impl World {
         let request = &self.tries[push.reply.as_ref().unwrap().parse::<usize>().unwrap()];
         let phone = &mut self.phones[request.driver][phone];
         let (sender, sequence) = (push.sender, push.sequence);
-        push.highest = phone.memory.highest(sender);
+        push.highest = (phone.memory.highest(sender)).filter(|_| self.phones_say_highest);
         match phone.memory.recall(UpdateId { sender, sequence }) {
             Some(UpdateOutcome::Read) => push.highest = None,
             Some(UpdateOutcome::Overtaken) => return Verdict::Superseded,
@@ -262,9 +264,12 @@ impl World {
 #[test]
 fn every_answer_is_true_and_each_phone_shows_its_updates_once_and_in_order() {
     let mut seen = BTreeSet::new();
-    for seed in 0..60 {
-        println!("seed {seed}");
-        let mut world = World::default();
+    for (seed, phones_say_highest) in (0..60).flat_map(|seed| [(seed, false), (seed, true)]) {
+        println!("seed {seed}, phones say their highest: {phones_say_highest}");
+        let mut world = World {
+            phones_say_highest,
+            ..World::default()
+        };
         world.rng.seed(seed);
         world.nodes = Vec::from_iter((0..BACKENDS).map(|_| world.node()));
         for _ in 0..6000 {

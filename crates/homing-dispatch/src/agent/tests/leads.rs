@@ -97,3 +97,31 @@ fn updates_pass_a_lead_that_only_the_phone_remembers_and_it_fades() {
     }
     assert!(last <= fleet.wall_us());
 }
+
+#[test]
+fn an_update_without_a_sequence_does_not_pass_a_dispatchers_own() {
+    for lead_us in [200_000, LEAD_US, 10 * EPOCH_US] {
+        let mut fleet = Fleet::new(5, 1);
+        fleet.run_clocks(2, None);
+        let stray = fleet.pick(0);
+        let own = Push {
+            driver: "ann".into(),
+            sequence: fleet.wall_us() + lead_us,
+            reply: Some("stray".into()),
+            ..Push::default()
+        };
+        let refused = Push {
+            sequence: stray,
+            came_us: fleet.wall_us(),
+            picked: true,
+            highest: Some(own.sequence),
+            ..own.clone()
+        };
+        let agent = &mut fleet.agents[0];
+        agent.deliver(fleet.now, own);
+        agent.host.arriving.clear();
+        agent.delivered(fleet.now, refused, Verdict::Superseded);
+        agent.poll(fleet.now);
+        assert!(agent.host.arriving.is_empty(), "a lead of {lead_us}");
+    }
+}

@@ -474,3 +474,22 @@ fn superseded_does_not_wait_for_new_balancers_to_be_sure_of_their_count() {
     agent.poll(now);
     assert_eq!(agent.host.answers, [("1".into(), Verdict::Superseded)]);
 }
+
+#[test]
+fn a_copy_that_reaches_a_backend_after_its_denial_goes_to_no_phone() {
+    let mut fleet = Fleet::new(9, 2);
+    fleet.connect("ann", 1);
+    fleet.run(2);
+    let copy = |reply: &str| Push {
+        driver: "ann".into(),
+        sequence: 3,
+        reply: Some(reply.into()),
+        ..Push::default()
+    };
+    fleet.agents[0].delivered(fleet.now, copy("retry"), Verdict::Superseded);
+    fleet.run(1);
+    assert_eq!(fleet.answers["retry"], Verdict::Superseded);
+    fleet.agents[1].deliver(fleet.now, copy("first"));
+    fleet.run(1);
+    assert_eq!(fleet.answers["first"], Verdict::Superseded);
+}
