@@ -59,9 +59,11 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val settings = Settings(address, serverName = "localhost")
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
+    // The two ways to take an update take turns.
     untilShutdown {
         println("update ${courier.peekUpdate().decodeToString()}")
         courier.confirmUpdate()
+        println("update ${courier.nextUpdate().decodeToString()}")
     }
     untilShutdown {
         val (delivery, refusal) = courier.nextPhotoOutcome()
