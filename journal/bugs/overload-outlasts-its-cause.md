@@ -7,12 +7,13 @@ normal after 160 s, and a worker not after 240 s. Between 10 and 100 sessions br
 
 ## Causes
 
-The virtual clock shows it too, with a balancer's thread as the bottleneck. A count of packets by rank, there and in a real worker, found three faults.
+The virtual clock shows it too, with a balancer's thread as the bottleneck. A count of packets by rank, there and in a real worker, found three faults, and a test the fourth.
 
 1. **Messages that had piled up were shed as photos.** They filled large packets, which rank last. Their phones heard nothing, and searched for another way with
    small packets, which rank first. Those alone filled the thread, so under 1% of large packets passed in many seconds. Each phone that got a session joined them.
 2. **A worker that was dropping its queue never changed its sieve.** If datagrams came faster than it could drop them, it served nothing at all: 7 s in one trace.
 3. **A worker that shed every large packet called itself normal,** because it judged by the share of large ones among those that it read.
+4. **Phones gave up living sessions.** A silent session that is short of IDs pads its challenges, which were shed, while the second session's small pings passed.
 
 ## Fix
 
@@ -20,10 +21,11 @@ The virtual clock shows it too, with a balancer's thread as the bottleneck. A co
    under 2,400 bytes or has a priority above 0, as the courier's pings do.
 2. If dropping the queue takes 100 ms, the worker shuts out all but small packets, and then three quarters of those in each further 100 ms.
 3. A worker whose own queue is long enough for its sieve is busy.
+4. While the fleet is full, as either session has heard, those challenges are not padded.
 
-**Tests.** `faults/run overload-outlasts-its-cause`, in which moves were slow until the run's end. For the three parts:
-`messages_that_have_piled_up_pass_a_node_that_sheds_uploads_and_bulk_data_does_not`, `a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker`
-and `a_worker_that_sheds_every_large_datagram_says_that_it_is_busy`.
+**Tests.** `faults/run overload-outlasts-its-cause`, in which moves were slow until the run's end. For the four parts:
+`messages_that_have_piled_up_pass_a_node_that_sheds_uploads_and_bulk_data_does_not`, `a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker`,
+`a_worker_that_sheds_every_large_datagram_says_that_it_is_busy` and `a_living_session_is_not_given_up_because_a_full_fleet_sheds_large_packets`.
 
 ## What was tried
 

@@ -139,6 +139,13 @@ impl Connection {
         }
     }
 
+    /// Client: takes on what another session has heard, if that is a full fleet.
+    pub(crate) fn learn_load(&mut self, now: Time, other: &Self) {
+        if other.is_crowded(now) {
+            (self.load.load, self.load.until) = (Load::Full, other.load.until);
+        }
+    }
+
     /// The least wait before anything is sent again. A packet that is in a queue needs no repeat.
     pub(crate) fn queue_wait(&self, now: Time) -> Duration {
         let steps = u32::from(self.load.queue_steps) * u32::from(self.is_crowded(now));

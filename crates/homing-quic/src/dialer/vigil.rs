@@ -49,6 +49,10 @@ impl Vigil {
         if self.strikes == STRIKES {
             return silent.close_as_superseded(now);
         }
+        // A full fleet sheds padded challenges and passes the witness's pings, so none may be padded.
+        if let Some(witness) = &witness {
+            silent.learn_load(now, witness);
+        }
         let port = witness.as_ref().and_then(|witness| witness.active_port());
         let is_paired = port.is_some_and(|port| silent.check_by(now, port));
         if !is_paired && let Some(own) = silent.active_port() {

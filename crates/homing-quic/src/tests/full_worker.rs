@@ -70,3 +70,22 @@ fn a_soft_move_finishes_while_large_packets_are_shed() {
     run_full(&mut fleet, 300);
     assert_eq!(fleet.first().route().local, CELL);
 }
+
+/// Its search has left it short of IDs and unsure of the path's width, so it would pad its challenges.
+#[test]
+fn a_living_session_is_not_given_up_because_a_full_fleet_sheds_large_packets() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, len| len >= 1000);
+    fleet.write(60_000);
+    fleet.run(600);
+    fleet.placed_on = 1;
+    (fleet.cut_off[0], fleet.loses) = (true, Box::new(|_, _| false));
+    let is_replaced = |it: &Fleet| it.dialer.current() > Some(crate::dialer::SessionNumber(0));
+    assert!(fleet.run_until(5000, is_replaced).is_some());
+    (fleet.cut_off[0], fleet.loses) = (false, Box::new(|_, len| len >= 1000));
+    for _ in 0..3000 {
+        fleet.backends[1].on_queue_delay(fleet.now, 0, Duration::from_millis(30));
+        fleet.run(10);
+    }
+    assert_eq!(fleet.first().close_reason(), None);
+}

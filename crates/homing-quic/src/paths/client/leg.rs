@@ -275,7 +275,8 @@ impl Leg {
     /// to test the path's width, or to pay for the IDs that it asks for.
     pub fn ask(&mut self, purpose: Purpose, probe: &mut PathFrames, context: &Context<'_>) {
         self.open_challenge = Some(context.now);
-        probe.with_ids = context.wants_ids();
+        // A full fleet would shed a padded check, whose silence would then be taken for death.
+        probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
         probe.padded = probe.with_ids || !context.homing || self.width.needs_proof(context.crowded);
         let data = (context.key).challenge(context.now, purpose, (self.local, probe.padded));
         let is_test = probe.padded && !probe.with_ids;
