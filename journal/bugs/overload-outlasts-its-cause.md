@@ -43,10 +43,10 @@ These are from the virtual clock, with 25,000 pings a second for a thread that p
 
 These runs shared their machine, whose load was 40 to 100 on 32 cores. The node's core was not its own, so its capacity varied widely. No session broke in any.
 
-| Node | After the load, in three runs |
+| Node | After the load |
 |---|---|
-| Worker | Under 5% of moves were slow after 10 to 20 s. Thousands of phones had not yet connected when the load began, and were let in at about 100 a second. |
-| Balancer | One was normal after 20 s. One was normal within 10 s, and relapsed for about 20 s half a minute later. One had not recovered after 60 s. |
+| Worker, three runs | Under 5% of moves were slow after 10 to 20 s. Thousands of phones had not yet connected when the load began, and were let in at about 100 a second. |
+| Balancer, six runs | Three were normal after 20 s. One was normal within 10 s, and relapsed for about 20 s half a minute later. Two, which got a fifth less of the core, had not recovered after 60 s, and were not traced. |
 
 That balancer spends up to three quarters of its tenth of a core on the phones' usual traffic.
 
