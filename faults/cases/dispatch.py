@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import signal
+import time
 from pathlib import Path
 
 import nats
@@ -265,5 +266,39 @@ def hung_backend_swallows_requests(control: bool) -> None:
         answers = await asyncio.gather(*requests, return_exceptions=True)
         lost = sum(isinstance(it, nats.errors.TimeoutError) for it in answers)
         expect(not lost, f"{lost} of 40 requests get no answer")
+
+    asyncio.run(story())
+
+
+@case()
+def renumbering_supersedes_own_sequences(control: bool) -> None:
+    """A dispatcher counts on from a time ahead, and one update, long after its last, has no sequence. In the control none lacks it."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        app.do("ping")
+
+        async def push(sequence: int | None) -> str:
+            app.tell("update")
+            headers = {"Homing-Sequence": str(sequence)} if sequence else None
+            for _ in range(30):
+                answer = await dispatcher.request(
+                    "homing.update.ann", b"route", 10, headers=headers
+                )
+                result: str = json.loads(answer.data)["result"]
+                if result != "unknown":
+                    break
+                await asyncio.sleep(0.5)
+            return result
+
+        first = int((time.time() + 600) * 1e6)
+        need(await push(first) == "read", "the first is unread")
+        await asyncio.sleep(17)
+        if not control:
+            await push(None)
+        result = await push(first + 1)
+        expect(result != "superseded", "a dispatcher's next update is superseded")
+        need(result == "read", f"the last is {result}")
 
     asyncio.run(story())

@@ -15,4 +15,4 @@ By then a dispatcher's microseconds have moved on by more than renumbering adds.
 **Cost.** A retry under a picked sequence looks like a dispatcher's own. If only the phone remembers a lead, updates without a sequence can be `superseded` for 16 s after such a retry.
 
 **What is left.** If the driver has moved to another backend in those 16 s, or the dispatcher's microseconds have stood still, the stray update still passes them by up to 16 million. The answers are true.
-Only the phone could tell the two kinds apart, and it is not told which were picked. The manual says not to mix them under one sender.
+Only the phone could tell the two kinds apart, and it is not told which were picked. The manual says not to mix them under one sender. `faults/run renumbering-supersedes-own-sequences` shows it.
