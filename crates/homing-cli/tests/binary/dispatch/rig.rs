@@ -1,6 +1,6 @@
 //! NATS servers, a dispatcher, and phones that run the real client.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use nix::unistd::Pid;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
 use crate::support::{Fleet, Role, any_port, until, within};
@@ -20,17 +21,26 @@ use crate::support::{Fleet, Role, any_port, until, within};
 pub struct Nats {
     /// Each server's address for clients, and for the other servers.
     addresses: Vec<[SocketAddr; 2]>,
+    _reserved: Vec<[TcpSocket; 2]>,
     options: Vec<String>,
     servers: Vec<Option<Child>>,
 }
 
 impl Nats {
     pub async fn start(count: usize, options: &[&str]) -> Self {
-        let bind = |_| [(); 2].map(|()| TcpListener::bind(any_port()).unwrap());
-        let listeners: Vec<_> = (0..count).map(bind).collect();
-        let address = |pair: [TcpListener; 2]| pair.map(|it| it.local_addr().unwrap());
+        // These never listen. A listener would live on in any child that another test is
+        // starting, where it keeps the server from its port and answers in its place.
+        let reserve = |()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(any_port()).unwrap();
+            socket
+        };
+        let reserved: Vec<_> = (0..count).map(|_| [(); 2].map(reserve)).collect();
+        let address = |pair: &[TcpSocket; 2]| pair.each_ref().map(|it| it.local_addr().unwrap());
         let mut nats = Self {
-            addresses: listeners.into_iter().map(address).collect(),
+            addresses: reserved.iter().map(address).collect(),
+            _reserved: reserved,
             options: options.iter().map(ToString::to_string).collect(),
             servers: (0..count).map(|_| None).collect(),
         };
