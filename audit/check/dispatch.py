@@ -13,6 +13,8 @@ from .verdict import Verdict
 SENT_NOTHING = ("offline", "backed-up")
 # NATS drops a hung peer in 6 s, and keepers learn of their drivers "within seconds".
 SETTLES = 8
+# Balancers that have all just started cannot tell how many backends there are.
+COUNTED_AFTER = 12
 EXPIRED = "Application { code: 4,"
 
 
@@ -54,6 +56,12 @@ def results_are_true(record: Record, verdict: Verdict) -> None:
         unshown = results[-1] == "superseded" or set(results) <= set(SENT_NOTHING)
         if read or unshown:
             verdict.require(seen == read, f"{text} {when} got {results}, shown={seen}")
+    # An app takes one update at a time, so each death leaves at most one in doubt.
+    kills = list(record["app_killed"])
+    for event in record["given_up"]:
+        kill = next((k for k in kills if event.since < k.t < event.t), None)
+        verdict.require(kill, f"{event.text} stayed unknown, and no death explains it")
+        kills = [other for other in kills if other is not kill]
 
 
 def offline_is_true(record: Record, verdict: Verdict) -> None:
@@ -116,9 +124,12 @@ def roll_call_is_whole(record: Record, verdict: Verdict) -> None:
     trouble = troubled(record)
     backends = len(record["survivor"]) - len(record.public)
     drivers = {p.driver for p in record.phones.values() if p.driver and not p.revoked}
+    started = min(record.next_status(node, 0, ready=True) for node in record.public)
     for call in record["roll_call"]:
         if not overlaps(trouble, call.since, call.t):
             counts = [page["backends"] for page in call.pages]
+            if call.since < started + COUNTED_AFTER + 1:
+                counts = [backends if count is None else count for count in counts]
             listed = {s["driver"] for page in call.pages for s in page["sessions"]}
             verdict.require(
                 counts == [backends] * backends and drivers <= listed,

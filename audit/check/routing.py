@@ -14,6 +14,8 @@ RELAY_FOUND = {"both": 0.75, "out": 0.75, "in": 1.0}
 RELAY_LEFT = 0.3
 # After this, not even a late machine excuses a loss.
 RELAY_OVERDUE = 1.5
+# A node that has stalled sheds no queue that is shorter.
+QUEUE_KEPT = 0.4
 RETIRED_ID_LASTS = 1.0
 # How far apart two packets can arrive, by different balancers, and still change places.
 OVERTAKING = 0.05
@@ -142,8 +144,11 @@ def routes(record: Record, verdict: Verdict, chosen: Choice) -> None:
         elif search := relay_search(record, session, event):
             what = f"{loss}: finding a relay after the {search.cause.what}"
             verdict.in_time(search.cause.began, event.t, search.bound, what)
-        elif record.overflowed(event.t, event.t, hosts):
-            verdict.excused.append(f"{loss}, while a socket on its way overflowed")
+        elif (
+            record.overflowed(event.t, event.t, hosts)
+            and record.lateness(event.t - 1, event.t + 0.5) >= QUEUE_KEPT
+        ):
+            verdict.excused.append(f"{loss}, while a stalled socket overflowed")
         else:
             verdict.require(False, loss)
 

@@ -41,7 +41,7 @@ def last_kill() -> int:
 async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
     """Retries under one sequence, as the manual says to."""
     text, headers = f"{phone.number}/{sequence}", {"Homing-Sequence": str(sequence)}
-    doubts, kill = 0, last_kill()
+    doubts, kill, began = 0, last_kill(), time.time()
     while doubts < DOUBTS:
         since = time.time()
         note("pushing", phone=phone.number, text=text)
@@ -58,6 +58,7 @@ async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
         doubted = phone.app == "library" and result == "unknown" and at_once
         doubts = doubts + 1 if doubted and last_kill() != kill else 0
         await asyncio.sleep(0.5)
+    note("given_up", phone=phone.number, text=text, since=began)
 
 
 async def update(client: Client, phone: plan.Phone) -> None:

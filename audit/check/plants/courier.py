@@ -71,6 +71,12 @@ def shown_update_is_called_superseded(record: Record) -> None:
     next(e for e in record["pushed"] if e.result == "read").result = "superseded"
 
 
+@caught_by(dispatch.results_are_true)
+def more_updates_stay_unknown_than_apps_died(record: Record) -> None:
+    lost = Event(text="0/0", since=0.0, t=record["pushed"][-1].t)
+    record["given_up"].extend([lost] * (len(record["app_killed"]) + 1))
+
+
 @caught_by(dispatch.offline_is_true)
 def lost_note_means_offline(record: Record) -> None:
     for event in record["pushed"]:

@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from aioquic.tls import SessionTicket
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
@@ -118,6 +119,14 @@ class Bench:
             await asyncio.sleep(0.01)
         link.reason = "no answer"
         return link
+
+    async def ticket(self) -> SessionTicket:
+        """Only a client that proves no certificate gets one."""
+        link = await self.dial("h3", certified=False)
+        for _ in range(300):
+            if not link.tickets:
+                await asyncio.sleep(0.01)
+        return link.tickets[0]
 
     def hang_up(self) -> None:
         while self.links:

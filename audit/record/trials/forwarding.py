@@ -135,13 +135,12 @@ async def certificate_expires(bench: Bench) -> str:
     )
     first = await bench.dial(ALPN, True, **proof)
     before = await echoes(bench, first)
+    ticket = first.tickets[0] if first.tickets else await bench.ticket()
     await asyncio.sleep(4.2)
     links = {
         "open": first,
         "new": await bench.dial(ALPN, True, **proof),
-        "resumed": await bench.dial(
-            ALPN, True, session_ticket=first.tickets[0], **proof
-        ),
+        "resumed": await bench.dial(ALPN, True, session_ticket=ticket, **proof),
     }
     return f"before={before} " + " ".join(
         [f"{name}={await echoes(bench, link)}" for name, link in links.items()]

@@ -16,10 +16,8 @@ from .forwarding import ALPN, echoes
 
 
 async def tickets(bench: Bench) -> str:
-    first = await bench.dial(ALPN)
-    await echoes(bench, first)
-    ticket = first.tickets[0]
-    links = [await bench.dial(ALPN, session_ticket=ticket) for _ in range(12)]
+    ticket = await bench.ticket()
+    links = [await bench.dial("h3", False, session_ticket=ticket) for _ in range(12)]
     resumed = sum(link.resumed for link in links)
     return f"early data={bool(ticket.max_early_data_size)}, {resumed} of 12 resumed"
 

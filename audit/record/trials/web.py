@@ -7,6 +7,7 @@ import io
 import random
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from aioquic.h3.exceptions import InvalidConnectionStateError as GoneAway
@@ -100,20 +101,32 @@ async def response_is_cut_off(bench: Bench) -> str:
     return await reply(link, stream)
 
 
+async def remainder(reader: asyncio.StreamReader) -> bytes:
+    """What comes before a FIN or a reset."""
+    got = b""
+    with suppress(ConnectionResetError):
+        while more := await reader.read(4096):
+            got += more
+    return got
+
+
 async def body_is_short(bench: Bench) -> str:
     link = await bench.dial("h3")
     stream = ask(link, (b"content-length", b"8"), body=b"half", end=False)
     _, (reader, _) = await request(bench)
+    got = await reader.readexactly(4)
     link.write(stream, b"", finish=True)
-    return f"{(await reply(link, stream))[:3]}, service got {await reader.read()!r}"
+    got += await remainder(reader)
+    return f"{(await reply(link, stream))[:3]}, service got {got!r}"
 
 
 async def client_cancels(bench: Bench) -> str:
     stream = ask(link := await bench.dial("h3"), body=b"half", end=False)
     _, (reader, _) = await request(bench)
+    await reader.readuntil(b"half")
     link.quic.reset_stream(stream, H3_REQUEST_CANCELLED)
     link.flush()
-    last_chunk = (await reader.read()).endswith(b"0\r\n\r\n")
+    last_chunk = (await remainder(reader)).endswith(b"0\r\n\r\n")
     return f"closed, last chunk={last_chunk}"
 
 
