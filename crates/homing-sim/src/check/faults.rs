@@ -11,6 +11,10 @@ const SILENCE_SURVIVED: Duration = Duration::from_secs(8);
 const SILENCES_APART: Duration = Duration::from_secs(1);
 /// P3: an owner whose heartbeats reach no balancer for this long counts as cut off.
 const UNHEARD_SURVIVED: Duration = Duration::from_secs(20);
+/// A known issue: a balancer that is cut from a worker loses its packets until it has a relay.
+const RELAY_FOUND: Duration = Duration::from_secs(2);
+/// P4: a balancer that reaches no worker takes no traffic after this long.
+const STANDS_ASIDE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Span {
@@ -21,6 +25,19 @@ pub(super) struct Span {
     /// When an earlier session last had a packet from the node. A fault that is made from outside
     /// may begin later than it is said to.
     pub last_sign: Duration,
+}
+
+impl Span {
+    fn overlap(&self, from: Duration, until: Duration) -> Duration {
+        self.until.min(until).saturating_sub(self.from.max(from))
+    }
+}
+
+/// Who could take part in a verdict. Nodes that have drained are not counted.
+pub(super) struct Census {
+    pub present: usize,
+    pub absent: usize,
+    pub lacks_a_balancer: bool,
 }
 
 #[derive(Default)]
@@ -104,10 +121,58 @@ impl FaultLog {
         self.during(node, from, until).next().is_some()
     }
 
-    /// Whether a fault kept a node from carrying sessions' traffic at any moment of this time.
-    pub fn out_of_action(&self, node: Node, from: Duration, until: Duration) -> bool {
-        self.during(node, from, until)
-            .any(|span| span.fault != Fault::CutFromConfig)
+    /// Whether a fault kept a balancer from carrying an owner's traffic, or the owner from
+    /// answering it, at any moment of this time.
+    pub fn out_of_action(
+        &self,
+        balancer: u32,
+        owner: u32,
+        from: Duration,
+        until: Duration,
+    ) -> bool {
+        let (taker, owner) = (Node::Balancer(balancer), Node::Backend(owner));
+        // Whether some balancer has had no fault and a link to the owner for this long.
+        let has_a_way = |lasted: Duration| {
+            let lately = from.saturating_sub(lasted);
+            (0..self.size.map_or(0, |size| size.0)).any(|number| {
+                let mut cuts = self.during(owner, lately, until);
+                !cuts.any(|span| span.fault == Fault::CutFromBalancer(number))
+                    && !self.hit(Node::Balancer(number), lately, until)
+            })
+        };
+        let stops_taker = |span: &Span| match span.fault {
+            Fault::CutFromConfig => false,
+            // A known issue: one that is cut off with a backend may stay ready.
+            Fault::Apart => {
+                let is_backend_apart = |node: Node| {
+                    let mut spans = self.during(node, span.from, until);
+                    matches!(node, Node::Backend(_)) && spans.any(|it| it.fault == Fault::Apart)
+                };
+                // A cut that comes in steps may leave it a relay until the last.
+                let lately = from.saturating_sub(STANDS_ASIDE);
+                let is_news = |node: Node| {
+                    self.during(node, lately, until).any(|it| match it.fault {
+                        Fault::Apart => it.from >= lately,
+                        fault => fault == Fault::Dead && node == taker,
+                    })
+                };
+                !has_a_way(STANDS_ASIDE)
+                    || self.nodes().any(|it| is_backend_apart(it) || is_news(it))
+            }
+            _ => true,
+        };
+        let stops_owner = |span: &Span| match span.fault {
+            Fault::CutFromConfig => false,
+            Fault::CutFromBalancer(number) => {
+                from <= span.from + RELAY_FOUND
+                    || !has_a_way(RELAY_FOUND)
+                    || number == balancer
+                        && self.hit_a_balancer(from.saturating_sub(RELAY_FOUND), until)
+            }
+            _ => true,
+        };
+        self.during(taker, from, until).any(stops_taker)
+            || self.during(owner, from, until).any(stops_owner)
     }
 
     /// Whether a packet that this balancer takes `at` this time meets a failed or degraded node on
@@ -152,48 +217,71 @@ impl FaultLog {
             || self.outnumbered(from, until)
     }
 
-    /// Whether a balancer was apart in this time, and the nodes that were out for as long left the
-    /// rest no majority with a balancer in it. The rest are then the ones that are cut off.
+    /// Whether, for longer than P3 covers, several nodes were apart together, and they were more than
+    /// ran outside or had every running balancer. Those outside are then the ones that are cut off.
     fn outnumbered(&self, from: Duration, until: Duration) -> bool {
-        let Some((balancers, backends)) = self.size else {
-            return false;
-        };
-        let nodes = || (0..balancers).map(Node::Balancer);
-        let mut spans = nodes().flat_map(|node| self.during(node, from, until));
-        spans.any(|span| {
+        let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
+        let spans = balancers.flat_map(|node| self.during(node, from, until));
+        spans.filter(|span| span.fault == Fault::Apart).any(|span| {
             let (from, until) = (span.from, span.until.min(until));
-            let is_long = |it: &Span| {
-                let overlap = it.until.min(until).saturating_sub(it.from.max(from));
-                it.fault != Fault::Degraded && overlap > SILENCE_SURVIVED
+            let has = |node: Node, faults: &[Fault]| {
+                let spans = self
+                    .during(node, from, until)
+                    .filter(|it| faults.contains(&it.fault));
+                spans.map(|it| it.overlap(from, until)).sum::<Duration>() > SILENCE_SURVIVED
             };
-            let is_out = |node: &Node| self.during(*node, from, until).any(is_long);
-            let out = nodes()
-                .chain((0..backends).map(Node::Backend))
-                .filter(is_out);
-            span.fault == Fault::Apart
-                && is_long(span)
-                && (2 * out.count() as u32 >= balancers + backends || nodes().all(|it| is_out(&it)))
+            let (apart, mut outside): (Vec<_>, Vec<_>) =
+                self.nodes().partition(|&it| has(it, &[Fault::Apart]));
+            outside.retain(|&it| !has(it, &[Fault::Stopping, Fault::Dead]));
+            let has_a_balancer = outside.iter().any(|it| matches!(it, Node::Balancer(_)));
+            apart.len() > 1 && (apart.len() > outside.len() || !has_a_balancer)
         })
     }
 
-    /// Whether no fault hit most of the fleet in this time.
-    pub fn most_ran(&self, from: Duration, until: Duration) -> bool {
-        self.census(from, until)
-            .is_none_or(|(hit, all)| 2 * hit < all)
+    /// A node is absent if it was dead in this time, or silent for longer than `brief` in all.
+    pub fn census(&self, from: Duration, until: Duration, brief: Duration) -> Option<Census> {
+        self.size?;
+        let is_absent = |node: &Node| {
+            let silence = |span: &Span| match span.fault {
+                Fault::Stopping | Fault::Degraded => Duration::ZERO,
+                Fault::Dead => until - from,
+                _ => span.overlap(from, until),
+            };
+            self.during(*node, from, until)
+                .map(silence)
+                .sum::<Duration>()
+                > brief
+        };
+        let members = self
+            .nodes()
+            .filter(|&it| !self.has_drained(it, from, until));
+        let (absent, present): (Vec<_>, Vec<_>) = members.partition(is_absent);
+        Some(Census {
+            present: present.len(),
+            absent: absent.len(),
+            lacks_a_balancer: absent.iter().any(|it| matches!(it, Node::Balancer(_))),
+        })
     }
 
-    /// Whether at least two nodes were hit by no fault in this time.
-    pub fn two_ran(&self, from: Duration, until: Duration) -> bool {
-        self.census(from, until)
-            .is_none_or(|(hit, all)| hit + 2 <= all)
+    /// Whether a node was away for all of this time, after a goodbye that no fault kept from anyone.
+    fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
+        let deaths = self.during(node, from, from);
+        let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
+        deaths.any(|death| {
+            let at = death.from;
+            let stopped = |it: &Span| it.fault == Fault::Stopping && it.until == at;
+            let is_stop = |it: &Span| {
+                it.fault == Fault::Stopping || it.fault == Fault::Dead && it.until >= until
+            };
+            self.during(node, at, at).any(stopped)
+                && self.nodes().all(|it| self.during(it, at, at).all(is_stop))
+        })
     }
 
-    /// How many nodes a fault hit in this time, and how many the fleet had at time 0.
-    fn census(&self, from: Duration, until: Duration) -> Option<(usize, usize)> {
-        let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
-        let nodes = balancers.chain((0..self.backends.len() as u32).map(Node::Backend));
-        let hit = nodes.filter(|&node| self.hit(node, from, until)).count();
-        (self.size).map(|(balancers, backends)| (hit, (balancers + backends) as usize))
+    /// The fleet at time 0, if its size is known.
+    fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        let (balancers, backends) = self.size.unwrap_or_default();
+        ((0..balancers).map(Node::Balancer)).chain((0..backends).map(Node::Backend))
     }
 
     pub fn hit_a_balancer(&self, from: Duration, until: Duration) -> bool {

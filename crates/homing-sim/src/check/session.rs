@@ -14,6 +14,8 @@ use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SU
 const CLOSE_AFTER_DEATH: Duration = Duration::from_secs(1);
 /// P2: for a machine lost in silence.
 const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(15);
+/// A node that is silent for no longer holds up no verdict on a lost machine.
+const BRIEF: Duration = Duration::from_secs(1);
 /// P3: a session outlives this long without coverage.
 const OUTAGE_SURVIVED: Duration = Duration::from_secs(120);
 /// P4: a healthy fleet that ignores this many packets is not routing them. Packets count only if
@@ -194,8 +196,7 @@ impl Session {
         if count > 0 && at < since + IGNORED.1 {
             return;
         }
-        let excused = faults.out_of_action(Node::Balancer(balancer), since, at)
-            || faults.out_of_action(Node::Backend(owner), since, at)
+        let excused = faults.out_of_action(balancer, owner, since, at)
             || faults.lost(owner, self.opened, at)
             || replies_met_degraded(balancer, faults, since, at);
         let black_hole = count >= IGNORED.0;
@@ -398,16 +399,18 @@ impl Session {
         let from = since.saturating_sub(CLOSE_AFTER_DEATH);
         if dead && !hidden {
             // With no other node to answer it, a balancer cannot tell a closed port from a firewall.
-            let until = since + after_death;
-            let in_touch = faults.two_ran(from, until) || !faults.hit_a_balancer(from, until);
+            let census = faults.census(from, since + after_death, Duration::ZERO);
+            let in_touch = census.is_none_or(|it| it.present >= 2 || !it.lacks_a_balancer);
             return in_touch.then_some(after_death);
         }
         let mut now = faults.during(owner, since, since);
         let until = since + CLOSE_AFTER_SILENCE;
         let silent =
             now.any(|span| matches!(span.fault, Fault::Paused | Fault::Cut) && span.until >= until);
-        let quorum = faults.most_ran(from, until)
-            || (faults.two_ran(from, until) && !faults.hit_a_balancer(from, until));
+        // With half of the fleet away, a balancer among them, the rest cannot tell loss from a partition.
+        let quorum = faults
+            .census(from, until, BRIEF)
+            .is_none_or(|it| it.present > it.absent || it.present >= 2 && !it.lacks_a_balancer);
         ((dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
     }
 }

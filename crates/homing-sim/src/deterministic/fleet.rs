@@ -12,7 +12,7 @@ use homing_route::tunnel::HEADER_LEN;
 use rand::rngs::SmallRng;
 
 use super::depot::Depot;
-use super::machine::{Arrival, Installation, Machine, PUBLIC, address, is_message, node_at};
+use super::machine::{Arrival, Installation, Machine, address, is_message, node_at};
 use super::network::Network;
 use super::process::{Output, Process, carry_out};
 use crate::check::Node;
@@ -81,7 +81,7 @@ impl Fleet {
 
     /// Adds the next machine of its kind, and starts its process.
     pub fn add(&mut self, node: Node) {
-        let machine = Machine::new(node, self.installed.secrets.clone());
+        let machine = Machine::new(node, &self.installed);
         match node {
             Node::Balancer(_) => self.balancers.push(machine),
             Node::Backend(_) => self.backends.push(machine),
@@ -196,9 +196,10 @@ impl Fleet {
         match (arrival, &mut *process) {
             (Some(Arrival::FromPhone(client, mut buffer)), Process::Balancer(balancer)) => {
                 let id = short_header_id(&buffer[HEADER_LEN..]);
-                let action = balancer
-                    .forwarder
-                    .phone_packet(now, client, PUBLIC, 0, &mut buffer);
+                let action =
+                    balancer
+                        .forwarder
+                        .phone_packet(now, client, machine.public, 0, &mut buffer);
                 // Until the router fails over, it may send to one that has not said that it is ready.
                 let started = balancer.control.state() != State::Starting;
                 decision = id.filter(|_| started).map(|id| (id, action));
@@ -234,7 +235,9 @@ impl Fleet {
         };
         match output {
             Output::ToNode(to, datagram) => self.send(node, to, datagram),
-            Output::ToPhone(SocketAddr::V4(to), datagram) if !machine.is_cut_off() => {
+            Output::ToPhone(from, SocketAddr::V4(to), datagram)
+                if from == machine.public && !machine.is_cut_off() =>
+            {
                 self.effects.push(Effect::ToPhone(to, datagram))
             }
             Output::Saw(SocketAddr::V4(address)) => {

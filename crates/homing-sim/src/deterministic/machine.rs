@@ -21,6 +21,7 @@ pub(super) const PUBLIC: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 443);
 pub(super) const TOKEN_KEY: [u8; 32] = [1; 32];
 
+const OWN_PUBLICS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const BALANCERS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const BACKENDS: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 0);
 const PORT: u16 = 7000;
@@ -38,6 +39,8 @@ pub(super) struct Installation {
 
 pub(super) struct Machine {
     pub node: Node,
+    /// The address that phones' packets come to, and the only one that it can answer from.
+    pub public: SocketAddr,
     pub process: Option<Process>,
     pub secret_file: Secrets,
     pub disk: Option<Vec<u8>>,
@@ -62,11 +65,20 @@ pub(super) enum Arrival {
 }
 
 impl Machine {
-    pub fn new(node: Node, secret_file: Secrets) -> Self {
+    pub fn new(node: Node, installed: &Installation) -> Self {
+        let public = match node {
+            Node::Balancer(number) if installed.fleet.links.own_addresses => (
+                Ipv4Addr::from_bits(OWN_PUBLICS.to_bits() + number),
+                PUBLIC.port(),
+            )
+                .into(),
+            _ => PUBLIC,
+        };
         Self {
             node,
+            public,
             process: None,
-            secret_file,
+            secret_file: installed.secrets.clone(),
             disk: None,
             disk_at_time_zero: None,
             pauses: 0,
@@ -97,6 +109,7 @@ impl Machine {
                 let config = BalancerConfig {
                     // Only the processes that `homing init` was run for are told so.
                     new_fleet: clock.is_zero(),
+                    publics: Vec::from_iter((self.public != PUBLIC).then_some(self.public)),
                     ..BalancerConfig::new(address, range, seeds)
                 };
                 let control = Balancer::new(now, config, secrets, disk, random.random())

@@ -142,7 +142,7 @@ mod tests {
         let links = FleetLinks {
             rtt: 10 * MS,
             loss: 0.1,
-            bottleneck: None,
+            ..FleetLinks::default()
         };
         for ends in [UP, DOWN] {
             let times = arrivals(links, ends, 10_000);

@@ -15,7 +15,8 @@ use super::depot::{Photo, Tray};
 /// What a process does to the outside.
 pub(super) enum Output {
     ToNode(SocketAddr, Vec<u8>),
-    ToPhone(SocketAddr, Vec<u8>),
+    /// From this public address, to that phone.
+    ToPhone(SocketAddr, SocketAddr, Vec<u8>),
     /// The application was told of a session at this address.
     Saw(SocketAddr),
     Stored(Vec<u8>),
@@ -119,7 +120,13 @@ impl Process {
 pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
     match action {
         Action::ToFleet { to } => Some(Output::ToNode(to, buffer)),
-        Action::ToPhone { client, len, .. } => Some(Output::ToPhone(
+        Action::ToPhone {
+            client,
+            public,
+            len,
+            ..
+        } => Some(Output::ToPhone(
+            public,
             client,
             buffer[HEADER_LEN..][..len].to_vec(),
         )),

@@ -43,15 +43,26 @@ pub fn scenario_text(seed: u64, dense: bool) -> String {
         draw.text += NEW_SECRET;
         draw.new_secret();
     }
+    if draw.duration_ms == 30_000 && draw.balancers > 1 && draw.chance(0.25) {
+        draw.text += SCALED_DOWN;
+        draw.scale_down();
+    }
+    if draw.balancers > 1 && draw.chance(0.2) {
+        draw.text += OWN_ADDRESSES;
+        draw.header("[fleet.links]");
+        draw.word("addresses", "own");
+    }
     draw.text
 }
 
 const DEGRADED: &str = "\n# A node is up and unwell.";
 const APART: &str = "\n# Some nodes are apart from the rest.";
 const NEW_SECRET: &str = "\n# The fleet secret is replaced.";
+const SCALED_DOWN: &str = "\n# The fleet is scaled down, and then loses a backend.";
+const OWN_ADDRESSES: &str = "\n# The balancers have different public addresses.";
 
 /// What comes before each of the last kinds of event in a scenario that has them.
-pub const LAST_PARTS: [&str; 3] = [DEGRADED, APART, NEW_SECRET];
+pub const LAST_PARTS: [&str; 5] = [DEGRADED, APART, NEW_SECRET, SCALED_DOWN, OWN_ADDRESSES];
 
 struct Draw {
     random: SmallRng,
@@ -367,6 +378,26 @@ impl Draw {
                 self.word("grace", "1s");
             }
         }
+    }
+
+    /// The last nodes drain for good. A backend that is left then falls silent until after its verdict.
+    fn scale_down(&mut self) {
+        let (start, step) = (self.below(3_000), self.pick(&[0, 300, 1_000]));
+        let balancers = 1 + self.below(self.balancers - 1);
+        let backends = 1 + self.below(self.backends);
+        let stops = (balancers..self.balancers).map(|it| ("balancer", it));
+        let stops = stops.chain((backends..self.backends).map(|it| ("backend", it)));
+        for (nth, (target, number)) in (0..).zip(stops) {
+            self.hit("stop", target, number, start + nth * step);
+            self.one_of("grace", &["1s", "5s"]);
+        }
+        // As in `apart`, silence behind a rejecting firewall cannot be told from death.
+        if self.text.contains("rejected") {
+            return;
+        }
+        let (number, at) = (self.below(backends), start + self.below(20_000));
+        self.hit("cut", "backend", number, at);
+        self.word("for", "25s");
     }
 
     fn hit(&mut self, verb: &str, target: &str, number: u32, at_ms: u32) {

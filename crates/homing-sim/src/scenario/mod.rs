@@ -85,6 +85,8 @@ pub struct FleetLinks {
     /// The chance of losing a datagram between a balancer and a backend, each way.
     pub loss: f64,
     pub bottleneck: Option<Bottleneck>,
+    /// Each balancer has a public address of its own, which the router translates.
+    pub own_addresses: bool,
 }
 
 /// One queue in front of each balancer, for all that reaches it from either side.

@@ -726,3 +726,64 @@ fn p3_excuses_no_brief_fault_beside_a_balancer_that_is_apart() {
         assert_eq!(run.broken(), [Promise::P3], "{nodes:?}");
     }
 }
+
+#[test]
+fn p3_counts_no_silent_node_on_the_side_of_a_balancer_that_is_apart() {
+    let mut run = Run::new();
+    run.judge.expect_fleet(2, 5);
+    run.begin(Node::Balancer(0), Fault::Apart);
+    for number in 0..3 {
+        run.begin(Node::Backend(number), Fault::Paused);
+    }
+    assert_eq!(run.wait(13_000).end(Ending::Reset).broken(), [Promise::P3]);
+}
+
+#[test]
+fn p2_is_not_excused_by_nodes_that_drained_are_unwell_or_were_briefly_silent() {
+    let unclosed = |faults: &[Fault], millis: Option<u64>| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(4, 4);
+        let others = [1, 2, 3].map(Node::Balancer);
+        for node in others {
+            faults.iter().for_each(|&fault| _ = run.begin(node, fault));
+        }
+        run.wait(2000 * u64::from(millis.is_none()));
+        run.begin(OWNER, Fault::Cut).send(PING);
+        if let Some(millis) = millis {
+            run.wait(millis);
+            for node in others {
+                run.judge.fault_ended(run.now, node, faults[0]);
+            }
+        }
+        run.wait(16_000).broken()
+    };
+    assert_eq!(unclosed(&[Fault::Dead], None), []);
+    assert_eq!(unclosed(&[Fault::Paused], Some(5000)), []);
+    assert_eq!(
+        unclosed(&[Fault::Stopping, Fault::Dead], None),
+        [Promise::P2]
+    );
+    assert_eq!(unclosed(&[Fault::Degraded], None), [Promise::P2]);
+    assert_eq!(unclosed(&[Fault::Paused], Some(500)), [Promise::P2]);
+}
+
+#[test]
+fn p4_gives_a_cut_balancer_only_the_time_to_find_a_relay_or_stand_aside() {
+    let ignored = |faults: &[(Node, Fault)], packets| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 5);
+        for &(node, fault) in faults {
+            run.begin(node, fault);
+        }
+        for _ in 0..packets {
+            run.wait(700).send(PING);
+        }
+        run.broken().contains(&Promise::P4)
+    };
+    let cut = |number| (OWNER, Fault::CutFromBalancer(number));
+    assert!(!ignored(&[cut(0)], 5) && ignored(&[cut(0)], 8));
+    assert!(!ignored(&[cut(0), cut(1)], 8));
+    let apart = (Node::Balancer(0), Fault::Apart);
+    assert!(!ignored(&[apart], 9) && ignored(&[apart], 12));
+    assert!(!ignored(&[apart, (Node::Backend(0), Fault::Apart)], 12));
+}

@@ -131,11 +131,14 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
 
 fn fleet_links<'a>(value: &'a Value<'a>) -> Parsed<FleetLinks> {
     let table = Table::new("[fleet.links]", value)?;
-    table.allow(&[&["rtt", "loss", "bottleneck"]])?;
+    table.allow(&[&["rtt", "loss", "bottleneck", "addresses"]])?;
     Ok(FleetLinks {
         rtt: table.or("rtt", Duration::ZERO, duration)?,
         loss: table.or("loss", 0.0, percent)?,
         bottleneck: table.optional("bottleneck", bottleneck)?,
+        own_addresses: table.or("addresses", false, |it| {
+            value::choice(it, &[("shared", false), ("own", true)])
+        })?,
     })
 }
 
