@@ -24,3 +24,4 @@ needless.
 
 **Tests.** `faults/run dial-behind-failed-balancer`, and `a_dial_tries_five_ports_within_half_a_second_and_eight_within_one` and
 `the_next_dial_begins_on_the_port_that_got_round_a_dead_balancer` in `homing-quic`.
+`faults/run redial-behind-a-hung-balancer` shows what is left, with four ports in a row that lead to the hung balancer.

@@ -15,3 +15,4 @@ The balancer that they mean does not stand aside for this reason, so the rule ca
 Relaying through a worker would mend that. It needs a new kind of tunnel packet in both directions on the workers' packet path, and was not built.
 
 **Test.** `a_balancer_that_has_lost_the_zone_of_a_worker_and_its_relay_stands_aside`, `a_balancer_that_misses_a_worker_stays_while_no_other_does_better`, and `faults/run link-between-zones`.
+`faults/run every-balancer-misses-a-zone` shows what is left.

@@ -1,0 +1,90 @@
+"""Balancers that have lost a part of the fleet, and act as if they had not."""
+
+import shutil
+import signal
+import time
+
+from faults.cases.simulated import ROOT, simulate
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
+from faults.rig.network import cut
+from faults.rig.stock import Stock, dial, need_served, public, served_since, wait_served
+
+
+def expect_service_or_withdrawal(balancer: Node, phones: list[Stock]) -> None:
+    began = time.monotonic() + 1
+    is_right = until(lambda: served_since(began, phones) or not balancer.is_ready(), 20)
+    expect(is_right, "ready while it serves no phone of a living backend")
+
+
+@case(tries=3)
+def every_balancer_misses_a_zone(control: bool) -> None:
+    """Two zones, each with a balancer and a backend, lose their link, but not the third zone.
+
+    In the control the first has no backend, so that the other balancer misses none.
+    """
+    fleet = Fleet(seeds=2).start(2, 1)
+    (victim, other), owner = fleet.balancers, fleet.backends[0]
+    phones, rest = dial(fleet, 1, 5), dial(fleet, 2, 5)
+    wait_served(phones + rest, echoes=1)
+    fleet.start(0, 2)
+    time.sleep(2)
+    zone = [victim] + ([] if control else fleet.backends[1:2])
+    cut(addresses(zone), [owner.ip, other.ip])
+    expect_service_or_withdrawal(victim, phones)
+    need_served(rest)
+
+
+@case(tries=3)
+def missed_secret_behind_a_cut(control: bool) -> None:
+    """A balancer and a backend miss a new secret, and start behind a cut. The control has no cut."""
+    fleet = Fleet(seeds=3).start(3, 3)
+    victim = fleet.balancers[2]
+    late = [victim, fleet.backends[2]]
+    rest = [it for it in fleet.nodes if it not in late]
+    drain(*late)
+    fleet.homing("keys", "new-secret")
+    for node in rest:
+        shutil.copy(fleet.home / "fleet.secret", node.folder)
+        node.signal(signal.SIGHUP)
+    is_replaced = until(
+        lambda: not fleet.homing("keys", "retire-secret", check=False).returncode, 40
+    )
+    need(is_replaced, fleet.homing("keys", "retire-secret", check=False).stderr)
+    phones, others = dial(fleet, 1, 4), dial(fleet, 2, 2)
+    wait_served(phones + others, echoes=1)
+    if not control:
+        cut(addresses(late), addresses(rest))
+    for node in late:
+        node.start()
+    # It has every chance to be ready, before it is asked to stand aside.
+    until(victim.is_ready, 15)
+    for phone in phones:
+        phone.address = public(3)
+    expect_service_or_withdrawal(victim, phones)
+    need_served(others)
+
+
+@case(tries=3)
+def narrow_network_drops_a_backend(control: bool) -> None:
+    """Phones come to a balancer whose IPv4 `backend_network` leaves out their backend. In the control it is the fleet's."""
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim, phones, rest = fleet.balancers[1], dial(fleet, 1, 4), dial(fleet, 1, 2)
+    wait_served(phones + rest, echoes=1)
+    fleet.start(0, 2)
+    victim.process.kill()
+    narrow = [] if control else setting('fleet.backend_network="127.0.1.2/31"')
+    wait_ready(victim.start(*narrow))
+    for phone in phones:
+        phone.address = public(2)
+    expect_service_or_withdrawal(victim, phones)
+    need_served(rest)
+
+
+@case()
+def cut_shifts_after_ten_minutes(control: bool) -> None:
+    """A backend crosses a cut, which leaves its old side the smaller. In the control it does so within a minute."""
+    scenario = (ROOT / "faults/scenarios/cut-shifts-after-ten-minutes.toml").read_text()
+    report = simulate(scenario.replace('"650s"', '"60s"') if control else scenario)
+    ended = report["sessions"]["ended_with_owner"] + report["sessions"]["broken"]
+    expect(not ended, f"the smaller side ends {ended} living sessions")

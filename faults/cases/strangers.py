@@ -1,0 +1,130 @@
+"""Balancers that meet the IDs of backends that they have never heard."""
+
+import os
+import socket
+import time
+from pathlib import Path
+
+from faults.cases.closes import expect_resets, expect_rotation, lose_every_disk
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
+from faults.rig.network import cut, drop
+from faults.rig.process import HOMING, sh
+from faults.rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
+
+
+def expect_to_live(phones: list[Stock], seconds: int) -> None:
+    has_ended = until(lambda: any(it.ended for it in phones), seconds)
+    expect(not has_ended, "a living session is reset")
+
+
+@case(tries=3)
+def backend_outside_the_network(control: bool) -> None:
+    """The balancer restarts with the IPv6 network of a new backend alone. In the control it holds the old one too."""
+    fleet = Fleet()
+
+    def node(role: str, ip: str, program: Path, *more: str) -> Node:
+        sh(f"ip address add {ip}/128 dev lo nodad")
+        seeds = setting('fleet.balancers=["[fd00::1]:5000"]')
+        return Node(fleet.home, ip, f"[{ip}]:5000", program, role, *seeds, *more)
+
+    wide = setting('fleet.backend_network="fd00:1::/32"')
+    narrow = setting('fleet.backend_network="fd00:1:2::/48"')
+    balancer = node("balancer", "fd00::1", HOMING, "--listen", "127.0.9.1:4433")
+    wait_ready(balancer.start(*wide), node("backend", "fd00:1:1::1", ECHO).start(*wide))
+    phones = dial(fleet, 1, 4, idle=180)
+    wait_served(phones, echoes=1)
+    balancer.process.kill()
+    network = wide if control else narrow
+    newcomer = node("backend", "fd00:1:2::2", ECHO)
+    wait_ready(balancer.start(*network), newcomer.start(*network))
+    expect_to_live(phones, 40)
+    need_served(phones)
+
+
+@case(tries=3)
+def wiped_side_takes_itself_for_new(control: bool) -> None:
+    """The only seed and a backend start with empty disks behind a cut, and phones cross over. The control keeps the disks."""
+    fleet = Fleet().start(3, 2)
+    phones = dial(fleet, 2, 4, idle=180)
+    wait_served(phones, echoes=1)
+    large = fleet.balancers[1:] + fleet.backends
+    wait_ready(beside := fleet.backend().start())
+    small = [fleet.balancers[0], beside]
+    time.sleep(3)
+    cut(addresses(small), addresses(large))
+    for node in small:
+        node.process.kill()
+        if not control:
+            node.lose_state()
+    for node in small:
+        node.start()
+    for phone in phones[:2]:
+        phone.address = public(1)
+    expect_to_live(phones, 40)
+    need_served(phones[2:])
+
+
+@case(tries=3)
+def survivors_reset_no_stranger(control: bool) -> None:
+    """No balancer runs for 15 s, and a backend and one balancer of three are lost. In the control all three return."""
+    fleet = Fleet(seeds=3).start(3, 1)
+    phones = dial(fleet, 1, 4, idle=180)
+    for phone in phones:
+        phone.gap = 1
+    wait_served(phones, echoes=1)
+    fleet.start(0, 3)
+    time.sleep(2)
+    for phone in phones:
+        phone.talking = False
+    need(until(lambda: not any(it.awaited for it in phones), 10), "no echo")
+    lost = fleet.backends[:1] + ([] if control else fleet.balancers[2:])
+    for node in fleet.balancers + fleet.backends[:1]:
+        node.process.kill()
+    kept = [it for it in fleet.nodes if it not in lost]
+    cut(addresses(lost), addresses(kept))
+    time.sleep(15)
+    wait_ready(*[it.start() for it in fleet.balancers if it in kept])
+    for phone in phones:
+        phone.talking = True
+    expect_resets(phones, 25)
+
+
+@case(tries=3)
+def new_backends_get_no_majority(control: bool) -> None:
+    """A fleet starts again with one balancer of two, and new backends in place of the old. The control keeps the old."""
+    fleet = Fleet(seeds=2).start(2, 3)
+    time.sleep(3)
+    old = list(fleet.backends)
+    drain(*fleet.balancers)
+    drain(*old)
+    kept = fleet.balancers[:1] + (old if control else [fleet.backend() for _ in old])
+    cut(addresses(it for it in fleet.nodes if it not in kept), addresses(kept))
+    wait_ready(*[it.start() for it in kept])
+    time.sleep(20)
+    expect_rotation(fleet)
+
+
+@case(tries=8)
+def junk_delays_the_epoch_search(control: bool) -> None:
+    """Every node loses its disk, and 400 made-up IDs come just ahead of each of a phone's packets. The control has 10."""
+    fleet, phones = lose_every_disk()
+    drop(f"ip saddr {SOURCE} udp sport != {phones[0].socket.getsockname()[1]}")
+    junk = [b"\x40" + os.urandom(60) for _ in range(10 if control else 400)]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as router:
+        router.bind(("127.0.9.9", 4433))
+        router.settimeout(0.1)
+        phones[0].address = router.getsockname()
+        wait_ready(*[it.start() for it in fleet.nodes])
+        end = time.monotonic() + 25
+        while time.monotonic() < end and not phones[0].ended:
+            try:
+                packet, source = router.recvfrom(2000)
+            except TimeoutError:
+                continue
+            if source == public(2):
+                router.sendto(packet, phones[0].socket.getsockname())
+            else:
+                for it in [*junk, packet]:
+                    router.sendto(it, public(2))
+    expect(phones[0].ended, "an old phone has no close within 25 s")
