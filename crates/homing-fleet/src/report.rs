@@ -74,6 +74,11 @@ impl State {
         !matches!(self, Self::Starting | Self::Draining | Self::Stopped)
     }
 
+    /// No newcomer is told of such a balancer, since it might never learn that it had drained.
+    pub(crate) fn is_leaving(self) -> bool {
+        matches!(self, Self::Draining | Self::Stopped)
+    }
+
     /// Whether a worker in this state keeps its sessions and is not about to stop.
     pub(crate) fn is_serving(self) -> bool {
         matches!(

@@ -17,7 +17,7 @@ pub(crate) struct Roll {
     pub nodes: u32,
     /// How many of those have joined since a majority was last heard.
     pub newcomers: u32,
-    /// Every balancer that may be running, with a vote or without.
+    /// Every balancer that may be running and has not drained, with a vote or without.
     pub balancers: u32,
 }
 

@@ -27,6 +27,8 @@ pub(crate) struct Stored {
 pub(crate) struct Later {
     pub roll: Option<Roll>,
     pub counted: Counted,
+    /// The balancers that have drained, and may yet start again. They have no vote.
+    pub drained: Vec<SocketAddr>,
     /// On a balancer, the new secret that the fleet has moved to for good.
     pub settled_on: Option<Fingerprint>,
 }

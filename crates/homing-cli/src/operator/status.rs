@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use homing_fleet::admin::{NodeStatus, Request};
-use homing_fleet::{Role, State};
+use homing_fleet::admin::{NodeStatus, Request, Status};
+use homing_fleet::{Role, State, Wait};
 use serde::Serialize;
 
 use super::NotYet;
@@ -49,7 +49,7 @@ struct Process {
     silent_ms: u32,
 }
 
-/// Fails, after printing, if a balancer is missing.
+/// Fails, after printing, if a balancer is missing or the fleet has no majority.
 pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
@@ -73,6 +73,17 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     ensure!(
         missing.is_empty(),
         NotYet(format!("missing balancers: {}", missing.join(", ")))
+    );
+    let Status {
+        report,
+        rotation_waits,
+        ..
+    } = link.balancer;
+    ensure!(
+        report.state != State::Ready
+            || status.nodes.len() == 1
+            || rotation_waits != Some(Wait::OutOfTouch),
+        NotYet(format!("{}: {}", status.seen_by, Wait::OutOfTouch))
     );
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }

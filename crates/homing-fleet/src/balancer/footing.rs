@@ -103,7 +103,7 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
-        let count = self.count(known);
+        let count = self.count(now, known);
         let remembered = told.filter(|_| !knew_fleet);
         let floor = remembered.map_or(0, |it| self.floor.votes(it, count.balancers, &self.members));
         let all = known.max(floor);
@@ -117,8 +117,8 @@ impl Balancer {
             && least.map_or(knew_fleet || hears_a_worker, |it| {
                 count.balancers >= it.balancers
             });
-        let balance = self.footing.weigh(heard, all);
-        let (half, most) = (informed && balance.is_eq(), informed && balance.is_gt());
+        let half = informed && self.footing.weigh(heard, all).is_eq();
+        let most = informed && self.is_majority(now, heard, all);
 
         // A drain is also how a restart begins, so those balancers may be serving the silent.
         let restarting = VOTE * self.peers.may_be_restarting(now);
@@ -152,17 +152,28 @@ impl Balancer {
         };
     }
 
+    /// Of two equal halves, newcomers make a majority only for the one with the lowest address.
+    fn is_majority(&self, now: Time, heard: u64, all: u64) -> bool {
+        match self.footing.weigh(heard, all) {
+            Ordering::Equal => {
+                2 * heard > all + ROUNDING
+                    && self.footing.count.is_some()
+                    && self.peers.outranks_silent(now)
+            }
+            balance => balance.is_gt(),
+        }
+    }
+
     /// A node is still heard for a while into a cut, so only what comes after a change bears it out.
     fn agree_on_size(&mut self, now: Time, known: u64) {
         if let Some((size, since)) = self.footing.proposed {
             let is_heard = |it: &Contact| it.is_heard(now) && it.heard > Some(since);
             let (heard, all) = self.votes(now, false, is_heard);
-            let footing = &mut self.footing;
-            if footing.fit_since.is_some()
-                && (footing.weigh(heard, all).is_gt()
+            if self.footing.fit_since.is_some()
+                && (self.is_majority(now, heard, all)
                     || self.peers.are_all_accounted_for(now, is_heard))
             {
-                (footing.agreed, footing.proposed) = (Some(size), None);
+                (self.footing.agreed, self.footing.proposed) = (Some(size), None);
             }
         }
         if self.footing.agreed != Some(known) {
@@ -185,17 +196,22 @@ impl Balancer {
         self.footing.forgot = Some(now);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
-        self.footing.count = Some(self.count(known));
+        self.footing.count = Some(self.count(now, known));
         self.node.emit(Event::AbsentForgotten);
         Ok(())
     }
 
-    fn count(&self, known: u64) -> Roll {
+    fn count(&self, now: Time, known: u64) -> Roll {
         let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
         Roll {
             nodes: nodes(known),
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
-            balancers: self.peers.iter().filter(|(_, it)| !it.is_gone()).count() as u32 + 1,
+            balancers: self
+                .peers
+                .iter()
+                .filter(|(_, it)| !it.is_gone() && !it.has_drained(now))
+                .count() as u32
+                + 1,
         }
     }
 

@@ -265,8 +265,9 @@ impl Forwarder {
         }
     }
 
+    /// Also gives whether this packet alone speaks for the find, and may be junk.
     #[inline]
-    fn route_under_lost_epoch<'a>(&mut self, packet: &'a [u8]) -> Option<Decision<'a>> {
+    fn route_under_lost_epoch<'a>(&mut self, packet: &'a [u8]) -> Option<(Decision<'a>, bool)> {
         let view = &*self.view;
         let under = |keys: &Keys| match view.route_under_other(keys, packet) {
             routed @ Decision::Owner { decoded, .. } => Some((
@@ -277,6 +278,7 @@ impl Forwarder {
             _ => None,
         };
         let (mut opened, mut is_sure) = (self.found.as_deref().and_then(under), false);
+        let is_first = opened.is_none();
         if let (None, Some(search), [..0x80, rest @ ..]) = (opened, &view.search, packet) {
             let found;
             (found, is_sure) = search.find(rest.first_chunk()?, &view.range)?;
@@ -287,7 +289,7 @@ impl Forwarder {
         if is_sure || view.reach.contains_key(&decoded.id.owner.worker) {
             self.sightings.epoch = self.sightings.epoch.max(epoch);
         }
-        Some(routed)
+        Some((routed, is_first && !is_sure))
     }
 
     #[cold]
@@ -310,9 +312,11 @@ impl Forwarder {
         buffer: &mut [u8],
     ) -> Action {
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
-        let mut routed = self.view.route(packet);
+        let (mut routed, mut may_be_junk) = (self.view.route(packet), false);
         if matches!(routed, Decision::Drop(Unroutable::InvalidId)) {
-            routed = self.route_under_lost_epoch(packet).unwrap_or(routed);
+            (routed, may_be_junk) = self
+                .route_under_lost_epoch(packet)
+                .unwrap_or((routed, false));
         }
         let view = &*self.view;
         let id = match routed {
@@ -358,7 +362,9 @@ impl Forwarder {
                     }
                     Some(_) => view.range.expand(worker),
                     None => {
-                        self.sightings.note_stranger(&decoded, view.epoch());
+                        if !may_be_junk {
+                            self.sightings.note_stranger(&decoded, view.epoch());
+                        }
                         let packet = || held::Packet {
                             came: now,
                             worker,

@@ -129,6 +129,9 @@ impl Balancer {
         for &address in config.seeds.iter().chain(&remembered.balancers) {
             peers.add(now, address);
         }
+        for &address in &remembered.later.drained {
+            peers.add_drained(now, address);
+        }
         let search = Some(lost_epoch::Search::new(node.keys.clone(), 0));
         Ok(Self {
             view: Arc::new(View::new(
@@ -360,6 +363,7 @@ impl Balancer {
         let later = Later {
             roll: self.roll(now).map(|told| told.roll),
             counted: self.counted(),
+            drained: self.peers.drained(now),
             settled_on: self.needs.settled_on,
         };
         self.node.store(now, self.peers.to_remember(now), later);

@@ -16,7 +16,7 @@ const MAX_PEERS: usize = 1024;
 pub(super) struct Peers {
     own: SocketAddr,
     peers: BTreeMap<SocketAddr, Peer>,
-    /// Those heard as of the last tick, which heartbeats pass on.
+    /// Those heard as of the last tick, and not leaving, which heartbeats pass on.
     heard: Vec<SocketAddr>,
 }
 
@@ -36,6 +36,8 @@ pub(super) struct Peer {
     written_off: bool,
     /// It was written off, and had been silent for ten minutes while this balancer was fit.
     lapsed: bool,
+    /// It had drained when this balancer last ran.
+    had_drained: bool,
     /// Another node has heard it since this one last did.
     heard_by_others: bool,
     /// It has drained, stayed away, and is not listed, so it is no likelier to run than a new one.
@@ -49,7 +51,7 @@ impl Peer {
     pub fn hear(&mut self, contact: Contact) {
         (self.contact, self.port_closed, self.written_off) = (contact, None, false);
         (self.heard_by_others, self.retired, self.dismissed) = (false, false, false);
-        self.lapsed = false;
+        (self.lapsed, self.had_drained) = (false, false);
     }
 
     /// It is not running, though its machine may not say so.
@@ -63,10 +65,11 @@ impl Peer {
 
     /// It said that it was stopping, and has.
     pub fn has_drained(&self, now: Time) -> bool {
-        self.report.is_some_and(|report| match report.state {
-            State::Draining => !self.contact.is_heard(now) || self.port_closed.is_some(),
-            state => state == State::Stopped,
-        })
+        self.report
+            .map_or(self.had_drained, |report| match report.state {
+                State::Draining => !self.contact.is_heard(now) || self.port_closed.is_some(),
+                state => state == State::Stopped,
+            })
     }
 
     /// Its port is closed, so it is not running.
@@ -116,6 +119,32 @@ impl Peers {
             peer.heard_by_others |= now - peer.last_heard() >= MISSING;
         }
         self.add(now, address)
+    }
+
+    pub fn add_drained(&mut self, now: Time, address: SocketAddr) {
+        self.add(now, address);
+        if let Some(peer) = self.peers.get_mut(&address) {
+            peer.had_drained = true;
+        }
+    }
+
+    /// Those that have drained, and may yet start again.
+    pub fn drained(&self, now: Time) -> Vec<SocketAddr> {
+        let drained = (self.iter()).filter(|(_, it)| it.has_drained(now) && !it.is_gone());
+        drained.map(|(address, _)| address).collect()
+    }
+
+    /// Whether its side had a lower address than every silent balancer, before those fell silent.
+    pub fn outranks_silent(&self, now: Time) -> bool {
+        let mut silent = (self.iter()).filter(|(_, it)| it.has_vote(now) && !it.is_heard(now));
+        silent.all(|(address, lost)| {
+            let was_here = |it: &Peer| it.is_heard(now) && it.added <= lost.last_heard();
+            lost.report.is_some()
+                && (self.own < address
+                    || self
+                        .iter()
+                        .any(|(other, it)| other < address && was_here(it)))
+        })
     }
 
     pub fn dismiss_unheard(&mut self, now: Time) {
@@ -234,7 +263,10 @@ impl Peers {
             }
             peer.has_vote(now) || now - last < MEMORY || seeds.contains(&address)
         });
-        let heard = self.iter().filter(|(_, peer)| peer.is_heard(now));
+        let stays = |peer: &Peer| peer.report.is_none_or(|it| !it.state.is_leaving());
+        let heard = self
+            .iter()
+            .filter(|(_, peer)| peer.is_heard(now) && stays(peer));
         self.heard = heard.map(|(address, _)| address).collect();
         events
     }

@@ -63,3 +63,21 @@ fn junk_uses_up_no_search() {
         );
     }
 }
+
+#[test]
+fn one_packet_that_may_be_junk_names_no_worker() {
+    let mut rig = fleet_that_lost_its_disks();
+    rig.workers[0].life = Life::Killed;
+    rig.start_worker(1, Disk::Empty);
+    rig.run(secs(2));
+    (0..50).for_each(|label| send_junk(&mut rig, label % 7));
+    for dead in [0, 1] {
+        rig.arrive(
+            0,
+            rig.phones[0].address(0),
+            &rig.phones[0].last_sent.clone(),
+        );
+        rig.run(secs(2));
+        assert_eq!(rig.deaths().len(), dead);
+    }
+}

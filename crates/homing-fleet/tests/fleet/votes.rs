@@ -83,6 +83,8 @@ fn drained_balancers_have_no_vote_after_the_others_restart() {
         rig.run(secs(1));
     }
     rig.rotate(0);
+    // By then they have been seen to stay away.
+    rig.run(secs(12));
     rig.workers[0].life = Life::Vanished;
     rig.until(secs(13), "a verdict", |rig| {
         rig.deaths().contains(&worker(0))
@@ -250,12 +252,63 @@ fn nodes_that_were_given_up_lose_their_votes_after_ten_minutes() {
 
 #[test]
 fn a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut() {
-    let mut rig = Rig::new(3, 1);
+    for restarts in [false, true] {
+        let mut rig = Rig::new(3, 1);
+        rig.run(secs(3));
+        drain_and_switch_off(&mut rig, 2..3);
+        rig.run(secs(2));
+        rig.cut_off([balancer(0), balancer(1)]);
+        rig.start_balancer(2, Disk::Kept);
+        if restarts {
+            rig.start_balancer(1, Disk::Kept);
+        }
+        rig.run(secs(30));
+        assert!(rig.deaths().is_empty(), "{restarts}");
+    }
+}
+
+#[test]
+fn of_two_halves_that_grow_only_that_of_the_lowest_address_judges() {
+    let mut rig = Rig::new(2, 2);
+    rig.run(secs(3));
+    rig.cut_off([balancer(1), worker(1), worker(2), worker(3)]);
+    rig.run(secs(5));
+    (2..8).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(20));
+    assert_eq!(rig.deaths(), [worker(1)].into());
+    rig.workers[7].life = Life::Vanished;
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), [worker(1), worker(7)].into());
+}
+
+#[test]
+fn a_balancer_that_starts_as_another_leaves_does_not_wait_for_it() {
+    let mut rig = Rig::new(3, 5);
     rig.run(secs(3));
     drain_and_switch_off(&mut rig, 2..3);
-    rig.run(secs(2));
-    rig.cut_off([balancer(0), balancer(1)]);
-    rig.start_balancer(2, Disk::Kept);
-    rig.run(secs(30));
-    assert!(rig.deaths().is_empty());
+    rig.start_balancer(3, Disk::Empty);
+    rig.run(secs(20));
+    (0..5).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), (0..5).map(worker).collect());
+}
+
+#[test]
+fn balancers_that_are_replaced_in_quick_turn_pass_on_the_true_size() {
+    let mut rig = Rig::new(2, 2);
+    rig.run(secs(3));
+    for old in 0..4 {
+        rig.start_balancer_with(old + 2, Disk::Empty, vec![balancer(old), balancer(old + 1)]);
+        rig.run(secs(1));
+        drain_and_switch_off(&mut rig, old..old + 1);
+        rig.run(secs(1));
+    }
+    for index in 4..6 {
+        rig.start_balancer_with(index, Disk::Kept, vec![balancer(4), balancer(5)]);
+        rig.run(secs(1));
+    }
+    rig.run(secs(15));
+    rig.workers[0].life = Life::Vanished;
+    rig.run(secs(13));
+    assert_eq!(rig.deaths(), [worker(0)].into());
 }

@@ -134,7 +134,8 @@ impl Links {
         let heard = after
             .iter()
             .chain(before)
-            .filter(|it| it.contact.is_heard(now) && !it.is_quiet(now));
+            .filter(|it| it.contact.is_heard(now) && !it.is_quiet(now))
+            .filter(|it| it.report.is_none_or(|it| !it.state.is_leaving()));
         heard.take(2).map(|link| link.address).collect()
     }
 

@@ -87,11 +87,15 @@ fn seeds() -> Vec<SocketAddr> {
 impl Rig {
     /// Starts it again, or adds it if `index` is the next number.
     pub fn start_balancer(&mut self, index: usize, disk: Disk) {
+        self.start_balancer_with(index, disk, seeds());
+    }
+
+    pub fn start_balancer_with(&mut self, index: usize, disk: Disk, seeds: Vec<SocketAddr>) {
         let config = BalancerConfig {
             rotate_every: self.rotate_every,
             new_fleet: self.workers.is_empty() && index == self.balancers.len(),
             publics: vec![super::own_public(index), super::PUBLIC],
-            ..BalancerConfig::new(balancer(index), range(), seeds())
+            ..BalancerConfig::new(balancer(index), range(), seeds)
         };
         let seed = self.seed();
         let shell = Shell::start(
