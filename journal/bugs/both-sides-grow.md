@@ -14,4 +14,4 @@ heartbeats that come after the change, since the far side still counts as heard 
 
 **Test.** `no_number_of_newcomers_gives_the_small_side_of_a_cut_a_majority` draws the cut, the newcomers and restarts. `faults/run both-sides-grow` shows it on real processes.
 
-**Cost.** Adding nodes no longer revives a fleet that has lost half. That takes `homing forget-absent`. A newcomer counts up to a second later. Balancers of release 0.2 keep the old rule.
+**Cost.** Adding nodes [seldom revives](replaced-half.md) a fleet that has lost half. That takes `homing forget-absent`. A newcomer counts up to a second later. Balancers of release 0.2 keep the old rule.

@@ -16,8 +16,7 @@ A goodbye or a closed port still ends a vote at once. A balancer that has draine
 **What is left.** The votes must lapse some time, or every loss would count against the fleet for ever. So a cut that shifts after ten minutes still shows it, and so can one in which the first side's balancers restart.
 That side then gets the same packets as when the nodes had died. So does a side that has most of the fleet as it last knew it, when the fleet has grown out of its sight (dense seed 714028137).
 
-A balancer that itself restarts in those 12 s forgets the drained one, and still condemns (plain seed 87000580). Counting the remembered balancers that it does not know did not mend that seed, and cost a
-scaled-down fleet its verdicts, so it was undone. That one is open, and has no proof against it.
+A balancer that restarts in the 12 s after another's drain reads of that drain in its state file (`faults/run restart-forgets-a-drained-balancer`). With an empty disk it can still condemn.
 
 **Test.** `a_side_that_was_the_larger_condemns_nobody_once_the_cut_has_shifted`, and `news_of_deaths_gives_the_small_side_of_a_shifting_cut_no_majority`. The opposite is `nodes_that_were_given_up_lose_their_votes_after_ten_minutes`.
 

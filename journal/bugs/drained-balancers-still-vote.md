@@ -8,8 +8,8 @@ with 0, but `homing keys rotate` refused, and a lost backend's phones had no clo
 **Cause.** The state file holds drained peers too (`homing-fleet/src/balancer/peers.rs`). After a restart each is a silent vote, and only a balancer
 with a majority writes peers off.
 
-**Fix.** A balancer that has drained is left out of the state file. A silent one stays in it, since it may be running beyond a cut.
+**Fix.** A balancer that has drained is marked so in the state file, and has no vote after a restart. A silent one stays in it, since it may be running beyond a cut.
 
 **Test.** `drained_balancers_have_no_vote_after_the_others_restart`, and `faults/run drained-balancers-still-vote`.
 
-**What is left.** A balancer that is listed in `fleet.balancers` has a vote after a restart, drained or not, because the list says that it should be running.
+**What is left.** A balancer that is listed in `fleet.balancers` has a vote with any balancer that did not see it drain, because the list says that it should be running.

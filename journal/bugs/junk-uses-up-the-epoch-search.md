@@ -7,7 +7,7 @@ The manual listed it as a limit, though it breaks a promise. Old sessions then g
 **Cause.** Each balancer tries only 16 IDs that it cannot open, and none if the range holds over 2^32 workers
 (`homing-fleet/src/balancer/lost_epoch.rs`). A false find would drop every live key, so the tries are rationed.
 
-**Fix.** A find only routes packets, so a false one does no harm. The fleet takes its epoch if the ID also names a running worker, which junk does once in 2^43 searches with 2,000 workers.
+**Fix.** A find only routes packets, and [names no worker by itself](junk-gives-phantoms-a-vote.md). The fleet takes its epoch if the ID also names a running worker, which junk does once in 2^43 searches with 2,000 workers.
 It also does if so few searches were made that junk passes once in 10^8 starts. An ID whose worker is gone needs no change of epoch, since the balancer resets it under the keys that it found.
 The keys are derived once and kept, so a search is 585 decryptions, and a balancer allows 1,000 a second at any width of range.
 
