@@ -298,10 +298,10 @@ fn balancers_that_are_replaced_in_quick_turn_pass_on_the_true_size() {
     let mut rig = Rig::new(2, 2);
     rig.run(secs(3));
     for old in 0..4 {
-        rig.start_balancer_with(old + 2, Disk::Empty, vec![balancer(old), balancer(old + 1)]);
-        rig.run(secs(1));
+        rig.start_balancer_with(old + 2, Disk::Empty, vec![balancer(old + 1)]);
+        rig.run(ms(200));
         drain_and_switch_off(&mut rig, old..old + 1);
-        rig.run(secs(1));
+        rig.run(ms(200));
     }
     for index in 4..6 {
         rig.start_balancer_with(index, Disk::Kept, vec![balancer(4), balancer(5)]);
