@@ -85,6 +85,8 @@ pub(crate) struct Recovery {
     backoff: u8,
     /// Probe timeouts since the last acknowledgement.
     timeouts: u8,
+    /// When the last outage ended. Earlier packets show that outage, and nothing of the link.
+    answered_again: Time,
     peer_ack_delay_exponent: u8,
     peer_max_ack_delay: u32,
     longest_backoff: u32,
@@ -105,6 +107,7 @@ impl Recovery {
             owes_message_copy: false,
             backoff: 0,
             timeouts: 0,
+            answered_again: Time::ZERO,
             peer_ack_delay_exponent: 3,
             peer_max_ack_delay: 25_000,
             // A client must notice a working path or a reset soon. A server can wait to be called.
@@ -329,7 +332,9 @@ impl Recovery {
             }
             if space == Space::Data {
                 self.in_flight -= u64::from(packet.size);
-                self.congestion.on_acked(packet.time, packet.size);
+                if packet.time >= self.answered_again {
+                    self.congestion.on_acked(packet.time, packet.size);
+                }
                 self.mtu.on_acked(now, packet.time, packet.size);
             }
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
@@ -348,6 +353,7 @@ impl Recovery {
                     .first()
                     .is_some_and(|it| it.number < ack.largest);
                 match space {
+                    Space::Data if sent < self.answered_again => {}
                     Space::Data => self.congestion.on_rtt(
                         now,
                         Sample {
@@ -371,6 +377,7 @@ impl Recovery {
         if any_acked {
             if self.timeouts >= PERSISTENT_TIMEOUTS {
                 self.congestion = Congestion::new(INITIAL_WINDOW);
+                self.answered_again = now;
             }
             (self.backoff, self.timeouts) = (0, 0);
         }
@@ -395,7 +402,8 @@ impl Recovery {
                 }
                 if !self.mtu.on_lost(packet.size) {
                     let follows_loss = next.replace(packet.number + 1) == Some(packet.number);
-                    cut = self.congestion.on_lost(now, packet.time, follows_loss);
+                    cut = packet.time >= self.answered_again
+                        && self.congestion.on_lost(now, packet.time, follows_loss);
                     suspect |= self.mtu.is_suspect(packet.time, packet.size);
                 }
             }
