@@ -160,3 +160,27 @@ def floods_crowd_out_others(control: bool) -> None:
     """The same flood's large packets compete with photos, which take under a second without it."""
     took = flood_from_one_address(control)["photo_ms"]["p50"] / 1000
     expect(took <= 3, f"photos wait {took:.0f} s behind one sender's flood")
+
+
+@case()
+def returning_nodes_are_outvoted(control: bool) -> None:
+    """Two of three balancers are cut off while the backends are down. The control has no cut."""
+    expect_promises_at_any_seed("returning-nodes-are-outvoted", *["cut"] * control)
+
+
+@case()
+def first_packet_draws_no_reset(control: bool) -> None:
+    """A backend dies after a slow spell. In the control it was never slow."""
+    expect_promises_at_any_seed("first-packet-draws-no-reset", *["degrade"] * control)
+
+
+@case()
+def relay_forgets_whose_address(control: bool) -> None:
+    """A balancer restarts while another, with its own public address, is mute. In the control none is mute."""
+    expect_promises_at_any_seed("relay-forgets-whose-address", *["cut"] * control)
+
+
+@case()
+def ids_from_beyond_a_cut_are_dropped(control: bool) -> None:
+    """A backend is cut off with a balancer while the secret is replaced. The control has no cut."""
+    expect_promises_at_any_seed("ids-from-beyond-a-cut-are-dropped", *["cut"] * control)

@@ -2,13 +2,9 @@
 
 Status: partly fixed
 
-The audit's own plants and a reading of the checkers found these.
+The audit's own plants and a reading of the checkers found these. A reader who wrote none of the checks then [judged each excuse](../what-the-checks-excuse.md), and narrowed six.
 
-- The audit or the simulator's checker excuses [half of the fleet vanishing](half-the-fleet-vanishes.md), [a lone balancer](lone-balancer-trusts-no-closed-port.md),
-  [a cut link](cut-link-loses-packets.md), [a socket that overflows](light-load-loses-packets.md) and [a short drain](short-drain-leaves-gaps.md).
-- The simulator has no checker for P11.
-
-These are mended.
+These are mended too.
 
 - The audit's `overload` story took the rate of 12 uploaders for the peak, though they fill about half of the link, so a halving of the work could pass.
   The work must now also be half of the link's rate, which no halved figure can reach. A short run did 1.30 of 2 MB/s.
@@ -16,4 +12,8 @@ These are mended.
 - `scenarios/failures/run.py` printed violations and exited with 0. It now fails on them.
 - A socket test of the balancer failed once on a loaded machine. [A race for ports](two-balancers-take-one-port.md) makes it do that.
 
-**No case shows the rest.** These are faults of the checks, and not of the product. Each excuse should go when its bug is fixed.
+These holes are left. **No case shows them,** since they are faults of the checks.
+
+- The simulator has no checker for P11.
+- Its P4 counts three unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
+- The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.

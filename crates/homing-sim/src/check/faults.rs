@@ -264,6 +264,7 @@ impl FaultLog {
     }
 
     /// Whether a node was away for all of this time, after a goodbye that no fault kept from anyone.
+    /// A known issue: a balancer that has restarted since has forgotten it.
     fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
         let deaths = self.during(node, from, from);
         let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
@@ -273,7 +274,13 @@ impl FaultLog {
             let is_stop = |it: &Span| {
                 it.fault == Fault::Stopping || it.fault == Fault::Dead && it.until >= until
             };
+            let restarted = |node: Node| {
+                let mut spans = self.during(node, at, until);
+                matches!(node, Node::Balancer(_))
+                    && spans.any(|it| it.fault == Fault::Dead && it.until < until)
+            };
             self.during(node, at, at).any(stopped)
+                && !self.nodes().any(restarted)
                 && self.nodes().all(|it| self.during(it, at, at).all(is_stop))
         })
     }
