@@ -34,6 +34,9 @@ pub(super) struct Footing {
     /// Nothing but old disks vouches for its idea of the fleet, which may have grown beyond a cut.
     /// Waiting does not change that, so the silence of a worker that it has never heard says nothing.
     pub may_be_stale: bool,
+    /// Since when it has known of a running worker, or heard every balancer. Otherwise all the workers
+    /// may have started beyond a cut, so the silence of one that it has never heard says nothing.
+    pub sees_workers_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
@@ -130,6 +133,8 @@ impl Balancer {
         let can_hear = !self.node.is_retired && !self.needs.is_behind;
         footing.judging_since = (can_hear && (whole || most && is_sure && is_safe))
             .then(|| footing.judging_since.unwrap_or(now));
+        footing.sees_workers_since =
+            (whole || hears_a_worker).then(|| footing.sees_workers_since.unwrap_or(now));
         footing.leads = most || half && self.peers.hears_lowest(now);
         footing.may_be_stale =
             !(knew_fleet || witnessed || whole || self.config.new_fleet || footing.among_older);

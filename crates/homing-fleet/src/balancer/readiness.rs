@@ -54,7 +54,11 @@ impl Balancer {
             && (self.members.deaths.is_empty() || members.any(Member::is_only_silent));
         let heard = self.peers.iter().filter(|(_, it)| it.is_heard(now));
         let mut reports = heard.filter_map(|(_, it)| it.report.map(|it| (it.state, it.role)));
+        // Phones name a silent worker, which may have started beside a balancer that is silent too.
+        let may_miss_them_all = self.footing.sees_workers_since.is_none()
+            && self.members.by_address.values().any(Member::is_only_silent);
         is_cut_off
+            || may_miss_them_all
             || reports.any(|it| matches!(it, (State::Ready, Role::Balancer { workers: 1.. })))
     }
 }

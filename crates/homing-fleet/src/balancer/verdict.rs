@@ -188,12 +188,18 @@ impl Member {
             } else {
                 Cause::Silence
             };
-            let watched = move |since: Time| Some(now - since.max(footing.judging_since?));
-            let may_judge = move |it: &u32| !footing.may_be_stale || self.incarnations.contains(it);
+            let watched = move |incarnation: &u32, mut since: Time| {
+                if !self.incarnations.contains(incarnation) {
+                    since = since.max(
+                        footing
+                            .sees_workers_since
+                            .filter(|_| !footing.may_be_stale)?,
+                    );
+                }
+                Some(now - since.max(footing.judging_since?))
+            };
             (doubt.silent_since.iter())
-                .filter(move |(it, since)| {
-                    closed || may_judge(it) && watched(**since) >= Some(SILENT_VERDICT)
-                })
+                .filter(move |(it, since)| closed || watched(it, **since) >= Some(SILENT_VERDICT))
                 .map(move |(incarnation, _)| (*incarnation, cause))
         })
     }
