@@ -55,38 +55,36 @@ impl Link {
         }
     }
 
-    /// What became of the next update to be settled, or `None` if none is awaited.
-    pub async fn settled(&mut self) -> Option<(Push, Verdict)> {
-        loop {
-            let (mut push, tried, verdict) = tokio::select! {
+    /// What became of the next update to be settled, or `None` if none is awaited. One that has no
+    /// verdict is to be delivered again, since its driver has another session here.
+    pub async fn settled(&mut self) -> Option<(Push, Option<Verdict>)> {
+        let (mut push, tried, verdict) = loop {
+            tokio::select! {
                 biased;
-                Some(()) = self.stranded.advance() => continue,
-                Some(tried) = self.awaited.next() => tried,
+                Some(()) = self.stranded.advance() => {}
+                Some(tried) = self.awaited.next() => break tried,
                 else => return None,
-            };
-            self.awaited_bytes -= push.weight();
-            let key = key(&push);
-            if let Some(copy) = self.unanswered.remove(&key) {
-                self.stranded.add(key, copy);
             }
-            if let (Verdict::Unknown | Verdict::BackedUp, Ok(driver)) =
-                (verdict, push.driver.parse())
-            {
-                let visit = self.courier.visit(&driver);
-                if visit.is_some() && visit != tried && push.misses < MAX_MISSES {
-                    push.misses += 1;
-                    push.sent |= verdict == Verdict::Unknown;
-                    self.deliver(push);
-                    continue;
-                }
-                // A phone that is heard keeps its updates, however slowly it reads them.
-                if visit.is_some() && !self.courier.is_silent(&driver) {
-                    push.others.clear();
-                    push.direct &= verdict == Verdict::BackedUp;
-                }
-            }
-            return Some((push, verdict));
+        };
+        self.awaited_bytes -= push.weight();
+        let key = key(&push);
+        if let Some(copy) = self.unanswered.remove(&key) {
+            self.stranded.add(key, copy);
         }
+        if let (Verdict::Unknown | Verdict::BackedUp, Ok(driver)) = (verdict, push.driver.parse()) {
+            let visit = self.courier.visit(&driver);
+            if visit.is_some() && visit != tried && push.misses < MAX_MISSES {
+                push.misses += 1;
+                push.sent |= verdict == Verdict::Unknown;
+                return Some((push, None));
+            }
+            // A phone that is heard keeps its updates, however slowly it reads them.
+            if visit.is_some() && !self.courier.is_silent(&driver) {
+                push.others.clear();
+                push.direct &= verdict == Verdict::BackedUp;
+            }
+        }
+        Some((push, Some(verdict)))
     }
 
     pub fn refuse(&self, reply: Option<&str>, error: &str) {

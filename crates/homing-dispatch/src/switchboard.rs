@@ -92,7 +92,10 @@ impl<L: Ledger> Switchboard<L> {
             tokio::select! {
                 // Taking a message in costs little. Updates come last, so that all waiting is in the backlog.
                 biased;
-                Some((push, verdict)) = self.agent.host.settled() => self.agent.delivered(self.started.elapsed(), push, verdict),
+                Some((push, verdict)) = self.agent.host.settled() => match verdict {
+                    Some(verdict) => self.agent.delivered(self.started.elapsed(), push, verdict),
+                    None => self.agent.deliver(self.started.elapsed(), push),
+                },
                 // These come before mail, so that none is taken for later than mail that it preceded.
                 Some(message) = revocations.next() => self.request(&message),
                 Some(message) = mail.next() => drop(self.mail(&message)),
