@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, lchown};
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
@@ -40,6 +40,9 @@ pub(crate) enum Lineage {
 
 impl Folder {
     pub fn new(root: &Path) -> io::Result<Self> {
+        // Overlayfs gives a directory a new time of birth at its first change. This empty change
+        // brings that on before the time is read. Where it fails, no photo could bring it on either.
+        _ = chown(root.join(PHOTOS), None, None);
         Ok(Self {
             root: std::path::absolute(root)?,
         })
@@ -51,7 +54,7 @@ impl Folder {
         let missing = photos.ancestors().position(Path::exists).unwrap_or(0);
         private().recursive(true).create(&photos)?;
         self.expect_owner()?;
-        self.make_directory(&self.root.join(INCOMING))?;
+        self.make_incoming()?;
         photos.ancestors().take(missing + 1).try_for_each(sync)?;
         self.label(self.inode()?)
     }
@@ -136,9 +139,13 @@ impl Folder {
 
     /// Removes the half-written files of dead processes.
     pub fn sweep(&self) -> io::Result<()> {
-        // A backup may have left out the directory, for being empty.
-        self.make_directory(&self.root.join(INCOMING))?;
+        self.make_incoming()?;
         sweep(&self.root.join(INCOMING))
+    }
+
+    /// A backup may have left out the directory, for being empty.
+    pub fn make_incoming(&self) -> io::Result<()> {
+        self.make_directory(&self.root.join(INCOMING))
     }
 
     /// Durably writes something other than a photo, in place of what is there.

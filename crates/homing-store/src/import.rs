@@ -42,6 +42,7 @@ impl PhotoStore {
                 let remedy = "this is the store itself: point courier.photos at the new store";
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, remedy));
             }
+            folder.make_incoming()?;
         }
         let objects = stream::iter(KEPT).flat_map(|area| source.0.shelf.objects.under(area));
         // Dots in names are escaped, so these are a file manager's or NFS's.

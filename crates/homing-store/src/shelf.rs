@@ -4,7 +4,7 @@ use std::fmt;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::registry::Registry;
 use crate::spool::Spool;
 use crate::threads::blocking;
 use crate::trail::origin::Origin;
+use crate::trial::FailedSpool;
 use crate::{StoreError, layout, races};
 
 /// A photo is entrusted to create-if-absent for this long after the service was seen to keep to it.
@@ -46,8 +47,7 @@ pub(crate) struct Shelf {
     pub objects: Objects,
     /// Does the writing, unless the store is a bucket.
     pub folder: Option<Folder>,
-    /// The size of the largest spool that has failed since a trial last passed.
-    pub failed_spool: AtomicU64,
+    pub failed_spool: FailedSpool,
     /// When the service last refused to overwrite, when it was tried.
     refused: parking_lot::Mutex<Option<Instant>>,
     /// It has since been seen to overwrite, so races must be tried again.
@@ -106,7 +106,7 @@ impl Shelf {
             location,
             objects,
             folder,
-            failed_spool: AtomicU64::new(0),
+            failed_spool: FailedSpool::default(),
             refused: Default::default(),
             has_overwritten: false.into(),
             deliveries: Registry::new(),
@@ -178,7 +178,7 @@ impl Shelf {
 
     fn note_failed_spool(&self, size: u64) {
         if self.folder.is_none() {
-            self.failed_spool.fetch_max(size, Relaxed);
+            self.failed_spool.note(size);
         }
     }
 

@@ -1,10 +1,10 @@
 //! A write that stands for a photo, to find out how a store does when no photo shows it.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::claims::Storage;
 use crate::shelf::Shelf;
@@ -20,12 +20,33 @@ pub(crate) const PROBE_BYTES: usize = 16;
 #[error("the store does not give back what was just written")]
 pub(crate) struct Garbled;
 
-/// Sees that `$TMPDIR` now takes as much as the photo that last failed there, and gives bytes back.
-pub(crate) async fn try_spool(shelf: &Shelf) -> io::Result<()> {
-    let size = shelf.failed_spool.load(Relaxed);
-    if size == 0 {
-        return Ok(());
+/// A photo that nobody has tried for this long no longer sets how much `$TMPDIR` must take.
+const SIZE_LASTS: Duration = Duration::from_secs(15);
+
+/// The largest spool that has failed since a trial last passed, and when one last failed.
+#[derive(Debug, Default)]
+pub(crate) struct FailedSpool(Mutex<Option<(u64, Instant)>>);
+
+impl FailedSpool {
+    pub fn note(&self, size: u64) {
+        let (mut failed, now) = (self.0.lock(), Instant::now());
+        *failed = Some((failed.map_or(0, |it| size_to_try(it, now)).max(size), now));
     }
+}
+
+fn size_to_try((size, failed_at): (u64, Instant), now: Instant) -> u64 {
+    match now - failed_at < SIZE_LASTS {
+        true => size,
+        false => size.min(TRIAL_BYTES as u64),
+    }
+}
+
+/// Sees that `$TMPDIR` now takes as much as the photos that lately failed there, and gives bytes back.
+pub(crate) async fn try_spool(shelf: &Shelf) -> io::Result<()> {
+    let Some(failed) = *shelf.failed_spool.0.lock() else {
+        return Ok(());
+    };
+    let size = size_to_try(failed, Instant::now());
     let tried = blocking(move || {
         let (piece, mut spool) = (vec![1; TRIAL_BYTES], Spool::new()?);
         spool.write(&piece)?;
@@ -37,7 +58,7 @@ pub(crate) async fn try_spool(shelf: &Shelf) -> io::Result<()> {
         io::Result::Ok(())
     });
     tried.await?;
-    _ = (shelf.failed_spool).compare_exchange(size, 0, Relaxed, Relaxed);
+    shelf.failed_spool.0.lock().take_if(|it| *it == failed);
     Ok(())
 }
 
@@ -56,4 +77,16 @@ pub(crate) async fn write_and_read(shelf: &Shelf, key: &str, len: usize) -> io::
     shelf.write(key, contents.clone()).await?;
     let is_whole = shelf.objects.get(key).await? == Some(contents);
     is_whole.then_some(()).ok_or(io::Error::other(Garbled))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_photo_too_large_to_spool_is_forgotten_once_nobody_tries_it() {
+        let (size, at) = (12_000_000, Instant::now());
+        assert_eq!(size_to_try((size, at), at), size);
+        assert_eq!(size_to_try((size, at), at + SIZE_LASTS), TRIAL_BYTES as u64);
+    }
 }

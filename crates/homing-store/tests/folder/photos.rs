@@ -154,3 +154,13 @@ fn a_full_disk_is_told_from_other_faults() {
     assert!(error(std::io::ErrorKind::StorageFull).is_full());
     assert!(!error(std::io::ErrorKind::NotFound).is_full());
 }
+
+#[tokio::test]
+async fn a_backup_that_kept_no_empty_directories_takes_an_import() {
+    let ((_damaged, source), (root, store)) = (crate::new_store(), crate::new_store());
+    crate::send(&source, "ann", "late", b"x").await.unwrap();
+    std::fs::remove_dir_all(root.path().join("v1/incoming")).unwrap();
+    let copies = store.import_all(&source).unwrap();
+    let copies: Vec<_> = futures_util::StreamExt::collect(copies).await;
+    assert!(matches!(copies[..], [(_, Ok(_))]), "{copies:?}");
+}
