@@ -1,6 +1,7 @@
 """The HTTP/3 gateway, between ngtcp2's client and an ordinary web server."""
 
 import sys
+import time
 from pathlib import Path
 
 from faults.rig.case import case, expect, need, until
@@ -36,9 +37,11 @@ def burst_of_downloads_closes_sessions(control: bool) -> None:
     def carried() -> int:
         return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
 
-    # How long 4 GB take depends on the machine, so only a standstill is a hang.
-    before = carried()
+    # How long 4 GB take depends on the machine, but they never stand still or are sent twice over.
+    before, deadline = carried(), time.monotonic() + 300
+    most = before + 2 * len(clients) * 200_000_000
     while not until(lambda: evicted() > 0 or have_ended(), 20):
         need(carried() > before + 10_000_000, "the downloads hang")
         before = carried()
+        need(before < most and time.monotonic() < deadline, "the downloads crawl")
     expect(evicted() == 0, "sessions are closed for memory, not made to wait")

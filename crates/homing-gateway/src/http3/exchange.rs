@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
+use super::departed::Departed;
 use super::read_limit::{self, ReadLimit};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, headers};
@@ -66,15 +67,19 @@ pub(super) async fn run(
     watch: Sender,
     cut_off: impl Future,
     mut charge: Charge,
-    _underway: Arc<()>,
+    departed: Arc<Departed>,
 ) {
     // A small request waits unread, where it costs least. An upload does not, since its bytes come
     // anyway and only the service can take them away.
     let (id, deadline) = (watch.id(), Instant::now() + gateway.response_timeout);
     let is_large = |it: &mut Connection| it.peek(id).is_ok_and(|it| it.len() > SMALL_REQUEST_BYTES);
+    let room = async {
+        departed.room(charge.tab().session(), deadline).await;
+        charge.tab().room(deadline, is_large).await
+    };
     tokio::select! {
         biased;
-        _ = charge.tab().room(deadline, is_large) => {}
+        _ = room => {}
         Ok(_) = watch.stopped() => return,
     }
     let mut place = Place {
@@ -86,7 +91,10 @@ pub(super) async fn run(
         place.take();
     }
     charge.add(REQUEST_BYTES);
-    Box::pin(pass_on(&gateway, place, resolver, watch, cut_off, charge)).await;
+    Box::pin(pass_on(
+        &gateway, place, resolver, watch, cut_off, charge, &departed,
+    ))
+    .await;
 }
 
 async fn pass_on(
@@ -96,6 +104,7 @@ async fn pass_on(
     watch: Sender,
     cut_off: impl Future,
     mut charge: Charge,
+    departed: &Departed,
 ) {
     let Ok((request, stream)) = resolver.resolve_request().await else {
         return;
@@ -141,7 +150,8 @@ async fn pass_on(
                 tracing::warn!(service = %gateway.service, %failure, "reset a response");
             } else if upload.outlet.has_connection() {
                 drop((send, watch));
-                Box::pin(upload.outlet.see_off(heir)).await;
+                charge.lower_to(REQUEST_BYTES);
+                Box::pin(departed.count(upload.outlet.see_off(heir))).await;
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod body;
 mod connector;
+mod departed;
 mod exchange;
 mod frames;
 mod half_close;
@@ -29,6 +30,7 @@ use thread_local::ThreadLocal;
 
 use self::body::RequestBody;
 use self::connector::Connector;
+use self::departed::Departed;
 use self::transport::{Bidi, Transport};
 use crate::Service;
 use crate::relay::CHUNK_BYTES;
@@ -99,7 +101,7 @@ impl HttpGateway {
             .send_grease(false);
         let mut connection = Box::pin(builder.build::<_, Bytes>(Transport(tab.clone()))).await?;
         // Each request holds a clone. Joining requests instead would wake this task once more for each.
-        let requests = Arc::new(());
+        let requests = Arc::new(Departed::default());
         let mut draining = pin!(session.draining());
         let (mut accepting, mut next_request) = (true, 0);
         loop {
@@ -158,7 +160,7 @@ fn poll_control(
 
 /// Waits until the client has the GOAWAY, then for `GOAWAY_LINGER`, and until no request holds a
 /// clone of `requests`.
-async fn requests_done(session: &Session, requests: &Arc<()>) {
+async fn requests_done(session: &Session, requests: &Arc<Departed>) {
     let began = tokio::time::Instant::now();
     let in_flight = || session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
     loop {

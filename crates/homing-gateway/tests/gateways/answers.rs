@@ -189,11 +189,23 @@ async fn a_cancelled_upload_leaves_no_connection_to_a_hung_service() {
         let mut stream = browser.begin("PUT", &[], &["one"]).await;
         let mut service = browser.rig.accept().await;
         read_until(&mut service, "one").await;
-        let pause = Duration::from_millis(400);
+        // quinn withholds its close while its congestion window is full. The last stream to be sent
+        // is answered only when that has emptied.
+        let standstill = async || {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            let mut last = browser.connection.open_uni().await.unwrap();
+            last.set_priority(i32::MIN).unwrap();
+            last.write_all(b"\x21").await.unwrap();
+            _ = last.finish();
+            soon(last.stopped()).await.unwrap();
+        };
         while fills_buffers
-            && (tokio::time::timeout(pause, stream.send_data(contents(4000).into())).await).is_ok()
-        {
-        }
+            && tokio::select! {
+                biased;
+                _ = stream.send_data(contents(4000).into()) => true,
+                () = standstill() => false,
+            }
+        {}
         browser.connection.close(0x100_u32.into(), b"");
         soon(service.ready(tokio::io::Interest::ERROR))
             .await

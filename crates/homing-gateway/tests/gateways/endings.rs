@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
 use crate::rig::{Rig, contents, flood, soon};
 use crate::tcp;
@@ -296,7 +297,8 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
     let frame = [&b"\0\x67\x10"[..], &[b'~'; 10_000]].concat();
     // The gateway's socket must be full, and the end within the stream's window. So the first
     // request finds how much the way holds, and the second sends a little less.
-    let browser = Browser::start().await;
+    let clock = StillClock::start();
+    let browser = Browser::start_on(&clock).await;
     let (mut probe, _recv) = browser.connection.open_bi().await.unwrap();
     probe.write_all(HEAD).await.unwrap();
     let mut frames = 0;
@@ -338,8 +340,33 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
         frames * 10_000
     );
     assert!(bytes.ends_with(b"\r\n0\r\n\r\n"));
-    drop(service);
-    assert_nothing_is_left(&browser.rig).await;
+    let ticking = async {
+        loop {
+            clock.advance(Duration::from_secs(1)).await;
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! { () = assert_nothing_is_left(&browser.rig) => {}, () = ticking => {} }
+}
+
+#[tokio::test]
+async fn a_session_with_a_hundred_cancelled_uploads_unread_waits_until_one_is_read() {
+    let clock = StillClock::start();
+    let (mut browser, mut services) = (Browser::start_on(&clock).await, Vec::new());
+    for _ in 0..100 {
+        let mut stream = browser.begin("POST", &[], &["one"]).await;
+        stream.finish().await.unwrap();
+        let mut service = browser.rig.accept().await;
+        read_until(&mut service, "0\r\n\r\n").await;
+        stream.stop_sending(Code::H3_REQUEST_CANCELLED);
+        assert_eq!(soon(service.read(&mut [0])).await.unwrap(), 0);
+        services.push(service);
+    }
+    let _waiting = browser.begin("POST", &[], &["two"]).await;
+    let pause = Duration::from_millis(300);
+    assert!(timeout(pause, browser.rig.accept()).await.is_err());
+    services.pop();
+    read_until(&mut browser.rig.accept().await, "two").await;
 }
 
 /// More than a small socket takes, and less than the gateway's.

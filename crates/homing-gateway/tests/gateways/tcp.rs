@@ -171,7 +171,8 @@ async fn a_busy_reader_that_writes_to_an_end_that_has_gone_gets_all_that_it_is_o
 async fn a_writer_that_never_reads_learns_that_the_other_end_has_gone() {
     let (rig, clock) = start_on_a_still_clock().await;
     let (mut service, _client) = deserted_service(&rig).await;
-    soon(async { while beat(&mut service, &clock, 1).await {} }).await;
+    assert!(beat(&mut service, &clock, 175).await);
+    assert!(!beat(&mut service, &clock, 25).await);
 }
 
 #[tokio::test]

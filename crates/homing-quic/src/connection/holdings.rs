@@ -44,6 +44,7 @@ pub(super) struct Holdings {
     application_bytes: u32,
     is_evicted: bool,
     pub intake: Intake,
+    pub starves_a_reader: bool,
     should_wait: bool,
 }
 
@@ -76,6 +77,11 @@ impl Connection {
 
     pub(crate) fn set_intake(&mut self, intake: Intake) {
         self.holdings.intake = intake;
+    }
+
+    /// Whether this gateway's session has been refused one stream's bytes while another's reader waited.
+    pub(crate) fn starves_a_reader(&self) -> bool {
+        self.holdings.starves_a_reader && self.closing.is_none()
     }
 
     pub(super) fn takes_all(&self) -> bool {

@@ -3,8 +3,8 @@
 //! Acknowledged bytes are never dropped, so a worker that can hold no more stops acknowledging.
 //! To the peer that is loss, and it sends them again.
 
-use super::Connection;
 use super::receive::Envelope;
+use super::{Account, Connection};
 use crate::frame::{Frame, Frames};
 use crate::paths::Arrival;
 
@@ -17,11 +17,12 @@ pub(crate) enum Intake {
     AwaitedUploads,
     /// So does every stream.
     Awaited,
-    Nothing,
+    /// Only the next bytes for a reader that has asked for them, with no others in their packet.
+    Asked,
 }
 
 impl Connection {
-    /// Whether a packet has streams' bytes, and none that are wanted now.
+    /// Whether a packet has streams' bytes, and is not wanted now.
     #[cold]
     pub(super) fn refuses(&self, payload: &[u8]) -> bool {
         let mut refuses = false;
@@ -30,10 +31,12 @@ impl Connection {
                 id, offset, data, ..
             } = frame
             {
+                let bytes = offset..offset + data.len() as u64;
                 let is_wanted = match self.holdings.intake {
-                    Intake::Nothing => false,
+                    Intake::Asked if self.streams.is_asked_for(id, bytes.clone()) => continue,
+                    Intake::Asked => return true,
                     Intake::AwaitedUploads if !self.streams.is_upload(id) => true,
-                    _ => self.streams.awaits(id, offset..offset + data.len() as u64),
+                    _ => self.streams.awaits(id, bytes),
                 };
                 if is_wanted {
                     return false;
@@ -48,7 +51,15 @@ impl Connection {
     /// not look dead.
     #[cold]
     pub(super) fn pass_over(&mut self, envelope: Envelope, mut arrival: Arrival, payload: &[u8]) {
-        (Frames::new(payload).flatten()).for_each(|frame| arrival.note(&frame));
+        // The peer repeats what is refused, so its other streams hardly get a turn.
+        let may_starve =
+            self.holdings.intake == Intake::Asked && matches!(self.account(), Account::Gateway(_));
+        for frame in Frames::new(payload).flatten() {
+            arrival.note(&frame);
+            if may_starve && let Frame::Stream { id, .. } = frame {
+                self.holdings.starves_a_reader |= self.streams.holds_up_a_reader(id);
+            }
+        }
         self.idle.on_received(envelope.now);
         self.on_arrival(envelope.now, &arrival);
     }

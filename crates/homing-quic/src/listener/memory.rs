@@ -9,7 +9,8 @@
 //!
 //! A session that is closed for memory keeps its acknowledged bytes until its application has read
 //! them or let go. These remains have some room of their own. When that runs out, the worker stops
-//! acknowledging: first to the account that left them, and last to everyone.
+//! acknowledging what no reader is waiting for: first to the account that left them, and last to
+//! everyone. Gateways wait for services, so they are stopped early and never stop the others.
 //!
 //! Handshakes from proven addresses borrow what is free. The loan counts as free for everyone else,
 //! since handshakes are closed as it is needed.
@@ -32,11 +33,14 @@ const ACCOUNT_PART: usize = 4;
 /// An account's part while memory is short, so that a few cannot keep it short for everyone.
 const SHORT_ACCOUNT_PART: usize = 32;
 
-/// Past this many eighths of the budget, streams get only awaited bytes, and past the next none.
+/// Past this many eighths of the budget, streams get only awaited bytes, and past the next only
+/// those that a reader has asked for.
 const AWAITED_EIGHTHS: usize = 11;
 const MOST_EIGHTHS: usize = 12;
-/// An account whose remains pass this part of the budget is taken nothing more.
+/// An account whose remains pass this part of the budget is taken only what is asked for.
 const REMAINS_PART: usize = 16;
+/// So is a gateway's client that holds over this part, an eighth early if there are remains.
+const MODEST_PART: usize = 256;
 
 /// Handshakes are let in until they and the sessions hold this many eighths of the budget beside
 /// the strangers' part, and are closed past the next.
@@ -81,6 +85,10 @@ pub(super) struct Charge {
 impl Charge {
     fn remains(self) -> usize {
         usize::from(self.is_evicted) * self.buffers as usize
+    }
+
+    fn of_gateway(self) -> usize {
+        usize::from(matches!(self.account, Account::Gateway(_))) * self.buffers as usize
     }
 
     /// Remains count apart, so that they have no other session closed.
@@ -130,6 +138,8 @@ pub(super) struct Ledger {
     remains: usize,
     stuck: usize,
     in_gateways: usize,
+    /// The part of `buffers` that gateways' clients answer for, remains included.
+    of_gateways: usize,
     /// The part of `buffers` that handshakes from proven addresses hold, and of that what is unusual.
     handshakes: usize,
     handshakes_excess: usize,
@@ -200,13 +210,31 @@ impl Ledger {
     }
 
     fn intake(&self, account: Account, budget: usize) -> Intake {
-        let has_remains = self.remains > budget / REMAINS_PART
-            && self.accounts_remains.held(account) > budget / REMAINS_PART;
+        let are_remains = self.remains > budget / REMAINS_PART;
+        let has_remains =
+            are_remains && self.accounts_remains.held(account) > budget / REMAINS_PART;
+        let (buffers, is_in_the_way) = match account {
+            Account::Gateway(_) => {
+                let line = budget / 8 * (AWAITED_EIGHTHS - usize::from(are_remains));
+                let held = || self.held(account) + self.accounts_remains.held(account);
+                (
+                    self.buffers,
+                    self.buffers > line && held() > budget / MODEST_PART,
+                )
+            }
+            // The room that gateways have beyond the budget is their own.
+            _ => (
+                self.buffers - self.of_gateways.saturating_sub(budget),
+                false,
+            ),
+        };
         // Strangers share an account, and a newcomer must be able to say who it is.
-        if self.buffers > budget / 8 * MOST_EIGHTHS || (has_remains && account != Account::Stranger)
+        if buffers > budget / 8 * MOST_EIGHTHS
+            || is_in_the_way
+            || (has_remains && account != Account::Stranger)
         {
-            Intake::Nothing
-        } else if self.buffers > budget / 8 * AWAITED_EIGHTHS || has_remains {
+            Intake::Asked
+        } else if buffers > budget / 8 * AWAITED_EIGHTHS || has_remains {
             Intake::Awaited
         } else if self.is_nearly_full(budget) && self.is_short(budget) {
             Intake::AwaitedUploads
@@ -220,6 +248,7 @@ impl Ledger {
         self.buffers = self.buffers - old.buffers as usize + new.buffers as usize;
         self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
         self.in_gateways = self.in_gateways - old.in_gateway as usize + new.in_gateway as usize;
+        self.of_gateways = self.of_gateways - old.of_gateway() + new.of_gateway();
         self.remains = self.remains - old.remains() + new.remains();
         self.handshakes = self.handshakes - old.handshake() + new.handshake();
         self.handshakes_excess =
@@ -256,6 +285,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn ration_intake(&mut self, key: u32) {
         let slot = &mut self.slots[key as usize];
         (slot.session).set_intake(self.ledger.intake(slot.charge.account, self.config.memory));
+        self.ledger.is_overdrawn |= slot.session.starves_a_reader();
     }
 
     /// Sessions are charged when they have sent. Near the limits that is too late, since a batch of
@@ -352,8 +382,19 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn keep_budget(&mut self, now: Time) {
         if self.ledger.is_overdrawn {
             self.call_roll(now);
+            self.evict_starving(now);
             self.evict_worst(now);
             self.ledger.is_overdrawn = false;
+        }
+    }
+
+    /// A service may read no remains until it has finished with a stream whose bytes are held up
+    /// behind refused ones. Ending that stream lets it go on.
+    #[cold]
+    fn evict_starving(&mut self, now: Time) {
+        let starving = (self.slots.iter()).filter(|(_, it)| it.session.starves_a_reader());
+        for key in starving.map(|(key, _)| key as u32).collect::<Vec<_>>() {
+            self.evict(now, key);
         }
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::uploads::Turn;
 use super::{Stream, StreamId, Streams};
+use crate::Dir;
 use crate::heap::spilled;
 
 /// What an application and the listener keep for an upload, apart from its bytes.
@@ -18,6 +19,10 @@ pub(crate) struct Footprint {
     pub in_transit: usize,
     /// They last as long as their stream or their handshake.
     pub standing: usize,
+}
+
+fn is_waited_on(Stream { receive, .. }: &Stream) -> bool {
+    receive.reader_waiting && receive.is_arriving() && receive.buffer.readable().is_empty()
 }
 
 impl Streams {
@@ -63,6 +68,24 @@ impl Streams {
         !receive.is_arriving()
             || bytes.end <= receive.credit.used()
             || (bytes.start <= receive.buffer.ordered_end() && receive.buffer.readable().is_empty())
+    }
+
+    /// Whether these bytes take no room, or are the next for a reader that is waiting for them.
+    pub fn is_asked_for(&self, id: StreamId, bytes: Range<u64>) -> bool {
+        self.find(id).is_some_and(|index| {
+            let receive = &self.table[index].receive;
+            let next = receive.buffer.ordered_end();
+            !receive.is_arriving()
+                || bytes.end <= next
+                || (bytes.start <= next && is_waited_on(&self.table[index]))
+        })
+    }
+
+    /// Whether this stream is new or has unread bytes, while the reader of a two-way one is waiting.
+    pub fn holds_up_a_reader(&self, id: StreamId) -> bool {
+        let is_unread = |index: usize| !self.table[index].receive.buffer.readable().is_empty();
+        self.find(id).is_none_or(is_unread)
+            && (self.table.iter()).any(|it| it.id.dir() == Dir::Bidi && is_waited_on(it))
     }
 
     /// For a closed session: drops what lies beyond gaps, which nothing will fill.

@@ -274,6 +274,26 @@ fn with_nothing_to_lend(mut crowd: Crowd) -> Crowd {
     crowd
 }
 
+/// Floods fill both: one that has nothing to lend, and one that lends a 32nd.
+fn flooded_workers(new: impl Fn() -> Crowd) -> [Crowd; 2] {
+    let mut lender = new();
+    lender.hoard(MEMORY / 32 * 19);
+    [with_nothing_to_lend(new()), lender]
+}
+
+#[test]
+fn a_flood_of_handshakes_borrows_what_is_free_and_evicts_no_session() {
+    let mut crowd = Crowd::with_memory(MEMORY / 4);
+    let newcomer = crowd.join(Account::Stranger);
+    (0..250).for_each(|host| half_open(&mut crowd, [10, 0, 1, host], 0, 100));
+    assert!(crowd.is_open(newcomer) && crowd.stats().evictions == 0);
+    let charged = crowd.stats().buffered_bytes as usize;
+    assert!(
+        (MEMORY / 8..=MEMORY / 16 * 3).contains(&charged),
+        "{charged}"
+    );
+}
+
 #[test]
 fn a_flood_of_handshakes_is_turned_away_and_evicts_no_session() {
     let mut crowd = with_nothing_to_lend(Crowd::new());
@@ -288,23 +308,25 @@ fn a_flood_of_handshakes_is_turned_away_and_evicts_no_session() {
 fn handshakes_whose_clients_are_silent_give_way() {
     // They fill the worker, or the share of the newcomer's own address.
     for ip in [|host| [10, 0, 1, host], |_| [10, 0, 0, 1]] {
-        let mut crowd = with_nothing_to_lend(Crowd::new());
-        (0..200).for_each(|host| half_open(&mut crowd, ip(host), 0, 100));
-        wait(&mut crowd, 2100);
-        let phone = crowd.dial(&wordy_client(0));
-        crowd.run(10);
-        assert!(crowd.is_open(phone));
+        for mut crowd in flooded_workers(Crowd::new) {
+            (0..200).for_each(|host| half_open(&mut crowd, ip(host), 0, 100));
+            wait(&mut crowd, 2100);
+            let phone = crowd.dial(&wordy_client(0));
+            crowd.run(10);
+            assert!(crowd.is_open(phone));
+        }
     }
 }
 
 #[test]
 fn a_few_addresses_that_take_every_handshake_keep_no_other_out() {
-    let mut crowd = with_nothing_to_lend(Crowd::new());
-    (0..200).for_each(|count| half_open(&mut crowd, [10, 0, 1, count / 50], 0, 100));
-    wait(&mut crowd, 100);
-    let phone = crowd.dial(&wordy_client(0));
-    crowd.run(10);
-    assert!(crowd.is_open(phone) && crowd.stats().evictions > 0);
+    for mut crowd in flooded_workers(Crowd::new) {
+        (0..200).for_each(|count| half_open(&mut crowd, [10, 0, 1, count / 50], 0, 100));
+        wait(&mut crowd, 100);
+        let phone = crowd.dial(&wordy_client(0));
+        crowd.run(10);
+        assert!(crowd.is_open(phone) && crowd.stats().evictions > 0);
+    }
 }
 
 /// A phone that fell silent with a gap in an upload.
@@ -419,45 +441,47 @@ fn a_gateways_client_gives_way_as_one_holder_and_never_makes_memory_short() {
 
 #[test]
 fn handshakes_over_slow_paths_are_not_displaced_before_they_could_finish() {
-    let mut crowd = with_nothing_to_lend(Crowd::new());
-    // Each Retry takes 2.3 s to come back, and so will each server's flight.
-    let rush = |crowd: &mut Crowd, hosts: std::ops::Range<u8>| {
-        let phones = Vec::from_iter(hosts.map(|host| (host, crowd.dial(&wordy_client(0)))));
-        for _ in 0..2 {
-            for &(host, phone) in &phones {
-                crowd.cut_off.insert(phone);
-                send_first_flight(crowd, [10, 0, 1, host], phone, usize::MAX);
-                take_retry(crowd, phone);
+    for mut crowd in flooded_workers(Crowd::new) {
+        // Each Retry takes 2.3 s to come back, and so will each server's flight.
+        let rush = |crowd: &mut Crowd, hosts: std::ops::Range<u8>| {
+            let phones = Vec::from_iter(hosts.map(|host| (host, crowd.dial(&wordy_client(0)))));
+            for _ in 0..2 {
+                for &(host, phone) in &phones {
+                    crowd.cut_off.insert(phone);
+                    send_first_flight(crowd, [10, 0, 1, host], phone, usize::MAX);
+                    take_retry(crowd, phone);
+                }
+                wait(crowd, 2300);
             }
-            wait(crowd, 2300);
+        };
+        rush(&mut crowd, 0..200);
+        let before = crowd.stats().evictions;
+        let late = crowd.dial(&wordy_client(0));
+        crowd.cut_off.insert(late);
+        for _ in 0..2 {
+            send_first_flight(&mut crowd, [10, 0, 2, 1], late, usize::MAX);
+            take_retry(&mut crowd, late);
         }
-    };
-    rush(&mut crowd, 0..200);
-    let before = crowd.stats().evictions;
-    let late = crowd.dial(&wordy_client(0));
-    crowd.cut_off.insert(late);
-    for _ in 0..2 {
-        send_first_flight(&mut crowd, [10, 0, 2, 1], late, usize::MAX);
-        take_retry(&mut crowd, late);
+        assert_eq!(before, 0);
+        // Only those whose round trip was never timed have made way for the quick newcomer.
+        assert!(crowd.listener.stats().handshakes_in_progress > 30);
     }
-    assert_eq!(before, 0);
-    // Only those whose round trip was never timed have made way for the quick newcomer.
-    assert!(crowd.listener.stats().handshakes_in_progress > 30);
 }
 
 #[test]
 fn long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older() {
-    let mut crowd = with_nothing_to_lend(Crowd::new());
-    let phone = crowd.dial(&wordy_client(0));
-    crowd.cut_off.insert(phone);
-    send_first_flight(&mut crowd, [10, 0, 0, 1], phone, usize::MAX);
-    let first_id = crowd.listener.handshakes_mut().next().unwrap().first_id();
-    wait(&mut crowd, 1000);
-    (0..60).for_each(|host| half_open(&mut crowd, [10, 0, 1, host], 26_000, 100));
-    crowd.run(1);
-    assert!(crowd.stats().evictions > 0);
-    let mut handshakes = crowd.listener.handshakes_mut();
-    assert!(handshakes.any(|it| it.first_id() == first_id && it.close_reason().is_none()));
+    for mut crowd in flooded_workers(Crowd::new) {
+        let phone = crowd.dial(&wordy_client(0));
+        crowd.cut_off.insert(phone);
+        send_first_flight(&mut crowd, [10, 0, 0, 1], phone, usize::MAX);
+        let first_id = crowd.listener.handshakes_mut().next().unwrap().first_id();
+        wait(&mut crowd, 1000);
+        (0..60).for_each(|host| half_open(&mut crowd, [10, 0, 1, host], 26_000, 100));
+        crowd.run(1);
+        assert!(crowd.stats().evictions > 0);
+        let mut handshakes = crowd.listener.handshakes_mut();
+        assert!(handshakes.any(|it| it.first_id() == first_id && it.close_reason().is_none()));
+    }
 }
 
 #[test]
@@ -467,19 +491,20 @@ fn handshakes_that_answered_their_retries_late_still_give_way() {
         retry_above: 0,
         ..ServerConfig::new(tls::server(1))
     };
-    let mut crowd = with_nothing_to_lend(Crowd::serving(config));
-    let phones = Vec::from_iter((0..200).map(|host| (host, crowd.dial(&wordy_client(0)))));
-    for pause in [4500, 7100] {
-        for &(host, phone) in &phones {
-            crowd.cut_off.insert(phone);
-            send_first_flight(&mut crowd, [10, 0, 1, host], phone, usize::MAX);
-            take_retry(&mut crowd, phone);
+    for mut crowd in flooded_workers(|| Crowd::serving(config.clone())) {
+        let phones = Vec::from_iter((0..200).map(|host| (host, crowd.dial(&wordy_client(0)))));
+        for pause in [4500, 7100] {
+            for &(host, phone) in &phones {
+                crowd.cut_off.insert(phone);
+                send_first_flight(&mut crowd, [10, 0, 1, host], phone, usize::MAX);
+                take_retry(&mut crowd, phone);
+            }
+            wait(&mut crowd, pause);
         }
-        wait(&mut crowd, pause);
+        let phone = crowd.dial(&wordy_client(0));
+        crowd.run(10);
+        assert!(crowd.is_open(phone));
     }
-    let phone = crowd.dial(&wordy_client(0));
-    crowd.run(10);
-    assert!(crowd.is_open(phone));
 }
 
 /// Begins `count` handshakes, from addresses that `ip` gives, whose Retries come back after `rtt_ms`.

@@ -149,6 +149,7 @@ fn is_heard(crowd: &mut Crowd, phone: usize) -> bool {
 fn a_worker_that_is_full_of_unread_bytes_drops_none_and_acknowledges_no_more() {
     let mut crowd = Crowd::with_memory(4 << 20);
     let (bystander, mut sent) = (crowd.join(Account::Own), Vec::new());
+    let awaited = begin_reading(&mut crowd, bystander);
     for _ in 0..30 {
         let phone = crowd.join(Account::Own);
         crowd.stuff(phone, 10);
@@ -157,6 +158,9 @@ fn a_worker_that_is_full_of_unread_bytes_drops_none_and_acknowledges_no_more() {
     assert!(crowd.stats().evictions > 0);
     // It looks at its memory once for each batch of packets.
     assert!(crowd.most_buffered <= (6 << 20) + (200 << 10));
+    crowd.phones[bystander].0.write(awaited, b"b").unwrap();
+    crowd.run(5);
+    assert_eq!(crowd.served(bystander).read(awaited, &mut [0]), Ok(1));
     assert!(!is_heard(&mut crowd, bystander));
     for (phone, id) in sent {
         let acknowledged = crowd.phones[phone].0.watch_delivery(id).map(|it| it.start);
@@ -181,6 +185,61 @@ fn the_remains_of_one_clients_sessions_stop_that_client_and_no_other() {
     crowd.releases_closed = true;
     crowd.run(5000);
     assert!(is_heard(&mut crowd, quiet));
+}
+
+/// A stream whose reader has read its first byte, and waits for more.
+fn begin_reading(crowd: &mut Crowd, phone: usize) -> StreamId {
+    let id = crowd.phones[phone].0.open(Dir::Bidi).unwrap();
+    crowd.phones[phone].0.write(id, b"a").unwrap();
+    crowd.run(5);
+    let reads = [(); 2].map(|()| crowd.served(phone).read(id, &mut [0]));
+    assert_eq!(reads, [Ok(1), Err(ReadError::Blocked)]);
+    id
+}
+
+#[test]
+fn a_waiting_reader_gets_its_bytes_or_an_end_whatever_its_client_has_left() {
+    let mut crowd = Crowd::new();
+    let phone = crowd.join(Account::gateway(b"ann"));
+    let id = begin_reading(&mut crowd, phone);
+    for _ in 0..20 {
+        let other = crowd.join(Account::gateway(b"ann"));
+        crowd.stuff(other, 30);
+    }
+    crowd.phones[phone].0.write(id, b"b").unwrap();
+    crowd.run(5);
+    let reads = [(); 2].map(|()| crowd.served(phone).read(id, &mut [0]));
+    assert_eq!(reads, [Ok(1), Err(ReadError::Blocked)]);
+    crowd.stuff(phone, 30);
+    crowd.run(1000);
+    assert_eq!(crowd.served(phone).peek(id), Err(ReadError::Closed));
+}
+
+#[test]
+fn what_gateways_clients_hold_and_leave_stops_no_driver_and_no_modest_client() {
+    let mut crowd = Crowd::new();
+    let driver = crowd.join(Account::named(b"ann"));
+    let modest = crowd.join(Account::gateway(b"bob"));
+    for client in 0..20 {
+        let phone = crowd.join(Account::gateway(&[client]));
+        crowd.stuff(phone, 30);
+    }
+    assert!(crowd.most_buffered > MEMORY as u64 / 4 * 5);
+    assert!(is_heard(&mut crowd, driver) && is_heard(&mut crowd, modest));
+    let id = crowd.begin_upload(driver);
+    assert!(crowd.pour(driver, id, 300) > 1 << 20);
+}
+
+#[test]
+fn a_driver_is_bounded_though_its_closed_sessions_are_kept() {
+    let mut crowd = Crowd::new();
+    for _ in 0..20 {
+        let session = crowd.join(Account::named(b"ann"));
+        crowd.stuff(session, 10);
+    }
+    assert!(crowd.stats().evictions > 0);
+    // The remains pass their sixteenth by at most one session.
+    assert!(crowd.most_buffered as usize <= MEMORY / 4 + MEMORY / 16 + (700 << 10));
 }
 
 #[test]
