@@ -75,9 +75,11 @@ def main() -> int:
     args = parser.parse_args()
     if unknown := {*args.names, *KNOWN} - set(CASES):
         parser.error(f"there is no case named {', '.join(sorted(unknown))}")
-    with ThreadPoolExecutor(args.jobs) as pool:
-        names = args.names or CASES
-        right = list(pool.map(lambda it: check(it, args.control, args.verbose), names))
+    right: list[bool] = []
+    for alone, jobs in (False, args.jobs), (True, 1):
+        names = [it for it in args.names or CASES if CASES[it].alone == alone]
+        with ThreadPoolExecutor(jobs) as pool:
+            right += pool.map(lambda it: check(it, args.control, args.verbose), names)
     print(f"{sum(right)} passed, {len(right) - sum(right)} failed")
     return 0 if all(right) else 1
 

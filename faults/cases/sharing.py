@@ -82,7 +82,7 @@ def balancers_started_together(control: bool) -> None:
     expect("started" in late.log(), late.log().strip())
 
 
-@case(tries=3)
+@case(tries=3, alone=True)
 def dial_behind_failed_balancer(control: bool) -> None:
     """400 apps start and store a small photo while one of four balancers hangs. In the control none does."""
     fleet = Fleet().start(4, 1, shared=PUBLIC, program=HOMING)

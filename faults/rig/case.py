@@ -15,19 +15,23 @@ class Broken(Exception):
 class Case:
     play: Callable[[bool], None]
     tries: int
+    alone: bool
 
 
 CASES: dict[str, Case] = {}
 
 
-def case(tries: int = 1) -> Callable[[Callable[[bool], None]], None]:
+def case(
+    tries: int = 1, alone: bool = False
+) -> Callable[[Callable[[bool], None]], None]:
     """Registers a function, which leaves its trigger out when it is given `True` for `control`.
 
     If the bug needs luck to show, the case must pass `tries` times, each from a fresh start.
+    One whose bound leaves no room for other cases' use of the machine is played `alone`.
     """
 
     def register(play: Callable[[bool], None]) -> None:
-        CASES[play.__name__.replace("_", "-")] = Case(play, tries)
+        CASES[play.__name__.replace("_", "-")] = Case(play, tries, alone)
 
     return register
 
