@@ -95,6 +95,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [judging-from-outside](judging-from-outside.md) | Checkers that see only the wire |
 | [waits-under-failure](waits-under-failure.md) | Timing what a driver feels when a node fails |
 | [faults-that-seeds-found](faults-that-seeds-found.md) | What random scenarios found |
+| [what-the-checks-excuse](what-the-checks-excuse.md) | Each allowance of the checkers, and why it stands |
+| [limits-and-promises](limits-and-promises.md) | Each stated limit, judged against the promises |
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
 
 ## Past runs

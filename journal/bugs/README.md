@@ -6,15 +6,32 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A receipt can be false if the store's address alternates between stores](address-alternates-between-stores.md)
+- [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
+- [When a cut shifts after ten minutes, the side that was the larger ends living sessions](cut-shifts-after-ten-minutes.md)
+- [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
+- [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
+- [A balancer takes the IDs of a backend beyond a cut for junk](ids-from-beyond-a-cut-are-dropped.md)
+- [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
+- [A move onto a path of about 500 ms is sometimes late, with no loss](move-to-a-slow-path-is-late.md)
+- [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
+- [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
+- [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
+- [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
+- [An update that `recv` hands over is `read` while the app is still inside that call](read-while-the-app-stalls.md)
+- [With different public addresses, replies to a mute balancer's phones are lost after another restarts](relay-forgets-whose-address.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
+- [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
+- [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 
 ## Partly fixed
 
@@ -25,13 +42,17 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
+- [An honest phone could be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
+- [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
+- [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
+- [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
@@ -89,6 +110,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
+- [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
@@ -117,6 +139,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
 - [Half-open handshakes held 250 MiB on a worker that allows them 4](half-open-handshakes-escape-the-budget.md)
 - [Sixty anonymous HTTP/3 sessions held 390 MiB on a budget of 32](headers-escape-memory-budget.md)
+- [A backend that did not know the revocations confirmed pings, and a drain then dropped them](held-pings-die-in-a-drain.md)
 - [The histogram of handovers had no `+Inf` bucket](histogram-lacks-inf.md)
 - [An update without a sequence that waited in a hung backend was shown after a newer one](hung-backend-shows-old-update-last.md)
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
@@ -125,12 +148,15 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
+- [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
 - [`photos import` and `list` left out what they could not stat, and exited with 0](import-skips-what-it-cannot-stat.md)
+- [Junk that passed the search for an epoch gave made-up backends a vote](junk-gives-phantoms-a-vote.md)
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
+- [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
@@ -173,6 +199,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
+- [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
+- [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
@@ -206,6 +234,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
+- [Balancers that were replaced in quick turn left the fleet with no majority](rolling-replacement-inflates-the-count.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
 - [With two sessions, updates went to the old phone for good, or were refused](second-session.md)
 - [One backend's restart between the last two steps of a change of secret made every balancer unready](secret-change-outage.md)
@@ -232,6 +261,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
+- [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
