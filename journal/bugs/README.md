@@ -10,6 +10,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [When a cut shifts after ten minutes, the side that was the larger ends living sessions](cut-shifts-after-ten-minutes.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
+- [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
@@ -42,7 +43,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
-- [An honest phone could be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
