@@ -71,10 +71,18 @@ pub(super) async fn follow_routes(client: &Client) {
     }
 }
 
-fn remember(client: &Client, fallbacks: &mut Vec<Fallback>, uplink: Uplink, path: PathId) {
+fn remember(client: &Client, fallbacks: &mut Vec<Fallback>, uplink: Uplink, mut path: PathId) {
     let mut has_answered = client.has_answered(path);
     if let Some(place) = fallbacks.iter().position(|it| it.uplink == uplink) {
         let mut twin = fallbacks.remove(place);
+        // The older path of this uplink may be the one that carries the session.
+        if let Some(older) = twin.path.as_mut()
+            && !has_answered
+            && client.has_answered(*older)
+        {
+            std::mem::swap(older, &mut path);
+            has_answered = true;
+        }
         has_answered |= twin.has_answered;
         twin.lose(client);
     }

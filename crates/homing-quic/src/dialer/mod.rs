@@ -54,6 +54,9 @@ pub struct Dialer {
     /// The port that last carried a session. Its balancer was alive, so the next dial begins there.
     last_port: Option<(Path, u32)>,
     backoff: Backoff,
+    /// Paths that won a race and gave no session. Each would win again, so it sits out until the
+    /// others have failed too.
+    false_winners: Vec<u32>,
     goal: Goal,
     /// When the current session went silent, if that is why another is wanted.
     silent_since: Option<Time>,
@@ -94,6 +97,7 @@ impl Dialer {
             choice: Choice::default(),
             last_port: None,
             backoff: Backoff::new(seed),
+            false_winners: Vec::new(),
             goal: Goal::Satisfied,
             silent_since: None,
             false_alarms: FalseAlarms::default(),

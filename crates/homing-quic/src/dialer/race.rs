@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::{Dialer, Dialled, Role, SessionNumber};
-use crate::{CloseReason, Connection, ErrorCode, Path, Time};
+use crate::{CloseReason, Connection, ErrorCode, Path, Time, path_of};
 
 /// After a move, a silent session has this long to answer on the new path before a second is dialled.
 const FIRST_CLAIM: Duration = Duration::from_millis(350);
@@ -50,7 +50,7 @@ impl Dialer {
     pub(super) fn goal_deadline(&self) -> Option<Time> {
         match self.goal {
             Goal::Satisfied => None,
-            Goal::DialAt(at) => self.choice.for_dial(0).map(|_| at),
+            Goal::DialAt(at) => self.path_for_dial(0).map(|_| at),
             Goal::Racing(race) => Some(race.give_up_at.min(race.next_racer_at)),
             Goal::Restart => Some(Time::ZERO),
         }
@@ -119,6 +119,7 @@ impl Dialer {
             Some(_) => planned.max(now + FIRST_CLAIM),
             None => {
                 self.backoff.forgive();
+                self.false_winners.clear();
                 now
             }
         });
@@ -145,7 +146,7 @@ impl Dialer {
         if race.turn_ends <= now {
             (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
         }
-        let Some(path) = self.choice.for_dial(race.turn) else {
+        let Some(path) = self.path_for_dial(race.turn) else {
             if race.racers > 0 {
                 race.next_racer_at = Time::NEVER;
                 self.goal = Goal::Racing(race);
@@ -190,6 +191,32 @@ impl Dialer {
             role,
             vigil: None,
         });
+    }
+
+    /// The paths that have not won a race in vain.
+    fn contenders(&self) -> impl Iterator<Item = Path> {
+        (self.choice.for_dials()).filter(|path| !self.false_winners.contains(&path.name))
+    }
+
+    fn path_for_dial(&self, turn: u8) -> Option<Path> {
+        match usize::from(turn).checked_rem(self.contenders().count()) {
+            Some(place) => self.contenders().nth(place),
+            None => self.choice.for_dial(turn),
+        }
+    }
+
+    /// Leaves the failed race's winner out of the next. If none answered, or none is left, all return.
+    fn judge_winner(&mut self, timed_out: bool) {
+        let answered = matches!(self.goal, Goal::Racing(race) if race.answered);
+        let winner = self.slots.iter().find(|slot| answered && slot.is_racing());
+        let name = winner.map(|slot| path_of(slot.connection.route().local));
+        // A first timeout is more likely a backend's fault than a path's.
+        let is_to_blame = !timed_out || self.backoff.timeouts() > 0;
+        (self.false_winners).retain(|&name| self.choice.find(name).is_some());
+        self.false_winners.extend(name.filter(|_| is_to_blame));
+        if !answered || self.contenders().next().is_none() {
+            self.false_winners.clear();
+        }
     }
 
     /// How long after this many handshakes of a race the next starts, if any does.
@@ -259,6 +286,7 @@ impl Dialer {
     fn promote(&mut self, now: Time, rtt: Duration) {
         (self.goal, self.silent_since) = (Goal::Satisfied, None);
         self.backoff.connected(now, rtt);
+        self.false_winners = Vec::new();
         for slot in &self.slots {
             self.networks.merge(&slot.connection.networks());
         }
@@ -276,8 +304,9 @@ impl Dialer {
     }
 
     fn fail(&mut self, now: Time, reason: CloseReason) {
-        self.end_race(now, None);
         let timed_out = reason == CloseReason::HandshakeTimeout;
+        self.judge_winner(timed_out);
+        self.end_race(now, None);
         let mut pause = self.backoff.pause_after_failure(timed_out);
         // A race that a wrong server cut short has not tried the other paths.
         let is_out_of_coverage = timed_out && self.backoff.timeouts() >= 2;

@@ -57,7 +57,7 @@ pub(super) struct Candidate {
     pub original: bool,
     /// Its last challenge was padded, which from Homing's client may ask for IDs.
     wants_ids: bool,
-    /// That challenge tests the path's width, so the response is padded too.
+    /// A challenge that is owed tests the path's width, so the response is padded too.
     pub tests_width: bool,
     /// All that it has sent is one copy of a packet that the active address had delivered.
     pub mere_replay: bool,
@@ -121,9 +121,10 @@ impl Candidate {
         // A duplicate's challenge is answered too: the true address may send nothing else.
         for data in arrival.challenges.iter() {
             if self.last_owed.replace(data) != Some(data) {
+                let owes_test = self.tests_width && !self.owed.is_empty();
                 self.owed.push(data);
                 self.wants_ids = arrival.padded && data & WANTS_NO_IDS == 0;
-                self.tests_width = arrival.tests_width(data);
+                self.tests_width = owes_test || arrival.tests_width(data);
             }
         }
     }

@@ -37,7 +37,7 @@ pub(crate) struct ServerPaths {
     way: WayBack,
     reply_ids: ReplyIds,
     owed: ProbeData,
-    /// The last of those challenges tests the path's width.
+    /// One of those challenges tests the path's width.
     tests_width: bool,
     full_losses: FullLosses,
     /// When the active path is next challenged, when it last was, and when it last answered.
@@ -180,7 +180,7 @@ impl ServerPaths {
             if arrival.fresh || !self.candidates.is_empty() {
                 for data in arrival.challenges.iter() {
                     self.owed.push(data);
-                    self.tests_width = arrival.tests_width(data);
+                    self.tests_width |= arrival.tests_width(data);
                 }
             }
             if arrival.responses.is_empty() {

@@ -1,8 +1,17 @@
 //! What is known of whether a path carries full packets. One that does not is as good as dead,
 //! though small packets pass. See `journal/bugs/narrow-path-stalls-download.md`.
 
+use std::time::Duration;
+
 use crate::Time;
 
+/// Padded challenges that get no answer are this far apart at least, once there have been so many.
+const LATE_GAP: Duration = Duration::from_secs(16);
+const PROMPT_TESTS: u8 = 32;
+/// Before that, the gap grows by this much each time, up to ten times as much.
+const GAP_STEP: Duration = Duration::from_millis(50);
+/// After this many of them, a path that answers small ones is probably narrow.
+const SUSPECT_AFTER: u8 = 2;
 /// After this many losses of full packets in a row, the path may be too narrow for them.
 const NARROW_AFTER: u8 = 3;
 /// The same for the server's signs of loss, each of which follows several losses.
@@ -35,6 +44,37 @@ impl FullLosses {
     }
 }
 
+/// The pace of padded challenges. Small ones go between them, and the next waits for the answer to
+/// such a one, which shows that the last was lost. So a slow path queues one, and a dead path gets one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Tests {
+    last: Time,
+    count: u8,
+    is_last_lost: bool,
+}
+
+impl Tests {
+    pub fn is_due(&self, now: Time) -> bool {
+        let gap = match self.count < PROMPT_TESTS {
+            true => GAP_STEP * self.count.min(10).into(),
+            false => LATE_GAP,
+        };
+        self.count == 0 || (self.is_last_lost && now >= self.last + gap)
+    }
+
+    pub fn on_sent(&mut self, now: Time) {
+        (self.last, self.count, self.is_last_lost) = (now, self.count.saturating_add(1), false);
+    }
+
+    pub fn on_small_answer(&mut self, asked: Time) {
+        self.is_last_lost |= asked > self.last;
+    }
+
+    pub fn keep_failing(&self) -> bool {
+        self.count >= SUSPECT_AFTER
+    }
+}
+
 /// A client's doubts about a path. All its ports share them, and a padded challenge's answer ends them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Width {
@@ -43,6 +83,7 @@ pub(super) struct Width {
     pub signs: u8,
     /// A session would leave another path for this one, so it must prove its width first.
     pub is_on_trial: bool,
+    pub tests: Tests,
 }
 
 impl Width {
@@ -50,7 +91,7 @@ impl Width {
         self.up.are_many() || self.signs >= NARROW_AFTER_SIGNS
     }
 
-    /// Whether challenges are padded, and only the answer to such a one counts. A full fleet
+    /// Whether only the answer to a padded challenge counts. A full fleet
     /// sheds large packets first, so their loss then says nothing of the path.
     pub fn needs_proof(&self, crowded: bool) -> bool {
         !crowded && (self.is_on_trial || self.may_be_narrow())

@@ -19,6 +19,7 @@ mod overload;
 mod random;
 mod recovery;
 mod runs;
+mod second_network;
 mod silence;
 mod stock_client;
 mod streams;

@@ -156,6 +156,9 @@ impl Leg {
         // port, a NAT has taken this port's address away, and the response proves nothing of it.
         let is_astray = context.homing && self.rtt.is_none() && self.local != arrival.route.local;
         let (asked, in_full) = asked.max().filter(|_| !is_astray).unzip();
+        if asked.is_none() && !is_astray {
+            self.read_small_answers(arrival, context);
+        }
         (self.open_challenge).take_if(|sent| asked.is_some_and(|asked| *sent < asked + PRECISION));
         // A response that is sent again does not time the path.
         let asked = asked.filter(|&asked| self.rtt.is_none() || asked != self.answered_for);
@@ -182,6 +185,24 @@ impl Leg {
             self.crossed = last.is_some_and(|at| now < at + context.rtt);
         }
         News { rtt, challenged }
+    }
+
+    /// A small answer proves no width, but shows that this port is worth a padded challenge.
+    fn read_small_answers(&mut self, arrival: &Arrival, context: &Context<'_>) {
+        let now = context.now;
+        let verify = |data| context.key.verify(now, data, (self.local, false));
+        if let Some(asked) = arrival.responses.iter().filter_map(verify).max() {
+            (self.open_challenge).take_if(|sent| *sent < asked + PRECISION);
+            self.width.tests.on_small_answer(asked);
+            if self.width.tests.is_due(now) && !self.is_called_off {
+                self.challenge_by(now);
+            }
+        }
+    }
+
+    /// Whether this probe may take copies of data, which would draw the server onto a narrow path.
+    pub fn may_copy(&self, probe: &PathFrames) -> bool {
+        probe.padded || !self.width.tests.keep_failing()
     }
 
     /// Ends the wait for an answer, and returns it.
@@ -277,7 +298,12 @@ impl Leg {
         self.open_challenge = Some(context.now);
         // A full fleet would shed a padded check, whose silence would then be taken for death.
         probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
-        probe.padded = probe.with_ids || !context.homing || self.width.needs_proof(context.crowded);
+        let tests_width =
+            self.width.needs_proof(context.crowded) && self.width.tests.is_due(context.now);
+        if tests_width {
+            self.width.tests.on_sent(context.now);
+        }
+        probe.padded = probe.with_ids || !context.homing || tests_width;
         let data = (context.key).challenge(context.now, purpose, (self.local, probe.padded));
         let is_test = probe.padded && !probe.with_ids;
         probe.challenge = Some(if is_test { data | WANTS_NO_IDS } else { data });

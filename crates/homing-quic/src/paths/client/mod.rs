@@ -15,6 +15,7 @@ use self::leg::Leg;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use super::challenge::Purpose;
+use super::width::Tests;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
 use crate::recovery::SentFrames;
 use crate::wire::header::MIN_DATAGRAM;
@@ -328,9 +329,11 @@ impl ClientPaths {
         let others = [&mut self.next, &mut self.standby].into_iter().flatten();
         for leg in others.chain(&mut self.trials) {
             let is_first = leg.rtt.is_none() || leg.challenged.is_none();
+            // The server's challenge may have come with a small answer, before the padded one.
+            let was_noted = leg.rtt.is_none() && leg.challenged.is_some();
             let news = leg.read(arrival, context);
             // Without a challenge of its own, the server has not noted the path.
-            let is_noted = news.rtt.is_some() && (news.challenged || !context.homing);
+            let is_noted = news.rtt.is_some() && (news.challenged || was_noted || !context.homing);
             if is_noted && self.choice.standby == Some(leg.path) {
                 // A later challenge that gets no answer may have found the backend dead.
                 let wait = match leg.was_retried() {
@@ -418,11 +421,12 @@ impl ClientPaths {
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
             let probe = leg.take_probe(false, context);
             leg.await_answer(self.caution, context);
+            let with_copies = with_copies && leg.may_copy(&probe);
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
             let probe = leg.take_check(context);
             // Retirements travel with the copies, and new IDs come only for those.
-            let is_worth_it = !self.superseded || probe.with_ids;
+            let is_worth_it = (!self.superseded && leg.may_copy(&probe)) || probe.with_ids;
             (
                 leg.local,
                 leg.id,
@@ -498,6 +502,7 @@ impl ClientPaths {
         // A standby path's proof may be old, so the path that is left stays one to fall back on.
         (leg.since, leg.former_rtt, leg.carried_full) = (now, context.rtt, false);
         leg.rest(now);
+        leg.width.tests = Tests::default();
         self.next = Some(leg);
         (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
     }

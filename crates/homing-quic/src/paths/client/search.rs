@@ -9,9 +9,9 @@
 use std::time::Duration;
 
 use super::leg::Leg;
-use super::{ClientPaths, MAX_TRIALS, Path, is_on};
+use super::{ClientPaths, MAX_TRIALS, Path, is_on, path_of};
 use crate::paths::Context;
-use crate::paths::width::Width;
+use crate::paths::width::{Tests, Width};
 use crate::{Event, Time};
 
 /// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
@@ -151,6 +151,12 @@ impl ClientPaths {
             |leg: &Leg| leg.local == local && leg.rtt.is_some() && !leg.width.may_be_narrow();
         if self.active.as_ref().is_some_and(works) {
             self.on_active_answered(context);
+        } else if let Some(active) = self.active.as_mut().filter(|leg| leg.search.is_some())
+            && active.path.name != path_of(local)
+            && !active.awaits_response()
+        {
+            // It came by another path, so the active one has yet to show that it delivers.
+            active.challenge_by(context.now);
         }
     }
 
@@ -301,6 +307,7 @@ impl ClientPaths {
         let now = context.now;
         if let Some(active) = &mut self.active
             && !(context.in_flight || active.awaits_response() || active.width.may_be_narrow())
+            && active.deadline() > now
         {
             active.end_search();
         }
@@ -389,7 +396,15 @@ impl ClientPaths {
             self.replace_oldest_trial(overdue.path, context);
         }
         let is_quick = search.is_young() && !context.crowded;
-        self.try_ports(if is_quick { QUICK_PORTS } else { 1 }, overdue, context);
+        // One port's padded challenge goes at once, so that a dead balancer costs a single wait.
+        let mut first = overdue;
+        if search.rounds == 1 && !first.width.tests.keep_failing() {
+            first.width.tests = Tests::default();
+        }
+        self.try_ports(1, first, context);
+        if is_quick {
+            self.try_ports(QUICK_PORTS - 1, overdue, context);
+        }
     }
 
     /// Tries a port of each path that the session has left for one that is not yet proven.

@@ -29,6 +29,8 @@ pub struct Fleet {
     pub loses_down: Fault,
     /// Says whether a datagram goes to a stranger, who speaks another protocol.
     pub misleads: Fault,
+    /// Says whether a datagram arrives with no delay.
+    pub is_near: Fault,
     stranger: Listener<LocalIssuer>,
     /// The streams that `echo` has accepted, by backend and session.
     echoed: Vec<(usize, SessionId, StreamId)>,
@@ -77,6 +79,7 @@ impl Fleet {
             loses_up: Box::new(|_, _| false),
             loses_down: Box::new(|_, _| false),
             misleads: Box::new(|_, _| false),
+            is_near: Box::new(|_, _| false),
             stranger: listener(Time::ZERO, stranger, [4; 32]),
             echoed: Vec::new(),
             one_way: Duration::from_millis(20),
@@ -177,6 +180,7 @@ impl Fleet {
             self.dialer.handle_timeout(now);
         }
         (self.events).extend(std::iter::from_fn(|| self.dialer.poll_event()));
+        let mut leaving = Vec::new();
         while let Some((number, sent)) = self.dialer.poll_transmit(now, &mut buffer) {
             let (port, datagram) = (sent.route.local, &buffer[..sent.len]);
             self.sent += 1;
@@ -187,7 +191,7 @@ impl Fleet {
             }
             if !(self.loses)(port, sent.len) && !(self.loses_up)(port, sent.len) {
                 let bytes = [&[number.0 as u8], datagram].concat();
-                self.wire.push_back((now + self.one_way, port, true, bytes));
+                leaving.push((sent.len, port, true, bytes));
             }
         }
         let backends = self.backends.iter_mut().zip(self.cut_off);
@@ -198,9 +202,14 @@ impl Fleet {
                 let loses = |fault: &Fault| fault(route.local, len);
                 if !cut_off && !loses(&self.loses) && !loses(&self.loses_down) {
                     let bytes = buffer[..len].to_vec();
-                    (self.wire).push_back((now + self.one_way, route.local, false, bytes));
+                    leaving.push((len, route.local, false, bytes));
                 }
             }
+        }
+        for (len, port, is_up, bytes) in leaving {
+            let due = now + self.one_way * u32::from(!(self.is_near)(port, len));
+            let place = self.wire.partition_point(|it| it.0 <= due);
+            self.wire.insert(place, (due, port, is_up, bytes));
         }
     }
 }

@@ -1,0 +1,85 @@
+//! A second network that is wrong, slow, dead or narrow must not spoil the one that works.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::world::Setup;
+use super::world::fleet::{CELL, Fleet, WIFI, path};
+use crate::*;
+
+#[test]
+fn a_wrong_server_that_answers_first_does_not_end_every_race() {
+    for wrong in [WIFI, CELL] {
+        let mut fleet = Fleet::dial();
+        fleet.dialer.set_standby(fleet.now, path(CELL));
+        fleet.misleads = Box::new(move |port, _| path_of(port) == wrong);
+        fleet.one_way = Duration::from_millis(400);
+        fleet.is_near = Box::new(move |port, _| path_of(port) == wrong);
+        let connected = fleet.run_until(4000, |it| {
+            assert!(!it.dialer.has_failed_on_every_path());
+            it.dialer.current().is_some()
+        });
+        assert!(connected.is_some(), "{wrong}");
+    }
+}
+
+#[test]
+fn a_soft_move_does_not_fill_a_slow_link_with_padding() {
+    for kbit in [32, 64] {
+        let mut world = Setup::new(30).connect();
+        world.soft_move(100);
+        world.link().kbit = Some(kbit);
+        for _ in 0..20 {
+            let took = world.echo(100);
+            assert!(took < 1000, "{took} ms at {kbit} kbit/s");
+            world.run(200);
+        }
+        assert!(world.has_followed());
+    }
+}
+
+#[test]
+fn an_unusable_network_is_seldom_sent_padding_and_is_taken_once_it_mends() {
+    for (is_chosen, widest) in [(false, 0), (false, 1100), (true, 0), (true, 1100)] {
+        let mut fleet = Fleet::connect();
+        let padded = Rc::new(Cell::new(0));
+        let count = padded.clone();
+        fleet.loses_up = Box::new(move |port, len| {
+            count.set(count.get() + u32::from(path_of(port) == CELL && len >= 1200));
+            false
+        });
+        fleet.loses_down = Box::new(move |port, len| path_of(port) == CELL && len > widest);
+        match is_chosen {
+            true => fleet.dialer.migrate(fleet.now, path(CELL)),
+            false => fleet.dialer.set_standby(fleet.now, path(CELL)),
+        }
+        fleet.run(60_000);
+        padded.set(0);
+        fleet.run(160_000);
+        assert!(padded.get() <= 32, "{is_chosen} {widest}: {padded:?}");
+        fleet.loses_down = Box::new(|_, _| false);
+        let mended = fleet.run_until(18_000, |it| it.dialer.has_validated(CELL));
+        assert!(mended.is_some(), "{is_chosen} {widest}");
+    }
+}
+
+#[test]
+fn acknowledgements_by_the_standby_do_not_hide_a_dead_downlink() {
+    let mut fleet = Fleet::connect();
+    // A move that is called off leaves the server with a claim from the standby path.
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    fleet.write(100);
+    fleet.run(10);
+    fleet.dialer.migrate(fleet.now, path(WIFI));
+    fleet.write(100);
+    fleet.run(3000);
+    fleet.loses_down = Box::new(|port, _| path_of(port) == WIFI);
+    fleet.write(100);
+    let moved = fleet.run_until(1000, |it| {
+        it.has_raised(Event::Path(PathEvent::Unresponsive { local: WIFI }))
+    });
+    assert!(moved.is_some());
+    assert_eq!(fleet.first().route().local, CELL);
+}
