@@ -10,7 +10,7 @@ const LATE_GAP: Duration = Duration::from_secs(16);
 const PROMPT_TESTS: u8 = 32;
 /// Before that, the gap grows by this much each time, up to ten times as much.
 const GAP_STEP: Duration = Duration::from_millis(50);
-/// After this many of them, a path that answers small ones is probably narrow.
+/// Once this many are known to be lost, the path is probably narrow.
 const SUSPECT_AFTER: u8 = 2;
 /// After this many losses of full packets in a row, the path may be too narrow for them.
 const NARROW_AFTER: u8 = 3;
@@ -71,7 +71,7 @@ impl Tests {
     }
 
     pub fn keep_failing(&self) -> bool {
-        self.count >= SUSPECT_AFTER
+        self.count.saturating_sub((!self.is_last_lost).into()) >= SUSPECT_AFTER
     }
 }
 
