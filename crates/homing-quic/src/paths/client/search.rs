@@ -374,6 +374,8 @@ impl ClientPaths {
             leg.challenge_by(now);
         }
         let overdue = leg.overdue();
+        // A path that has not been timed may only be slow, and to go back would delay the move.
+        let may_be_slow = leg.rtt.is_none() && now < search.since + SILENCE;
         if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
             && search.is_young()
             && !context.crowded
@@ -388,7 +390,7 @@ impl ClientPaths {
         {
             active.challenge_by(now);
         }
-        if is_active && search.rounds >= STANDBY_ROUND && !context.crowded {
+        if is_active && search.rounds >= STANDBY_ROUND && !context.crowded && !may_be_slow {
             self.try_fallbacks(search.since, context);
         }
         // IDs come back slowly by a narrow path, and other paths need them more.
