@@ -83,3 +83,21 @@ fn acknowledgements_by_the_standby_do_not_hide_a_dead_downlink() {
     assert!(moved.is_some());
     assert_eq!(fleet.first().route().local, CELL);
 }
+
+#[test]
+fn a_hard_move_to_a_slow_path_does_not_go_back_to_the_earlier_one() {
+    const SLOW: u32 = 7;
+    let mut fleet = Fleet::connect();
+    // Wi-Fi is still the last path to have carried full packets when cellular is lost.
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    fleet.run(1000);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.run(200);
+    assert_eq!(fleet.first().route().local, CELL);
+    fleet.one_way = Duration::from_millis(300);
+    fleet.is_near = Box::new(|port, _| path_of(port) == WIFI);
+    fleet.dialer.path_lost(fleet.now, CELL);
+    fleet.dialer.migrate(fleet.now, path(SLOW));
+    fleet.run(650);
+    assert_eq!(fleet.first().route().local, SLOW);
+}

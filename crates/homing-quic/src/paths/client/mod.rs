@@ -417,16 +417,18 @@ impl ClientPaths {
         let with_copies = context.homing;
         let is_cut_off =
             (self.silent || !self.is_answered()) && now >= self.last_answer + ANY_PATH_AFTER;
+        let is_overdue = self.is_overdue(now);
         let mut trials = self.trials.iter_mut();
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
             let probe = leg.take_probe(false, context);
             leg.await_answer(self.caution, context);
-            let with_copies = with_copies && leg.may_copy(&probe);
+            let with_copies = with_copies && (is_overdue || leg.may_copy(&probe));
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
             let probe = leg.take_check(context);
             // Retirements travel with the copies, and new IDs come only for those.
-            let is_worth_it = (!self.superseded && leg.may_copy(&probe)) || probe.with_ids;
+            let is_worth_it =
+                (!self.superseded && (is_overdue || leg.may_copy(&probe))) || probe.with_ids;
             (
                 leg.local,
                 leg.id,

@@ -202,6 +202,12 @@ impl ClientPaths {
         }
     }
 
+    /// Whether the active port's answer is overdue.
+    pub(super) fn is_overdue(&self, now: Time) -> bool {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        search.is_some_and(|it| now >= it.since + it.wait)
+    }
+
     /// Nothing has answered for about a second, by any port or path.
     pub fn is_silent(&self) -> bool {
         self.silent
