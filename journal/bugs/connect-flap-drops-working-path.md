@@ -8,4 +8,5 @@ The independent test of the fix for paths (e1afccb) found it. A dead Wi-Fi lost 
 
 **Fix.** It keeps the older one if only that has answered. This costs nothing.
 
-**Test.** The fault case `connect-flap-drops-working-path`.
+**Test.** The tester's script now shows 0.30 s. No fault case holds it. One was written that drops every new port on cellular during the flap, but in about a quarter of its tries
+no echo came in 20 s, with this fix and also before e1afccb. That was not traced, and may be another bug.
