@@ -1,9 +1,11 @@
 """A client must leave a path that does not work for one that does."""
 
+import re
 import socketserver
 import sys
 import threading
 import time
+from collections.abc import Callable
 
 from faults.rig import lone
 from faults.rig.case import case, expect, need, until
@@ -187,16 +189,20 @@ for _ in sys.stdin:
 """
 
 
-@case(tries=3)
-def connect_forgets_working_route(control: bool) -> None:
-    """A dead Wi-Fi takes the default route, and cellular goes down for 0.3 s. In the control it stays up."""
+CELL_ROUTE = "default via 10.1.0.1 dev cell metric 700"
+# There is no such router.
+DEAD_ROUTE = "default via 10.2.0.99 dev wifi metric 600"
+
+
+def connect_beside_dead_wifi() -> tuple[Device, Callable[[float], bool]]:
+    """`homing connect` runs on cellular. The function says whether it echoes for so many seconds."""
     service = socketserver.ThreadingTCPServer(("127.0.0.1", 8080), Echo)
     service.daemon_threads = True
     threading.Thread(target=service.serve_forever, daemon=True).start()
     sh(f"ip address add {FAR_IP} dev lo")
     fleet = Fleet().start(1, 1, FAR, HOMING, ['forward.to="127.0.0.1:8080"'])
     device = Device("cell", "wifi", routed=False)
-    device.sh(cell_route := "ip route add default via 10.1.0.1 dev cell metric 700")
+    device.sh(f"ip route add {CELL_ROUTE}")
     connect = HOMING, "connect", FAR, "--listen", "127.0.0.1:2222", "--ca", fleet.ca
     identity = "--cert", fleet.home / "client.pem", "--key", fleet.home / "client.key"
     gateway = Process("connect", *device.enter, *connect, *identity)
@@ -213,14 +219,35 @@ def connect_forgets_working_route(control: bool) -> None:
         return True
 
     need(echoes_for(1), "no echo on cellular")
-    # There is no such router.
-    device.sh("ip route add default via 10.2.0.99 dev wifi metric 600")
+    device.sh(f"ip route add {DEAD_ROUTE}")
     need(echoes_for(1), "no echo beside the dead Wi-Fi")
+    return device, echoes_for
+
+
+@case(tries=3)
+def connect_forgets_working_route(control: bool) -> None:
+    """A dead Wi-Fi takes the default route, and cellular goes down for 0.3 s. In the control it stays up."""
+    device, echoes_for = connect_beside_dead_wifi()
     if not control:
         device.sh(
-            f"ip link set cell down; sleep 0.3; ip link set cell up; {cell_route}"
+            f"ip link set cell down; sleep 0.3; ip link set cell up; ip route add {CELL_ROUTE}"
         )
     expect(echoes_for(3), "no echo in 20 s once the link is back")
+
+
+@case(tries=3)
+def connect_flap_drops_working_path(control: bool) -> None:
+    """A dead Wi-Fi's route goes and returns before a new port on cellular is answered. In the control it stays."""
+    device, echoes_for = connect_beside_dead_wifi()
+    sockets = run(*device.enter, "ss", "-Huan").stdout
+    ports = ", ".join(re.findall(r"10\.1\.0\.2\S*:(\d+)", sockets))
+    need(ports, f"no socket is on cellular: {sockets}")
+    drop(f"ip saddr 10.1.0.2 udp sport != {{ {ports} }}")
+    # With no route, the device would reach the fleet on the Wi-Fi link itself.
+    drop("ip saddr 10.2.0.2")
+    if not control:
+        device.sh(f"ip route del {DEAD_ROUTE}; sleep 0.5; ip route add {DEAD_ROUTE}")
+    expect(echoes_for(3), "no echo in 20 s by the port that worked")
 
 
 @case(tries=3)

@@ -8,5 +8,4 @@ The independent test of the fix for paths (e1afccb) found it. A dead Wi-Fi lost 
 
 **Fix.** It keeps the older one if only that has answered. This costs nothing.
 
-**Test.** The tester's script now shows 0.30 s. No fault case holds it. One was written that drops every new port on cellular during the flap, but in about a quarter of its tries
-no echo came in 20 s, with this fix and also before e1afccb. That was not traced, and may be another bug.
+**Test.** The fault case `connect-flap-drops-working-path`. It drops what Wi-Fi sends, since with no route the device reached the fleet on that link itself.

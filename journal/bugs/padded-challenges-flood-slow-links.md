@@ -16,4 +16,4 @@ has been answered, which shows that the last was lost, and after 32 failures onl
 **What is left.** The first three padded challenges still queue. The longest echo is 0.6 s at 64 kbit/s, 1.3 s at 32 and 2.4 s at 16, where release 0.2.0 takes 0.15, 0.2 and 1.3 s.
 A standby whose downlink is dead costs 45 B/s up and 95 down, and such a chosen network 205 and 253. A narrow one costs up to 1 kB/s for about its first minute.
 
-**What failed.** Withholding data while the active path was silent, or after one lost challenge, broke P8 (seeds 6794 and 77). With no padded challenge from a further port, a move round a dead balancer was a round trip late. With a back-off that doubled from the start, the return to a path that had been narrow for 13 s was late.
+**What failed.** Withholding data while the active path was silent, or after one or two lost challenges, broke P8 (seeds 6794, 77 and dense 3751). With no padded challenge from a further port, a move round a dead balancer was a round trip late. With a back-off that doubled from the start, the return to a path that had been narrow for 13 s was late.

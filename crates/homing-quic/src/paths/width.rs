@@ -11,7 +11,7 @@ const PROMPT_TESTS: u8 = 32;
 /// Before that, the gap grows by this much each time, up to ten times as much.
 const GAP_STEP: Duration = Duration::from_millis(50);
 /// Once this many are known to be lost, the path is probably narrow.
-const SUSPECT_AFTER: u8 = 2;
+const SUSPECT_AFTER: u8 = 4;
 /// After this many losses of full packets in a row, the path may be too narrow for them.
 const NARROW_AFTER: u8 = 3;
 /// The same for the server's signs of loss, each of which follows several losses.
