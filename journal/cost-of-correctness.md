@@ -1,7 +1,11 @@
 # What the fixes after release 0.2.0 cost
 
-Three things take twice as long or more: the close after a backend is killed, a ping's way to dispatch, and a lone photo on MinIO.
-The packet path takes about 3% more cores, and handovers are as quick as they were. One run of three broke P8 once.
+At 4f5419b, [the newest commit measured](#measured-again-at-4f5419b), the close after a backend is killed takes twice as long, and a lone photo on MinIO half as long again.
+The HTTP/3 gateway serves a third fewer small requests. Uploads through gateways are 12 to 19% slower, and 64 phones store 9 to 18% fewer photos.
+Handovers are as quick as they were, and any change in the packet path's cores is lost in the noise. No run of that commit broke a promise.
+
+The sections before the last measure earlier commits. There the packet path took about 3% more cores, one run of three broke P8 once,
+and a ping's way to dispatch took over twice as long. Dispatch and Garage were not measured again.
 
 ## Method
 
@@ -105,3 +109,48 @@ The command is `bench/dispatch/run --phones 100000 --seconds 5`. Every update wa
 | Cores of backends, for dispatch | 2.17, 2.25, 2.35 | 2.34, 2.39, 2.34 |
 
 The pings' delay fits the wait of up to 10 ms that an event has in its backend before it is published.
+
+## Measured again at 4f5419b
+
+Release 0.2.0 and 4f5419b took turns, with the same method, builds and kind of machine. Each run played `pelican-slice.toml`, both photo commands
+with `folder minio`, and the gateway command for `tcp,http3`. No command failed. Bold figures are worse than the release's in every run, by a tenth or more at the median.
+
+| | Figure | 0.2.0 | 4f5419b |
+|---|---|---|---|
+| Packets | CPU seconds that the host withheld | 1, 52, 44 | 20, 61, 40 |
+| | The simulator's worst lateness, ms | 83; 589; 1,147 | 237; 1,324; 628 |
+| | Cores of backends | 4.81, 5.46, 5.53 | 5.44, 5.80, 5.47 |
+| | Cores of balancers | 2.79, 3.12, 3.19 | 3.12, 3.31, 3.13 |
+| | Backend bytes a session | 4,367; 4,417; 4,418 | 4,399; 4,443; 4,408 |
+| | Balancers' growth in memory, MB | 0.01, 0.26, 0.26 | **1.8, 1.1, 4.4** |
+| | Handover excess p99.9, ms | 148, 152, 152 | 149, 155, 150 |
+| | The worst excess, ms | 308, 282, 300 | 327, 214, 294 |
+| | Median photo, ms | 669, 697, 695 | 671, 704, 688 |
+| | Photos left unfinished | 1, 0, 0 | 0, 0, 0 |
+| | Explicit close p99, ms | 317, 324, 323 | **625, 629, 627** |
+| | The slowest close, ms | 354, 372, 391 | **667; 8,806; 666** |
+| | Violations | 0, 0, 0 | 0, 0, 0 |
+| Folder | Photos a second | 3,859; 3,587; 3,522 | **3,099; 2,942; 2,403** |
+| | The bare client's | 5,578; 4,935; 4,937 | **4,172; 4,397; 4,362** |
+| | Backend's CPU, ms a photo | 2.04, 1.57, 1.56 | 1.66, 1.73, 1.71 |
+| | A lone photo, ms | 4.0, 4.3, 3.8 | 4.2, 4.7, 4.2 |
+| MinIO | Photos a second | 1,259; 1,213; 1,270 | 1,149; 1,105; 1,195 |
+| | The bare client's | 1,175; 983; 1,027 | 1,068; 960; 1,137 |
+| | Backend's CPU, ms a photo | 1.14, 1.15, 1.14 | 1.07, 1.14, 1.05 |
+| | A lone photo, ms | 7.9, 10.3, 8.8 | **13.5, 14.3, 13.5** |
+| TCP | Small requests a second | 20,633; 18,923; 21,470 | 21,782; 19,278; 20,625 |
+| | Download, MB/s | 403, 375, 425 | 336, 352, 398 |
+| | Upload, MB/s | 423, 381, 384 | **311, 260, 373** |
+| | Peak memory, MB | 85, 87, 86 | **99, 99, 94** |
+| HTTP/3 | Small requests a second | 14,455; 13,201; 13,268 | **9,020; 9,414; 6,960** |
+| | Gateway's CPU, µs a small request | 68, 75, 73 | **109, 104, 138** |
+| | Download, MB/s | 357, 362, 382 | 337, 343, 365 |
+| | Upload, MB/s | 378, 333, 344 | **303, 233, 314** |
+| | Peak memory, MB | 142, 141, 142 | 126, 131, 127 |
+
+Both commits took 8.6 cores at the median, but the host withheld much CPU from five of the six simulations, and the cores rose with it.
+Turn by turn, 4f5419b took 13% more, 6% more and 1% less. The close of 8,806 ms came in the run that lost most to the host, and was not traced.
+The folder's bare client slowed too, so the backend's share of its rate fell only from 0.71 to 0.67. On MinIO it fell from 1.23 to 1.08.
+Nothing was profiled, so we do not know why a small request by HTTP/3 takes half as much CPU again.
+
+On the virtual clock, `backend-killed.toml` closed in 613 ms at p99 and reconnected in 730 ms, and broke no promise.
