@@ -133,10 +133,15 @@ def signals(record: Record) -> set[int]:
 def rotates_by_itself(record: Record, verdict: Verdict) -> None:
     """Rotation: the epoch rises at `fleet.rotate_every`, and sooner only while a balancer is missing"""
     early = signals(record)
+    losses = sum(
+        len(re.findall(r"balancer \S+ is missing", log)) for log in record.logs.values()
+    )
     began = record["started"][0].t
     first_seen = {m.epoch: record.issued[wire] for wire, m in record.meanings.items()}
     for epoch, t in first_seen.items():
-        scheduled = epoch - sum(it <= epoch for it in early)
+        # Each loss of a balancer brings one rotation, and another every 100 s.
+        most = losses + int((t - began) // 100)
+        scheduled = epoch - min(most, sum(it <= epoch for it in early))
         verdict.require(
             t - began > scheduled * ROTATE_SECONDS * 0.95,
             f"epoch {epoch} came {record.at(t)}",

@@ -292,3 +292,41 @@ def rejecting_firewall(control: bool) -> None:
         not any(it.ended for it in phones),
         "a cut of 3 s ends a living backend's sessions",
     )
+
+
+def expect_closes_of_the_first(backends: list[Node], fleet: Fleet) -> None:
+    phones = dial(fleet, 1, 24, idle=180)
+    wait_served(phones)
+    rest = [it for it in fleet.nodes if it is not backends[0]]
+    expect_closes(backends[:1], rest, phones)
+
+
+def switch_off(node: Node, fleet: Fleet) -> None:
+    cut([node.ip], addresses([it for it in fleet.nodes if it is not node]))
+
+
+@case()
+def loss_soon_after_a_drain(control: bool) -> None:
+    """One of two balancers drains and is switched off, and then one of two backends is lost. The control waits 15 s."""
+    fleet = Fleet(seeds=1).start(2, 2)
+    phones = dial(fleet, 1, 24, idle=180)
+    wait_served(phones)
+    time.sleep(4)
+    drain(fleet.balancers[1])
+    switch_off(fleet.balancers[1], fleet)
+    time.sleep(15 if control else 3)
+    expect_closes(fleet.backends[:1], [fleet.balancers[0], fleet.backends[1]], phones)
+
+
+@case()
+def restart_without_a_drained_balancer(control: bool) -> None:
+    """A fleet drains, and starts without the balancer that stopped first. In the control that one stopped last."""
+    fleet = Fleet(seeds=2).start(2, 2)
+    time.sleep(4)
+    kept, other = fleet.balancers
+    for node in *fleet.backends, *([kept, other] if control else [other, kept]):
+        drain(node)
+    time.sleep(1)
+    wait_ready(*[it.start() for it in (kept, *fleet.backends)])
+    time.sleep(20)
+    expect_closes_of_the_first(fleet.backends, fleet)

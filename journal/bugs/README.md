@@ -9,6 +9,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [When a cut shifts after ten minutes, the side that was the larger ends living sessions](cut-shifts-after-ten-minutes.md)
+- [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
@@ -88,6 +89,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One client's cancelled upload destroyed another's accepted upload](cancel-cuts-another-clients-upload.md)
 - [An upload that was cancelled in a dead zone was sent afterwards](cancelled-upload-is-sent.md)
 - [Cancelled HTTP/3 uploads kept their streams](cancelled-uploads-block-session.md)
+- [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
 - [`homing check` passed a store that the backend refused as older](check-passes-an-older-store.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
@@ -214,6 +216,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Relayed sessions were answered from another balancer's public address](relay-replies-wrong-address.md)
 - [SIGHUP divided a backend's limits by threads that did not run](reload-shrinks-limits-by-threads.md)
 - [SIGHUP took a certificate that was not yet valid](reload-takes-a-certificate-not-yet-valid.md)
+- [The uploads of closed sessions deadlock a healthy service](remains-deadlock-a-service.md)
 - [A session outlived the removal of its token's key](removed-token-key-keeps-sessions.md)
 - [A renewed chain lost its intermediate in silence, and no phone could open a session](renewal-drops-the-intermediate.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
@@ -255,6 +258,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
+- [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
