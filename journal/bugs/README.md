@@ -20,7 +20,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
-- [A move onto a path of about 500 ms is sometimes late, with no loss](move-to-a-slow-path-is-late.md)
 - [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
@@ -48,6 +47,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
+- [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
 - [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
@@ -102,6 +102,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [32 photos of one byte took a backend from 82 to 1,000 MiB](conflicts-read-outside-the-budget.md)
 - [Stopping `homing connect` left the service's connections open for three minutes](connect-exit-leaves-connections.md)
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
+- [`homing connect` gave up its working path when a route came back briefly](connect-flap-drops-working-path.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
@@ -173,6 +174,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
+- [A move onto a path of about 500 ms is sometimes late, with no loss](move-to-a-slow-path-is-late.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
@@ -259,6 +261,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
+- [Acknowledgements that came by the standby hid a dead downlink](standby-acks-hide-a-deaf-path.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
@@ -295,4 +298,5 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Small requests to a slow service had sessions closed for memory](waiting-gets-are-evicted.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
+- [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
