@@ -9,6 +9,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [When a cut shifts after ten minutes, the side that was the larger ends living sessions](cut-shifts-after-ten-minutes.md)
+- [A store with high latency gets one photo every 15 s](distant-store-gets-one-place.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
@@ -25,8 +26,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
+- [A store in a lower layer of overlayfs is refused from its first photo](overlay-store-is-refused.md)
 - [An update that `recv` hands over is `read` while the app is still inside that call](read-while-the-app-stalls.md)
 - [With different public addresses, replies to a mute balancer's phones are lost after another restarts](relay-forgets-whose-address.md)
+- [A retry with a picked sequence turns off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
@@ -113,7 +116,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
-- [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
@@ -204,7 +206,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
-- [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)

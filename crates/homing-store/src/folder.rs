@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, lchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
@@ -40,9 +40,6 @@ pub(crate) enum Lineage {
 
 impl Folder {
     pub fn new(root: &Path) -> io::Result<Self> {
-        // Overlayfs gives a directory a new time of birth at its first change. This empty change
-        // brings that on before the time is read. Where it fails, no photo could bring it on either.
-        _ = chown(root.join(PHOTOS), None, None);
         Ok(Self {
             root: std::path::absolute(root)?,
         })

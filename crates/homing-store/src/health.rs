@@ -186,17 +186,10 @@ impl Health {
         if last && !outcome.as_ref().is_ok_and(has_failed) {
             self.pace.lock().adjust_places(outcome.is_ok());
         }
-        // This gives up the place.
-        let was_alone = place.is_some_and(|it| it.num_permits() == ROOM as usize);
+        drop(place);
         let outcome = match outcome {
             Ok(outcome) => outcome,
-            Err(_) => {
-                let outcome = write.await;
-                if last {
-                    (self.pace.lock()).count_late(!has_failed(&outcome), was_alone);
-                }
-                outcome
-            }
+            Err(_) => write.await,
         };
         if has_failed(&outcome) {
             self.suspicion.notify_one();
@@ -274,24 +267,6 @@ mod tests {
         });
         let longest = join_all(photos).await.into_iter().max().unwrap();
         assert!(longest < Duration::from_secs(30), "{longest:?}");
-    }
-
-    /// Each write takes 17 s, however many there are.
-    #[tokio::test(start_paused = true)]
-    async fn a_distant_store_is_given_many_photos_at_once() {
-        let (health, began) = (Health::new(), Instant::now());
-        (0..8).for_each(|_| health.pace.lock().count(false));
-        let photos = (0..100).map(async |_| {
-            let place = health.place_in_a_slow_store(true).await;
-            let write = async {
-                sleep(Duration::from_secs(17)).await;
-                Ok(())
-            };
-            health.time(write, true, place).await.unwrap()
-        });
-        join_all(photos).await;
-        let took = began.elapsed();
-        assert!(took < Duration::from_secs(300), "{took:?}");
     }
 
     /// The link carries one photo in 4 s, in pieces that take turns, and is offered 100 at once.

@@ -27,8 +27,6 @@ pub(crate) struct Pace {
     last_prompt: Option<Instant>,
     slow_share: f32,
     places: f32,
-    /// A photo was late although it had the only place, so fewer places would make none quicker.
-    is_late_alone: bool,
 }
 
 impl Default for Pace {
@@ -37,7 +35,6 @@ impl Default for Pace {
             last_prompt: None,
             slow_share: 0.0,
             places: MOST_PLACES,
-            is_late_alone: false,
         }
     }
 }
@@ -52,22 +49,11 @@ impl Pace {
     /// Counts a photo that was stored in good time, or one that is in danger of timing out.
     /// Writes that share a narrow link all time out together, so the store must be given fewer.
     pub fn adjust_places(&mut self, was_in_time: bool) {
-        self.is_late_alone &= !was_in_time;
         let places = match was_in_time {
-            false if self.is_late_alone => self.places,
             true => self.places + 1.0 / self.places,
             false => self.places / 2.0,
         };
         self.places = places.clamp(1.0, MOST_PLACES);
-    }
-
-    /// Counts the end of a photo that was in danger of timing out.
-    pub fn count_late(&mut self, was_stored: bool, was_alone: bool) {
-        if !was_stored {
-            self.is_late_alone = false;
-        } else if was_alone {
-            (self.is_late_alone, self.places) = (true, MOST_PLACES);
-        }
     }
 
     /// How many photos to give the store at once while it is slow.
