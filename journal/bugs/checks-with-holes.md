@@ -17,3 +17,9 @@ These holes are left. **No case shows them,** since they are faults of the check
 - The simulator has no checker for P11.
 - Its P4 counts three unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
 - The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.
+
+An independent reading of the latest changes to the checks found these too loose.
+
+- `rotates_by_itself` excused any number of early rotations while a balancer was missing. It now excuses one for each loss and one more every 100 s, which has not had a second reading.
+- The trials check resumption only over HTTP/3, and a reset in `client_cancels` can hide a buffered last chunk.
+- The simulator excuses `OutOfIds` even while an older or standby path answers.
