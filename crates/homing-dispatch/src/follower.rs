@@ -6,17 +6,26 @@ use tokio::time::{Instant, sleep_until};
 use crate::agent::{REREAD, RETRY, Revocations};
 use crate::{Ledger, ledger};
 
+/// What sessions wait for when a backend starts. Photos always wait for the first reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// The first reading, since the backend's own code acts on what drivers send.
+    UntilRead,
+    /// The first try at one. The backend does nothing for a driver but store photos, and trouble
+    /// with the store must hold up nothing else.
+    UntilTried,
+    /// Nothing, as in a load test that may have no store.
+    Never,
+}
+
 /// Enforces the ledger's revocations for as long as the future is polled.
-///
-/// No photo is stored before the first reading. If `is_observed`, the backend's own code acts on
-/// what drivers send, so no session is served before it either.
 pub fn follow(
     courier: Courier,
     ledger: impl Ledger,
-    is_observed: bool,
+    hold: Hold,
 ) -> impl Future<Output = ()> + Send + 'static {
     courier.allow_photos(false);
-    courier.serve_until(is_observed.then(Instant::now));
+    courier.serve_until((hold != Hold::Never).then(Instant::now));
     async move {
         let (mut known, mut has_read) = (Revocations::default(), false);
         loop {
@@ -31,9 +40,11 @@ pub fn follow(
                         }
                     }
                     has_read = true;
-                    courier.serve_until(None);
                 }
                 Err(error) => tracing::debug!(%error, "cannot read the revocations in the store"),
+            }
+            if has_read || hold != Hold::UntilRead {
+                courier.serve_until(None);
             }
             courier.allow_photos(has_read);
             sleep_until(began + if has_read { REREAD } else { RETRY }).await;

@@ -22,7 +22,7 @@ mod subject;
 mod switchboard;
 
 pub use async_nats::{ConnectOptions, ServerAddr};
-pub use follower::follow;
+pub use follower::{Hold, follow};
 pub use ledger::Ledger;
 pub use service::{Dispatch, Settings, Stats};
 pub use subject::{Prefix, escape};

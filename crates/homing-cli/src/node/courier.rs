@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use homing::{Server, Session};
 use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
-use homing_dispatch::Dispatch;
+use homing_dispatch::{Dispatch, Hold};
 
 use super::applications::REFUSED;
 use super::dispatch::{self, Revoked};
@@ -34,6 +34,12 @@ impl CourierSlot {
     /// Starts the courier, or gives the running one these settings.
     pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
         let settings = courier_settings(config, table)?;
+        let setup = &Program::running().courier;
+        let hold = match setup {
+            Some(_) => Hold::UntilRead,
+            None if table.discard => Hold::Never,
+            None => Hold::UntilTried,
+        };
         // The first store is kept for good, so whatever can refuse these settings comes before it.
         let table = config
             .dispatch
@@ -54,12 +60,11 @@ impl CourierSlot {
             Dispatch::start(settings, courier.clone(), Revoked(store.clone()), fleet)
         });
         let dispatch = dispatch.transpose()?;
-        let setup = &Program::running().courier;
         if dispatch.is_none() {
             tokio::spawn(homing_dispatch::follow(
                 courier.clone(),
                 Revoked(store),
-                setup.is_some(),
+                hold,
             ));
         }
         if let Some(setup) = setup {

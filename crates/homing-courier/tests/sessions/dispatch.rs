@@ -4,7 +4,8 @@ use homing_courier::{
     Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault,
     TokenKey, UpdateError, UpdateId, UpdateOutcome,
 };
-use tokio::sync::mpsc;
+use homing_dispatch::{Hold, Ledger, follow};
+use tokio::sync::{mpsc, watch};
 
 use crate::depot::{Depot, config, driver, soon, token};
 
@@ -174,4 +175,38 @@ async fn a_photo_is_not_stored_before_the_revocations_have_been_read() {
     assert!(early.await.is_err() && depot.stored(1).is_none());
     depot.courier.allow_photos(true);
     assert_eq!(soon(upload).await, Ok(()));
+}
+
+/// A reading waits until the test says whether it works. If so, it finds Ann revoked.
+#[derive(Clone)]
+struct SlowLedger(watch::Receiver<Option<bool>>);
+
+impl Ledger for SlowLedger {
+    async fn add(&self, _: &str) -> std::io::Result<()> {
+        unreachable!()
+    }
+
+    async fn names(&self) -> std::io::Result<Vec<String>> {
+        match *self.0.clone().wait_for(Option::is_some).await.unwrap() {
+            Some(true) => Ok(vec![format!("ann.1.{}", u64::MAX)]),
+            _ => Err(std::io::ErrorKind::TimedOut.into()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backend_without_dispatch_welcomes_nobody_while_it_first_reads_the_revocations() {
+    for works in [true, false] {
+        let (depot, _server) = Depot::start(config()).await;
+        let (reading, outcome) = watch::channel(None);
+        let ledger = SlowLedger(outcome);
+        tokio::spawn(follow(depot.courier.clone(), ledger, Hold::UntilTried));
+        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        let mut confirmed = std::pin::pin!(courier.ping_confirmed(b"here"));
+        let early = tokio::time::timeout(std::time::Duration::from_secs(1), &mut confirmed);
+        assert!(early.await.is_err());
+        reading.send_replace(Some(works));
+        let refusal = works.then_some(ClientError::Rejected(Fault::InvalidToken));
+        assert_eq!(soon(confirmed).await.err(), refusal);
+    }
 }
