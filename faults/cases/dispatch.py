@@ -92,32 +92,54 @@ def confirmed_ping_dies_with_a_node(control: bool) -> None:
     asyncio.run(story())
 
 
+def restart_with_clock(fleet: Fleet, lead: str) -> None:
+    backend = fleet.backends[0]
+    backend.process.kill()
+    if backend.argv[0] != "env":
+        library = "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"
+        backend.argv = ["env", "", library, "DONT_FAKE_MONOTONIC=1", *backend.argv]
+    backend.argv = ["env", f"FAKETIME={lead}", *backend.argv[2:]]
+    wait_ready(backend.start())
+
+
+async def ask(dispatcher: Client, sequence: int | None) -> tuple[str, int | None]:
+    """Pushes an update to Ann once, and gives the answer's result and sequence."""
+    headers = {"Homing-Sequence": str(sequence)} if sequence else None
+    reply = await dispatcher.request("homing.update.ann", b"route", 10, headers=headers)
+    answer = json.loads(reply.data)
+    return answer["result"], answer.get("sequence")
+
+
+async def settle(dispatcher: Client, sequence: int | None = None) -> str:
+    """Pushes an update to Ann until its result is known."""
+    for _ in range(30):
+        result, _ = await ask(dispatcher, sequence)
+        if result != "unknown":
+            break
+        await asyncio.sleep(0.5)
+    return result
+
+
+def start_app(fleet: Fleet, updates: int) -> Probe:
+    """Ann's app, with a session. It reads so many updates."""
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    app.do("ping")
+    for _ in range(updates):
+        app.tell("update")
+    return app
+
+
 @case()
 def clock_lead_outlives_the_fleet(control: bool) -> None:
     """The only backend numbers an update with its clock ahead, and restarts with it right."""
 
     async def story() -> None:
         fleet, dispatcher = await start()
-        backend = fleet.backends[0]
-        argv = backend.argv
 
         async def push(lead: str) -> str:
-            backend.process.kill()
-            clock = (
-                "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-                f"FAKETIME={lead}",
-            )
-            backend.argv = ["env", *clock, "DONT_FAKE_MONOTONIC=1", *argv]
-            wait_ready(backend.start())
-            app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
-            app.do("ping")
-            app.tell("update")
-            for _ in range(30):
-                answer = await dispatcher.request("homing.update.ann", b"route", 10)
-                result: str = json.loads(answer.data)["result"]
-                if result != "unknown":
-                    break
-                await asyncio.sleep(0.5)
+            restart_with_clock(fleet, lead)
+            app = start_app(fleet, 1)
+            result = await settle(dispatcher)
             app.kill()
             return result
 
@@ -127,6 +149,42 @@ def clock_lead_outlives_the_fleet(control: bool) -> None:
         need(result == "read", f"the second is {result}")
 
     asyncio.run(story())
+
+
+async def retry_a_lead(earlier: int) -> None:
+    """The app reads some updates and dies before the next, all picked by a clock that is ahead.
+
+    The only backend then restarts with its clock right, and the lost update is retried.
+    """
+    fleet, dispatcher = await start()
+    restart_with_clock(fleet, "+600")
+    app = start_app(fleet, earlier)
+    for _ in range(earlier):
+        need(await settle(dispatcher) == "read", "an earlier update is unread")
+    for _ in range(30):
+        if sequence := (await ask(dispatcher, None))[1]:
+            break
+        await asyncio.sleep(0.5)
+    need(sequence, "no sequence is picked")
+    app.kill()
+    restart_with_clock(fleet, "+0")
+    start_app(fleet, 2)
+    need(await settle(dispatcher, sequence) == "read", "the retry is unread")
+    result = await settle(dispatcher)
+    expect(result != "superseded", "the update after a retry is superseded")
+    need(result == "read", f"the last is {result}")
+
+
+@case()
+def retry_turns_off_renumbering(control: bool) -> None:
+    """A sequence that was picked by a clock ahead is retried, and the next update has none. In the control more were read first."""
+    asyncio.run(retry_a_lead(3 if control else 1))
+
+
+@case()
+def first_update_is_a_retry(control: bool) -> None:
+    """The same, where the retry is the first update that the phone reads. In the control it is the second."""
+    asyncio.run(retry_a_lead(1 if control else 0))
 
 
 @case()
@@ -276,28 +334,13 @@ def renumbering_supersedes_own_sequences(control: bool) -> None:
 
     async def story() -> None:
         fleet, dispatcher = await start()
-        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
-        app.do("ping")
-
-        async def push(sequence: int | None) -> str:
-            app.tell("update")
-            headers = {"Homing-Sequence": str(sequence)} if sequence else None
-            for _ in range(30):
-                answer = await dispatcher.request(
-                    "homing.update.ann", b"route", 10, headers=headers
-                )
-                result: str = json.loads(answer.data)["result"]
-                if result != "unknown":
-                    break
-                await asyncio.sleep(0.5)
-            return result
-
+        start_app(fleet, 3)
         first = int((time.time() + 600) * 1e6)
-        need(await push(first) == "read", "the first is unread")
+        need(await settle(dispatcher, first) == "read", "the first is unread")
         await asyncio.sleep(17)
         if not control:
-            await push(None)
-        result = await push(first + 1)
+            await settle(dispatcher)
+        result = await settle(dispatcher, first + 1)
         expect(result != "superseded", "a dispatcher's next update is superseded")
         need(result == "read", f"the last is {result}")
 

@@ -1,18 +1,18 @@
 # One update without a sequence made a dispatcher's own sequences `superseded`
 
-Status: partly fixed
+Status: fixed
 
 The independent test of [renumbering](lead-unheard-by-survivor.md) found it. A dispatcher's sequences were ahead of the backends' clocks. One update without a sequence, under the same sender, was numbered up to
 16 million above them, so the dispatcher's next ones were `superseded`: for a second with microseconds, and for hours with written dates.
 
 **Cause.** A phone's highest sequence was always taken for the lead of a backend's clock.
 
-**Fix.** The stray update is refused, as in release 0.2, if that sequence is more than twice the time in microseconds, or if this backend was given it by a dispatcher in the last 16 s.
-By then a dispatcher's microseconds have moved on by more than renumbering adds.
+**Fix.** A backend tells the phone which sequences it has picked, and the phone keeps that with each ID, on disk too. It gives its highest sequence only if backends picked at least half of those that it remembers of the sender.
+Otherwise the stray update is refused, as in release 0.2. The phone sees every session, so moves and restarts do not matter.
 
-**Test.** `an_update_without_a_sequence_does_not_pass_a_dispatchers_own`.
+**What failed.** Each backend first remembered the dispatchers' own sequences for 16 s. That missed a driver who had moved, and [took retries for them](retry-turns-off-renumbering.md).
+Asking only whether the highest was picked would fail on a retry whose first try was lost. Asking whether any was picked would fail on a dispatcher's second stray.
 
-**Cost.** A retry under a picked sequence looks like a dispatcher's own. If only the phone remembers a lead, updates without a sequence can be `superseded` for 16 s after such a retry.
+**Tests.** `an_update_without_a_sequence_does_not_pass_a_dispatchers_own`, and `faults/run renumbering-supersedes-own-sequences`.
 
-**What is left.** If the driver has moved to another backend in those 16 s, or the dispatcher's microseconds have stood still, the stray update still passes them by up to 16 million. The answers are true.
-Only the phone could tell the two kinds apart, and it is not told which were picked. The manual says not to mix them under one sender. `faults/run renumbering-supersedes-own-sequences` shows it.
+**Cost.** One byte in each update that has a picked sequence. A sender that leaves out half of its sequences or more counts as giving none, and the manual says not to mix them.

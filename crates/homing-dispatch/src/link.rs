@@ -141,7 +141,10 @@ impl Link {
             sender: push.sender,
             sequence: push.sequence,
         };
-        let sent = self.courier.send_numbered_update(driver, id, &push.body);
+        let sent = match push.picked {
+            true => self.courier.send_picked_update(driver, id, &push.body),
+            false => self.courier.send_numbered_update(driver, id, &push.body),
+        };
         let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,

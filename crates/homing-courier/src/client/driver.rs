@@ -208,7 +208,8 @@ impl Driver {
             if !self.updates.is_occupied()
                 && let Some((id, update)) = self.phone.next_update(&mut self.links)
             {
-                self.updates.offer(id, update);
+                let update = update.to_vec();
+                (self.updates).offer((id, self.phone.is_next_update_picked(), update));
             }
             let now_us = self.now_us();
             let events = self.phone.advance(&mut self.links, now_us);

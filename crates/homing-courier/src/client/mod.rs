@@ -241,10 +241,15 @@ impl CourierClient {
         }
         let (mut phone, mut tasks) = (Phone::new(instance), Vec::new());
         let folder = folder.map(|(folder, logged)| {
-            logged.into_iter().for_each(|it| match it.is_doubtful {
-                true => phone.doubt_update(it.id),
-                false => phone.remember_update(it.id),
-            });
+            for update in logged {
+                match update.is_doubtful {
+                    true => phone.doubt_update(update.id),
+                    false => phone.remember_update(update.id),
+                }
+                if update.is_picked {
+                    phone.mark_update_picked();
+                }
+            }
             let sender = folder.queue.clone().send_all(commands.clone());
             tasks.push(tokio::spawn(sender).abort_handle());
             Arc::new(folder)

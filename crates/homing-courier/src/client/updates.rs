@@ -18,7 +18,8 @@ use crate::UpdateId;
 /// for the next. One that is busy with it instead is believed when it has lived this long.
 const HAND_OVER: Duration = Duration::from_millis(200);
 
-type Offer = (Option<UpdateId>, Vec<u8>);
+/// An update's ID, whether a backend picked it, and its bytes.
+type Offer = (Option<UpdateId>, bool, Vec<u8>);
 /// It ends when the application comes back for another update.
 type Absence = oneshot::Receiver<()>;
 
@@ -131,8 +132,8 @@ impl Updates {
         Some(())
     }
 
-    fn record(&mut self, (id, update): Offer) -> Option<()> {
-        self.log(|log| id.into_iter().for_each(|id| log.begin(id)))?;
+    fn record(&mut self, (id, is_picked, update): Offer) -> Option<()> {
+        self.log(|log| id.into_iter().for_each(|id| log.begin(id, is_picked)))?;
         self.next = Some(Next {
             update,
             ..Next::default()
@@ -169,9 +170,9 @@ impl Hatch {
         self.is_occupied
     }
 
-    pub fn offer(&mut self, id: Option<UpdateId>, update: &[u8]) {
+    pub fn offer(&mut self, offer: Offer) {
         self.is_occupied = true;
-        _ = self.offers.try_send((id, update.to_vec()));
+        _ = self.offers.try_send(offer);
     }
 
     /// Waits for the update on offer to go, and says whether the application read it. It is cancel-safe.

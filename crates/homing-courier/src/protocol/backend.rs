@@ -311,6 +311,17 @@ impl BackendSession {
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
+        self.send_marked_update(session, (id, false), update, now_us)
+    }
+
+    /// Like [`Self::send_update`], but it also tells the phone whether a backend picked the sequence.
+    pub fn send_marked_update(
+        &mut self,
+        session: &mut Connection,
+        (id, is_picked): (UpdateId, bool),
+        update: &[u8],
+        now_us: u64,
+    ) -> Result<bool, UpdateError> {
         if update.len() > MAX_MESSAGE_BYTES {
             return Err(UpdateError::TooLarge);
         }
@@ -327,7 +338,8 @@ impl BackendSession {
         }
         let answers = self.origin.is_some();
         if answers {
-            self.outbox.push_message(kind::UPDATE_ID, &id.encode());
+            let body = [&id.encode(), is_picked.then_some(wire::PICKED).as_slice()].concat();
+            self.outbox.push_message(kind::UPDATE_ID, &body);
         }
         self.outbox.push_message(kind::UPDATE, update);
         let end = (!answers).then_some(self.outbox.end());

@@ -47,7 +47,7 @@ pub enum UpdateOutcome {
 pub struct UpdateAnswer {
     pub outcome: UpdateOutcome,
     /// The sender's highest sequence that the phone has read, if that kept it from showing this
-    /// update. A phone of release 0.2 does not say.
+    /// update and a backend may pick one above it. A phone of release 0.2 does not say.
     pub highest: Option<u64>,
 }
 

@@ -41,6 +41,8 @@ pub enum Event {
     Welcomed(Option<Owner>),
     /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order.
     Update(Option<UpdateId>, Vec<u8>),
+    /// A backend picked the sequence of the update just given, since its sender gave none.
+    Picked,
     /// The token will soon expire.
     TokenWanted,
     /// The photo is stored. The receipt has been checked.
@@ -82,6 +84,7 @@ pub struct PhoneSession {
     next_ping: u64,
     /// The ID of the update that comes next.
     update_id: Option<UpdateId>,
+    is_update_picked: bool,
     probes: Probes,
     photos: Vec<Photo>,
 }
@@ -123,6 +126,7 @@ impl PhoneSession {
             stamp_us: 0,
             next_ping: 0,
             update_id: None,
+            is_update_picked: false,
             probes: Probes {
                 outbox: Outbox::default(),
                 to_send: pattern(Flow::Probe),
@@ -322,8 +326,16 @@ impl PhoneSession {
                 match kind {
                     kind::WELCOME if bytes.is_empty() => emit(Event::Welcomed(None)),
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
-                    kind::UPDATE_ID => self.update_id = Some(UpdateId::decode(bytes)?),
-                    kind::UPDATE => emit(Event::Update(self.update_id.take(), bytes.to_vec())),
+                    kind::UPDATE_ID => {
+                        self.update_id = Some(UpdateId::decode(bytes)?);
+                        self.is_update_picked = bytes.get(UpdateId::BYTES) == Some(&wire::PICKED);
+                    }
+                    kind::UPDATE => {
+                        emit(Event::Update(self.update_id.take(), bytes.to_vec()));
+                        if std::mem::take(&mut self.is_update_picked) {
+                            emit(Event::Picked);
+                        }
+                    }
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {

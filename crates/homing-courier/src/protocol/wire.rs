@@ -30,6 +30,9 @@ pub(super) mod priority {
 pub const PROBE_BYTES: usize = 32;
 pub(super) const RECEIPT_BYTES: usize = 32;
 
+/// Follows an update's ID if a backend picked its sequence.
+pub(super) const PICKED: u8 = 1;
+
 /// The kinds of message on the control stream.
 pub(super) mod kind {
     pub const HELLO: u8 = 0x01;

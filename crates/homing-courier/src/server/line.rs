@@ -98,13 +98,17 @@ impl Line {
     pub fn send_update(
         &self,
         id: impl FnOnce() -> UpdateId,
+        is_picked: bool,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
         let (id, now_us) = (id(), self.clock.now_us());
         let heard = self.bytes_heard();
-        let answers = (self.session)
-            .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
+        let answers = (self.session).with_connection(|session| {
+            state
+                .protocol
+                .send_marked_update(session, (id, is_picked), update, now_us)
+        })?;
         if state.unheard.as_ref().is_none_or(|it| it.1 != heard) {
             state.unheard = Some(Box::new((now_us, heard)));
         }

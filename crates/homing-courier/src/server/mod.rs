@@ -115,7 +115,7 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.line(driver)?.send_update(id, update)
+        self.line(driver)?.send_update(id, false, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -125,7 +125,18 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, update)
+        self.line(driver)?.send_update(|| id, false, update)
+    }
+
+    /// Like [`Self::send_numbered_update`], for a sequence that was picked in the sender's place.
+    /// Only for such senders does a phone give [its highest](crate::UpdateAnswer::highest).
+    pub fn send_picked_update(
+        &self,
+        driver: &Name,
+        id: UpdateId,
+        update: &[u8],
+    ) -> Result<PendingUpdate, UpdateError> {
+        self.line(driver)?.send_update(|| id, true, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the

@@ -56,9 +56,6 @@ impl<H: Host> Agent<H> {
         } else if !push.unnumbered && self.barred.bars(&push, || self.host.session(&push.driver)) {
             push.answered_on = None;
             return self.delivered(now, push, Verdict::Superseded);
-        } else if !push.unnumbered && !push.picked {
-            let count = self.counter.read(now, self.host.unix_micros());
-            self.floors.note_given(&push, count);
         }
         self.host.deliver(push);
     }

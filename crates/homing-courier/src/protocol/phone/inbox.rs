@@ -31,13 +31,29 @@ struct Update {
     session: Option<u32>,
     /// A backend that gives no ID wants no answer.
     id: Option<UpdateId>,
+    is_picked: bool,
     bytes: Vec<u8>,
 }
 
 impl Inbox {
     pub fn push(&mut self, session: u32, id: Option<UpdateId>, bytes: Vec<u8>) {
-        let session = Some(session);
-        self.unread.push_back(Update { session, id, bytes });
+        self.unread.push_back(Update {
+            session: Some(session),
+            id,
+            is_picked: false,
+            bytes,
+        });
+    }
+
+    /// Notes that a backend picked the sequence of the update that came last.
+    pub fn mark_picked(&mut self) {
+        if let Some(last) = self.unread.back_mut() {
+            last.is_picked = true;
+        }
+    }
+
+    pub fn is_next_picked(&self) -> bool {
+        self.unread.front().is_some_and(|it| it.is_picked)
     }
 
     pub fn is_full(&self, session: u32) -> bool {
@@ -83,6 +99,9 @@ impl Inbox {
         }
         if let Some(id) = self.unread.front().and_then(|update| update.id) {
             self.read.remember(id);
+            if self.is_next_picked() {
+                self.read.mark_picked();
+            }
         }
         self.answer(sessions, links, UpdateOutcome::Read.into());
     }
@@ -90,7 +109,8 @@ impl Inbox {
     fn recall(&self, id: UpdateId) -> Option<UpdateAnswer> {
         let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
         let outcome = doubt.or_else(|| self.read.recall(id))?;
-        let highest = (self.read.highest(id.sender)).filter(|_| outcome != UpdateOutcome::Read);
+        let highest =
+            (self.read.highest_to_pass(id.sender)).filter(|_| outcome != UpdateOutcome::Read);
         Some(UpdateAnswer { outcome, highest })
     }
 

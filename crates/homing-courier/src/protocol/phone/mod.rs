@@ -222,6 +222,11 @@ impl Phone {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
+    /// Whether a backend picked the next update's sequence. Keep this with its ID for later runs.
+    pub fn is_next_update_picked(&self) -> bool {
+        self.inbox.as_deref().is_some_and(Inbox::is_next_picked)
+    }
+
     /// The application has read the next update, or has thrown it away.
     pub fn finish_update(&mut self, sessions: &mut impl Sessions, was_read: bool) {
         if let Some(inbox) = &mut self.inbox {
@@ -239,6 +244,11 @@ impl Phone {
     pub fn doubt_update(&mut self, id: UpdateId) {
         self.remember_update(id);
         self.inbox.get_or_insert_default().doubted.push(id);
+    }
+
+    /// Says that a backend picked the sequence of the update that was last remembered or doubted.
+    pub fn mark_update_picked(&mut self) {
+        self.inbox.get_or_insert_default().read.mark_picked();
     }
 
     /// Whether a probe waits for its echo, or a photo for its receipt.
@@ -283,6 +293,7 @@ impl Phone {
                 self.inbox.get_or_insert_default().push(session, id, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
+            Event::Picked => return self.inbox.get_or_insert_default().mark_picked(),
             event => {
                 link.is_welcomed |= matches!(event, Event::Welcomed(_));
                 if matches!(event, Event::Echo { number, .. } if link.probe == Some(number)) {

@@ -161,7 +161,7 @@ impl World {
         let request = &self.tries[push.reply.as_ref().unwrap().parse::<usize>().unwrap()];
         let phone = &mut self.phones[request.driver][phone];
         let (sender, sequence) = (push.sender, push.sequence);
-        push.highest = (phone.memory.highest(sender)).filter(|_| self.phones_say_highest);
+        push.highest = (phone.memory.highest_to_pass(sender)).filter(|_| self.phones_say_highest);
         match phone.memory.recall(UpdateId { sender, sequence }) {
             Some(UpdateOutcome::Read) => push.highest = None,
             Some(UpdateOutcome::Overtaken) => return Verdict::Superseded,
@@ -170,6 +170,9 @@ impl World {
                 assert!(phone.shown.last() < Some(&request.update), "shown late");
                 push.highest = None;
                 phone.memory.remember(UpdateId { sender, sequence });
+                if push.picked {
+                    phone.memory.mark_picked();
+                }
                 phone.shown.push(request.update);
             }
         }

@@ -1,5 +1,8 @@
 //! The sequences that backends pick while, and after, some clock is ahead.
 
+use homing_courier::UpdateId;
+use homing_courier::protocol::Memory;
+
 use super::*;
 
 const EPOCH_US: u64 = 1 << 50;
@@ -98,30 +101,53 @@ fn updates_pass_a_lead_that_only_the_phone_remembers_and_it_fades() {
     assert!(last <= fleet.wall_us());
 }
 
+/// Says whether an update without a sequence is numbered again, after a phone has read these with
+/// this lead. Each is `true` if it came as picked. The last then comes again, as a retry does.
+fn passes(lead_us: u64, reads: &[bool]) -> bool {
+    let mut fleet = Fleet::new(5, 1);
+    fleet.run_clocks(2, None);
+    let (picked, mut memory) = (fleet.pick(0), Memory::default());
+    let mut last = Push {
+        driver: "ann".into(),
+        sequence: fleet.wall_us() + lead_us,
+        reply: Some("reply".into()),
+        ..Push::default()
+    };
+    for &is_picked in reads {
+        last.sequence += 1;
+        let (sender, sequence) = (last.sender, last.sequence);
+        memory.remember(UpdateId { sender, sequence });
+        if is_picked {
+            memory.mark_picked();
+        }
+    }
+    let refused = Push {
+        sequence: picked,
+        came_us: fleet.wall_us(),
+        picked: true,
+        highest: memory.highest_to_pass(last.sender),
+        ..last.clone()
+    };
+    let agent = &mut fleet.agents[0];
+    agent.deliver(fleet.now, last);
+    agent.host.arriving.clear();
+    agent.delivered(fleet.now, refused, Verdict::Superseded);
+    agent.poll(fleet.now);
+    !agent.host.arriving.is_empty()
+}
+
 #[test]
 fn an_update_without_a_sequence_does_not_pass_a_dispatchers_own() {
     for lead_us in [200_000, LEAD_US, 10 * EPOCH_US] {
-        let mut fleet = Fleet::new(5, 1);
-        fleet.run_clocks(2, None);
-        let stray = fleet.pick(0);
-        let own = Push {
-            driver: "ann".into(),
-            sequence: fleet.wall_us() + lead_us,
-            reply: Some("stray".into()),
-            ..Push::default()
-        };
-        let refused = Push {
-            sequence: stray,
-            came_us: fleet.wall_us(),
-            picked: true,
-            highest: Some(own.sequence),
-            ..own.clone()
-        };
-        let agent = &mut fleet.agents[0];
-        agent.deliver(fleet.now, own);
-        agent.host.arriving.clear();
-        agent.delivered(fleet.now, refused, Verdict::Superseded);
-        agent.poll(fleet.now);
-        assert!(agent.host.arriving.is_empty(), "a lead of {lead_us}");
+        for reads in [&[false][..], &[false, true, false]] {
+            assert!(!passes(lead_us, reads), "a lead of {lead_us}, {reads:?}");
+        }
+    }
+}
+
+#[test]
+fn an_update_without_a_sequence_passes_the_retry_of_a_picked_one() {
+    for reads in [&[true][..], &[true, false], &[true, true, false, false]] {
+        assert!(passes(LEAD_US, reads), "{reads:?}");
     }
 }
