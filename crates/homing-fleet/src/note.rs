@@ -21,6 +21,11 @@ impl Note {
     pub(crate) fn rank(&self) -> &[u8] {
         self.get(1..).unwrap_or_default()
     }
+
+    /// The order of [`Neighbours::greatest_ever`].
+    pub(crate) fn weight(&self) -> (usize, Option<&[u8]>) {
+        (self.len(), self.rank().get(1..))
+    }
 }
 
 impl std::ops::Deref for Note {
@@ -50,8 +55,8 @@ pub struct Neighbours {
     /// not yet known to be dead.
     #[serde(skip)]
     pub greatest_silent: Option<Note>,
-    /// Of the longest notes that the balancer has been told since it started, the greatest, leaving
-    /// its kind aside. It outlasts its backend, and may be this backend's own.
+    /// Of the longest notes that the balancer has been told, the greatest, leaving its kind aside.
+    /// It outlasts its backend, is kept in the balancer's state, and may be this backend's own.
     #[serde(skip)]
     pub greatest_ever: Option<Note>,
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::roll::{Counted, Roll};
 use crate::secret::Secret;
-use crate::{Fingerprint, Secrets};
+use crate::{Fingerprint, Note, Secrets};
 
 const MAGIC: &[u8; 12] = b"homing-state";
 const VERSION: u8 = 1;
@@ -31,6 +31,8 @@ pub(crate) struct Later {
     pub drained: Vec<SocketAddr>,
     /// On a balancer, the new secret that the fleet has moved to for good.
     pub settled_on: Option<Fingerprint>,
+    /// On a balancer, [`Neighbours::greatest_ever`](crate::Neighbours::greatest_ever).
+    pub greatest_note: Option<Note>,
 }
 
 impl Stored {

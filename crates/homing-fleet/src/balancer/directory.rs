@@ -20,17 +20,21 @@ pub(super) struct Directory {
     greatest: BTreeMap<u8, Vec<usize>>,
     /// The places of the notes whose backends have no worker that is heard.
     silent: BTreeSet<usize>,
-    greatest_ever: Option<Note>,
+    pub greatest_ever: Option<Note>,
     ready_workers: u32,
     impaired_workers: u32,
 }
 
 impl Directory {
-    pub fn rebuild(&mut self, members: &Members) {
-        *self = Self {
-            greatest_ever: self.greatest_ever.take(),
+    pub fn new(greatest_ever: Option<Note>) -> Self {
+        Self {
+            greatest_ever,
             ..Self::default()
-        };
+        }
+    }
+
+    pub fn rebuild(&mut self, members: &Members) {
+        *self = Self::new(self.greatest_ever.take());
         let workers = |is_heard| {
             let all = members.by_address.iter();
             all.filter(move |(_, member)| member.is_heard() == is_heard)
@@ -43,10 +47,7 @@ impl Directory {
 
     /// Takes every note that is heard, since its backend may be gone before the next rebuild.
     pub fn remember(&mut self, note: Option<&Note>) {
-        fn order(note: Option<&Note>) -> Option<(usize, Option<&[u8]>)> {
-            note.map(|it| (it.len(), it.rank().get(1..)))
-        }
-        if order(note) > order(self.greatest_ever.as_ref()) {
+        if note.map(Note::weight) > self.greatest_ever.as_ref().map(Note::weight) {
             self.greatest_ever = note.cloned();
         }
     }

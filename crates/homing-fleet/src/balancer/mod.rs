@@ -165,7 +165,7 @@ impl Balancer {
             loads_changed: false,
             census: members::Census::default(),
             needs: secrets::Needs::new(remembered.later.settled_on),
-            directory: directory::Directory::default(),
+            directory: directory::Directory::new(remembered.later.greatest_note),
             shedding: Shed::Nothing,
             rotation_overdue: false,
             stop_at: Time::NEVER,
@@ -365,6 +365,7 @@ impl Balancer {
             counted: self.counted(),
             drained: self.peers.drained(now),
             settled_on: self.needs.settled_on,
+            greatest_note: self.directory.greatest_ever.clone(),
         };
         self.node.store(now, self.peers.to_remember(now), later);
     }

@@ -38,6 +38,8 @@ pub(super) struct Control {
     /// When a balancer last answered a heartbeat.
     pub answered: Time,
     note: Option<Note>,
+    /// When the application last asked for a new account of the fleet.
+    asked: Time,
     /// The fullest recent account of the fleet, and when it came.
     outlook: Option<(Time, Outlook)>,
     attendance: Attendance,
@@ -52,6 +54,7 @@ impl Control {
             next_check: now,
             answered: now,
             note: None,
+            asked: now,
             outlook: None,
             attendance: Attendance::default(),
             impairment: Impairment::default(),
@@ -69,13 +72,20 @@ impl Control {
     }
 
     /// A balancer that is cut off from some backends must not hide them, so an outlook gives way
-    /// to a narrower one only after two heartbeats.
+    /// to a narrower one only after two heartbeats. The greatest note counts, whichever has it.
     fn take_outlook(&mut self, now: Time, outlook: &Outlook) {
+        let greatest_ever = (self.outlook(now).into_iter().chain([outlook]))
+            .filter_map(|it| it.neighbours.greatest_ever.as_ref())
+            .max_by_key(|it| it.weight())
+            .cloned();
         let gives_way = |(came, last): &(Time, Outlook)| {
             now - *came > 2 * BEAT || outlook.neighbours.backends >= last.neighbours.backends
         };
         if self.outlook.as_ref().is_none_or(gives_way) {
             self.outlook = Some((now, outlook.clone()));
+        }
+        if let Some((_, outlook)) = &mut self.outlook {
+            outlook.neighbours.greatest_ever = greatest_ever;
         }
     }
 }
@@ -100,6 +110,18 @@ impl Worker {
         if self.control.note != note {
             (self.control.note, self.control.next_beat) = (note, now);
         }
+    }
+
+    /// Sends every balancer a heartbeat now, whose answer brings [`Self::neighbours`] up to date.
+    pub fn ask_balancers(&mut self, now: Time) {
+        (self.control.asked, self.control.next_beat) = (now, now);
+    }
+
+    /// Whether some balancer has answered since [`Self::ask_balancers`], and so has every one that is
+    /// not quiet. Those have the note that this worker had then.
+    pub fn have_balancers_answered(&self, now: Time) -> bool {
+        let mut links = (self.links.current(now).filter(|it| !it.is_quiet(now))).peekable();
+        links.peek().is_some() && links.all(|it| it.contact.reached >= Some(self.control.asked))
     }
 
     /// The other backends. `None` unless a ready balancer has described them in the last 3 s.

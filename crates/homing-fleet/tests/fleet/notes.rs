@@ -43,3 +43,34 @@ fn the_greatest_note_outlasts_its_backend_and_no_shorter_one_hides_it() {
     assert_eq!(told.greatest_silent, None);
     assert_eq!(told.greatest_ever, notes[1]);
 }
+
+#[test]
+fn a_balancer_keeps_the_greatest_note_on_its_disk() {
+    let (mut rig, note) = (Rig::new(1, 2), Note::new(&[0, 1, 2]));
+    rig.workers[1].core.set_note(rig.now, note.clone());
+    rig.run(secs(2));
+    rig.cut_off([worker(1)]);
+    rig.start_balancer(0, Disk::Kept);
+    rig.workers[0].core.set_note(rig.now, Note::new(&[0, 1, 1]));
+    rig.run(secs(10));
+    let told = rig.workers[0].core.neighbours(rig.now).unwrap();
+    assert_eq!(told.greatest_ever, note);
+}
+
+#[test]
+fn a_worker_that_asks_learns_what_any_balancer_was_just_told_and_waits_for_no_silent_one() {
+    let (mut rig, note) = (Rig::new(3, 2), Note::new(&[0, 1, 2]));
+    rig.workers[0].core.set_note(rig.now, Note::new(&[0, 1, 1]));
+    rig.run(secs(2));
+    rig.cut_between(worker(1), balancer(0));
+    rig.cut_between(worker(0), balancer(2));
+    rig.workers[1].core.set_note(rig.now, note.clone());
+    for index in [1, 0] {
+        rig.workers[index].core.ask_balancers(rig.now);
+        let is_answered = |rig: &Rig| rig.workers[index].core.have_balancers_answered(rig.now);
+        assert!(!is_answered(&rig));
+        rig.until(secs(1) / 2, "the answers", is_answered);
+    }
+    let told = rig.workers[0].core.neighbours(rig.now).unwrap();
+    assert_eq!(told.greatest_ever, note);
+}

@@ -31,6 +31,9 @@ pub use self::stats::{MOVE_BUCKETS, ServerStats};
 use crate::Session;
 use crate::hub::Hub;
 
+/// Each waits 0.1 ms longer than the last, so together they outlast the next regular heartbeat.
+const EXCHANGE_POLLS: u64 = 150;
+
 /// A worker that holds its lock for this long is stuck.
 const STUCK: Duration = Duration::from_secs(1);
 
@@ -167,6 +170,32 @@ impl Server {
             Engine::Member(worker) => worker.neighbours(hub.clock.now()),
             Engine::Alone(_) => Some(Neighbours::default()),
         })
+    }
+
+    /// Gives this backend's note to the balancers that answer, and brings [`Self::neighbours`] up to
+    /// date. Says whether any answered, after about a second at most. It needs a tokio timer.
+    pub async fn exchange_notes(&self) -> bool {
+        let Some(hub) = self.workers.hubs.first() else {
+            return true;
+        };
+        // Polls are counted in place of time, so that a pause of this process uses none up.
+        for poll in 0..EXCHANGE_POLLS {
+            {
+                let mut state = hub.state.lock();
+                let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
+                else {
+                    return true;
+                };
+                if poll == 0 {
+                    worker.ask_balancers(now);
+                    state.touch();
+                } else if worker.have_balancers_answered(now) {
+                    return true;
+                }
+            }
+            tokio::time::sleep(Duration::from_micros(poll * 100)).await;
+        }
+        false
     }
 
     /// Says whether the application cannot do all of its job. While another backend is ready, an
