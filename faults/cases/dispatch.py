@@ -59,37 +59,44 @@ def wide_space_drops_nats(control: bool) -> None:
     asyncio.run(story())
 
 
+async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
+    """A backend confirms a ping while it is cut from NATS."""
+    fleet, dispatcher = await start()
+    backend, app = fleet.backends[0], Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    pings = await dispatcher.subscribe("homing.ping.ann")
+    await dispatcher.flush()
+    app.do("ping")
+    first = await pings.next_msg(30)
+    # The backend's packets are refused, so that its kernel sends nothing once it is dead.
+    mend = drop(f"ip daddr {BACKENDS_WAY} meta l4proto tcp", "reject with tcp reset")
+    app.do("ping")
+    if app_dies:
+        app.kill()
+    if backend_dies:
+        backend.process.kill()
+        backend.start()
+    mend()
+    ping = first
+    with contextlib.suppress(nats.errors.TimeoutError):
+        # The first may be published again, at another time.
+        while (ping.headers or {})["Nats-Msg-Id"] == (first.headers or {})[
+            "Nats-Msg-Id"
+        ]:
+            ping = await pings.next_msg(30)
+        return
+    expect(False, "a confirmed ping is never published")
+
+
 @case()
 def confirmed_ping_dies_with_a_node(control: bool) -> None:
-    """A backend confirms a ping while it is cut from NATS, and is killed. In the control it lives."""
+    """A backend is killed with a ping that NATS has yet to take. In the control it lives."""
+    asyncio.run(kill_with_a_ping(not control, False))
 
-    async def story() -> None:
-        fleet, dispatcher = await start()
-        backend, app = (
-            fleet.backends[0],
-            Probe("courier", PUBLIC, fleet.ca, fleet.token()),
-        )
-        pings = await dispatcher.subscribe("homing.ping.ann")
-        await dispatcher.flush()
-        app.do("ping")
-        first = await pings.next_msg(30)
-        # The backend's packets are refused, so that its kernel sends nothing once it is dead.
-        mend = drop(
-            f"ip daddr {BACKENDS_WAY} meta l4proto tcp", "reject with tcp reset"
-        )
-        app.do("ping")
-        if not control:
-            backend.process.kill()
-            backend.start()
-        mend()
-        ping = first
-        with contextlib.suppress(nats.errors.TimeoutError):
-            # The first may be published again.
-            while ping.headers == first.headers:
-                ping = await pings.next_msg(30)
-        expect(ping.headers != first.headers, "a confirmed ping is never published")
 
-    asyncio.run(story())
+@case()
+def confirmed_ping_dies_with_its_app(control: bool) -> None:
+    """The same, but the app is killed too. In the control only the app is."""
+    asyncio.run(kill_with_a_ping(not control, True))
 
 
 def restart_with_clock(fleet: Fleet, lead: str) -> None:

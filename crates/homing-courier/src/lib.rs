@@ -25,7 +25,7 @@ pub use protocol::{
     UpdateOutcome,
 };
 #[cfg(feature = "server")]
-pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Visit};
+pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Relay, Visit};
 #[cfg(feature = "server")]
 pub use standing::Standing;
 #[cfg(feature = "server")]

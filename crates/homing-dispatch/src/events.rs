@@ -1,11 +1,12 @@
 //! The streams that a dispatcher can follow, and the events that are kept until NATS has them.
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use async_nats::header::NATS_MESSAGE_ID;
 use async_nats::{HeaderMap, HeaderName};
 use bytes::Bytes;
-use homing_courier::{Activity, ActivityKind, Visit};
+use homing_courier::{Activity, ActivityKind, Relay, Visit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -33,6 +34,8 @@ pub struct Kept {
     pub lent: usize,
     /// The last number given to an arrival, a departure and a photo.
     numbers: [u64; 3],
+    /// Phones keep their pings until this has passed them.
+    relay: Arc<Relay>,
 }
 
 /// An [`Event`] in postcard's encoding, which takes little more room than its body.
@@ -108,15 +111,19 @@ impl Kept {
                 Kind::Arrived | Kind::Departed => self.events.dropped += 1,
             }
         }
+        self.relay.pass_all_but(self.pings.len());
     }
 }
 
 impl Events {
-    pub fn new(backend: BackendId, prefix: Prefix) -> Self {
+    pub fn new(backend: BackendId, prefix: Prefix, relay: Arc<Relay>) -> Self {
         Self {
             backend,
             prefix,
-            kept: Mutex::default(),
+            kept: Mutex::new(Kept {
+                relay,
+                ..Kept::default()
+            }),
             filled: Notify::new(),
         }
     }
@@ -128,7 +135,9 @@ impl Events {
             ActivityKind::Ping { ping, mark } => {
                 let mark = mark.map(|mark| (mark.instance, mark.sequence));
                 let record = Record::new(activity, Kind::Ping { time_ms, mark }, ping);
-                self.kept.lock().pings.put(record);
+                let mut kept = self.kept.lock();
+                kept.pings.put(record);
+                kept.relay.take();
                 return self.filled.notify_one();
             }
             ActivityKind::Arrived => (0, json!({})),

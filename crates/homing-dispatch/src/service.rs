@@ -88,7 +88,7 @@ impl Dispatch {
         let shared = Arc::new(Shared {
             outbox: Outbox::default(),
             censuses,
-            events: Events::new(backend, settings.prefix),
+            events: Events::new(backend, settings.prefix, courier.relay()),
             answers: Default::default(),
             figures: Mutex::default(),
             caught_up_until: watch::Sender::new(None),

@@ -129,6 +129,7 @@ pub struct BackendSession {
     /// The key of the token that the lease rests on.
     key: Option<KeyId>,
     origin: Option<Origin>,
+    can_keep_pings: bool,
     next_ping: u64,
     unanswered: Unanswered,
     reports: ThinVec<Report>,
@@ -165,6 +166,7 @@ impl BackendSession {
             lease: Lease::new(u64::MAX, now_us),
             key: None,
             origin: None,
+            can_keep_pings: false,
             next_ping: 0,
             unanswered: Unanswered::default(),
             reports: ThinVec::new(),
@@ -348,6 +350,22 @@ impl BackendSession {
         Ok(answers)
     }
 
+    /// Whether the phone heeds [`Self::release_pings`].
+    pub fn can_keep_pings(&self) -> bool {
+        self.can_keep_pings && self.test.is_none()
+    }
+
+    /// Tells the phone that the pings below this number have been passed on, and to keep the others
+    /// for its next session. It returns false, and sends nothing, if the phone is not reading.
+    pub fn release_pings(&mut self, session: &mut Connection, below: u64, now_us: u64) -> bool {
+        let has_room = self.outbox.is_empty();
+        if has_room {
+            (self.outbox).push_message(kind::PINGS_PASSED, &below.to_be_bytes());
+            self.write_control(session, now_us);
+        }
+        has_room
+    }
+
     /// Sends the receipt of a photo that is durable, or refuses one, whole or not.
     pub fn photo_stored(
         &mut self,
@@ -423,7 +441,10 @@ impl BackendSession {
             (kind::HELLO, ..) | (_, None, _) => {
                 return Err(Fault::Malformed);
             }
-            (kind::ORIGIN, ..) => self.origin = Some(Origin::decode(piece.bytes)?),
+            (kind::ORIGIN, ..) => {
+                self.origin = Some(Origin::decode(piece.bytes)?);
+                self.can_keep_pings = piece.bytes.get(Origin::BYTES) == Some(&wire::KEEPS_PINGS);
+            }
             (kind::PING_NUMBER, ..) => self.next_ping = piece.bytes.try_get_u64()?,
             (kind::PING, ..) => {
                 let mark = self.origin.map(|origin| Mark {

@@ -52,6 +52,8 @@ pub struct UpdateAnswer {
 }
 
 impl Origin {
+    pub(super) const BYTES: usize = 12;
+
     pub(super) fn encode(self) -> Vec<u8> {
         let mut body = Vec::new();
         body.put_u64(self.instance);

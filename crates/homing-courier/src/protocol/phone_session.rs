@@ -43,6 +43,9 @@ pub enum Event {
     Update(Option<UpdateId>, Vec<u8>),
     /// A backend picked the sequence of the update just given, since its sender gave none.
     Picked,
+    /// The backend has passed on the pings below this number. From its first such word, it wants the
+    /// others kept, even once they are confirmed.
+    PingsPassed(u64),
     /// The token will soon expire.
     TokenWanted,
     /// The photo is stored. The receipt has been checked.
@@ -141,9 +144,10 @@ impl PhoneSession {
         })
     }
 
-    /// Says that this phone marks its pings, answers updates and can renew its token.
+    /// Says that this phone marks its pings, can keep them, answers updates and can renew its token.
     pub fn introduce(&mut self, session: &mut Connection, origin: Origin) {
-        self.send_message(session, kind::ORIGIN, &origin.encode());
+        let body = [origin.encode(), vec![wire::KEEPS_PINGS]].concat();
+        self.send_message(session, kind::ORIGIN, &body);
     }
 
     pub fn send_token(&mut self, session: &mut Connection, token: &str) {
@@ -336,6 +340,7 @@ impl PhoneSession {
                             emit(Event::Picked);
                         }
                     }
+                    kind::PINGS_PASSED => emit(Event::PingsPassed(bytes.try_get_u64()?)),
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {

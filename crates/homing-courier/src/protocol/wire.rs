@@ -33,6 +33,9 @@ pub(super) const RECEIPT_BYTES: usize = 32;
 /// Follows an update's ID if a backend picked its sequence.
 pub(super) const PICKED: u8 = 1;
 
+/// Follows an origin if the phone can keep its confirmed pings.
+pub(super) const KEEPS_PINGS: u8 = 1;
+
 /// The kinds of message on the control stream.
 pub(super) mod kind {
     pub const HELLO: u8 = 0x01;
@@ -45,6 +48,7 @@ pub(super) mod kind {
     pub const UPDATE_ANSWER: u8 = 0x08;
     pub const TOKEN_WANTED: u8 = 0x09;
     pub const TOKEN: u8 = 0x0a;
+    pub const PINGS_PASSED: u8 = 0x0b;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
     pub const STAMP: u8 = 0x12;
@@ -278,7 +282,7 @@ impl Deframer {
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
             let streamed =
-                !matches!(kind, kind::HELLO..=kind::TOKEN | kind::STAMP..=kind::WRONG_BYTE);
+                !matches!(kind, kind::HELLO..=kind::PINGS_PASSED | kind::STAMP..=kind::WRONG_BYTE);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

@@ -3,12 +3,13 @@
 mod activity;
 mod clerk;
 mod line;
+mod relay;
 mod roster;
 mod task;
 mod vetting;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
 pub use self::line::PendingUpdate;
 use self::line::{Clock, Line};
+pub use self::relay::Relay;
 use self::roster::Roster;
 use self::task::SessionTask;
 use self::vetting::Vetting;
@@ -38,6 +40,7 @@ struct Shared {
     config: ArcSwap<Config>,
     store: Option<PhotoStore>,
     observer: ArcSwapOption<Observer>,
+    relay: OnceLock<Arc<Relay>>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     vetting: Arc<Vetting>,
@@ -59,6 +62,7 @@ impl Courier {
             config: ArcSwap::from_pointee(config),
             store,
             observer: ArcSwapOption::empty(),
+            relay: OnceLock::new(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
             vetting: vetting.clone(),
@@ -82,6 +86,12 @@ impl Courier {
     /// It runs on the session's task, so it must not block. It may call this `Courier`.
     pub fn set_observer(&self, observer: impl Fn(&Activity) + Send + Sync + 'static) {
         self.0.observer.store(Some(Arc::new(Box::new(observer))));
+    }
+
+    /// For an observer that passes pings on. From the first call on, a phone keeps
+    /// each ping until this has passed it, and sends it again if the session ends before that.
+    pub fn relay(&self) -> Arc<Relay> {
+        self.0.relay.get_or_init(Arc::default).clone()
     }
 
     /// Notices from now on. A receiver that falls 4,096 behind is told how many it has lost.

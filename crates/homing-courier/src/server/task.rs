@@ -10,10 +10,11 @@ use homing::quic::Event;
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
+use super::relay::Kept;
 use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
-use crate::{Fault, Name};
+use crate::{Fault, Mark, Name};
 
 /// A token may last longer than a timer can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
@@ -30,6 +31,9 @@ pub(super) struct SessionTask {
     is_vetted: bool,
     /// Set while the hello waits for the backend to learn who is revoked.
     held: Option<Wait<()>>,
+    /// The phone has been asked to keep its pings until they have been passed on.
+    keeps_pings: bool,
+    kept: Option<Box<Kept>>,
 }
 
 impl SessionTask {
@@ -43,6 +47,8 @@ impl SessionTask {
             armed_us: None,
             is_vetted: false,
             held: None,
+            keeps_pings: false,
+            kept: None,
             shared,
         };
         _ = task.handle(Event::Connected);
@@ -94,6 +100,12 @@ impl SessionTask {
                     Event::Alarm => {
                         self.armed_us = None;
                         self.line.act(BackendSession::handle_timeout)?;
+                        self.release_pings(|kept, now_us| now_us >= kept.deadline_us);
+                    }
+                    // The phone would repeat on its next session whatever it still keeps.
+                    Event::Draining => {
+                        self.release_pings(|_, _| true);
+                        self.handle(event)?
                     }
                     _ => self.handle(event)?,
                 }
@@ -131,6 +143,11 @@ impl SessionTask {
         if self.listed.is_none() {
             self.arrive()?;
         }
+        if !self.keeps_pings && self.shared.relay.get().is_some() {
+            self.keeps_pings = self.line.act(|protocol, session, now_us| {
+                protocol.can_keep_pings() && protocol.release_pings(session, 0, now_us)
+            });
+        }
         self.pass_on(reports);
         outcome
     }
@@ -157,15 +174,36 @@ impl SessionTask {
         Ok(())
     }
 
-    fn pass_on(&self, reports: impl IntoIterator<Item = Report>) {
+    fn pass_on(&mut self, reports: impl IntoIterator<Item = Report>) {
         for report in reports {
             match report {
                 Report::Answer(answer) => self.line.answer(answer),
-                Report::Ping(ping, mark) => self.announce(ActivityKind::Ping { ping, mark }),
+                Report::Ping(ping, mark) => self.take_ping(ping, mark),
                 Report::Photo(delivery, bytes) => {
                     self.announce(ActivityKind::Photo { delivery, bytes })
                 }
             }
+        }
+    }
+
+    fn take_ping(&mut self, ping: Arc<[u8]>, mark: Option<Mark>) {
+        self.release_pings(Kept::is_due);
+        let bytes = ping.len();
+        self.announce(ActivityKind::Ping { ping, mark });
+        if let (true, Some(relay), Some(mark)) = (self.keeps_pings, self.shared.relay.get(), mark) {
+            let begin = || Box::new(Kept::new(self.line.clock.now_us()));
+            (self.kept.get_or_insert_with(begin)).add(relay, mark.sequence, bytes);
+        }
+    }
+
+    fn release_pings(&mut self, is_due: impl FnOnce(&Kept, u64) -> bool) {
+        let (Some(kept), Some(relay)) = (&mut self.kept, self.shared.relay.get()) else {
+            return;
+        };
+        let (line, now_us) = (&self.line, self.line.clock.now_us());
+        let tell = |below| line.act(|it, session, now_us| it.release_pings(session, below, now_us));
+        if is_due(kept, now_us) && kept.release(relay, now_us, tell) {
+            self.kept = None;
         }
     }
 
@@ -181,6 +219,8 @@ impl SessionTask {
 
     fn set_alarm(&mut self) {
         let deadline_us = self.line.state.lock().protocol.deadline_us();
+        let release_us = self.kept.as_ref().map(|kept| kept.deadline_us);
+        let deadline_us = deadline_us.into_iter().chain(release_us).min();
         if let Some(deadline_us) = deadline_us.and_then(NonZeroU64::new)
             && self.armed_us.replace(deadline_us) != Some(deadline_us)
         {

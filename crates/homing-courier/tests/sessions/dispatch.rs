@@ -210,3 +210,41 @@ async fn a_backend_without_dispatch_welcomes_nobody_while_it_first_reads_the_rev
         assert_eq!(soon(confirmed).await.err(), refusal);
     }
 }
+
+#[tokio::test]
+async fn a_confirmed_ping_goes_again_on_the_next_session_unless_it_has_been_passed_on() {
+    for (relays, left, expected) in [(true, 2, &b"abc"[..]), (true, 0, b"c"), (false, 2, b"c")] {
+        let (depot, old) = Depot::start(config()).await;
+        let relay = if relays {
+            depot.courier.relay()
+        } else {
+            Default::default()
+        };
+        let (taker, (sender, mut heard)) = (relay.clone(), mpsc::unbounded_channel());
+        depot.courier.set_observer(move |activity| {
+            if let ActivityKind::Ping { .. } = activity.kind {
+                taker.take();
+            }
+            _ = sender.send(activity.clone());
+        });
+        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        soon(courier.ping_confirmed(b"a")).await.unwrap();
+        soon(courier.ping_confirmed(b"b")).await.unwrap();
+        for _ in ["arrival", "a", "b"] {
+            next(&mut heard).await;
+        }
+        relay.pass_all_but(left);
+        let _new = depot.add_backend();
+        old.drain(std::time::Duration::from_secs(20));
+        while !matches!(next(&mut heard).await, ActivityKind::Arrived) {}
+        soon(courier.ping_confirmed(b"c")).await.unwrap();
+        let mut again = Vec::new();
+        while again.last() != Some(&b'c') {
+            if let ActivityKind::Ping { ping, mark } = next(&mut heard).await {
+                assert_eq!(mark.unwrap().sequence, u64::from(ping[0] - b'a'));
+                again.push(ping[0]);
+            }
+        }
+        assert_eq!(again, expected);
+    }
+}

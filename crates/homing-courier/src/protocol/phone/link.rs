@@ -11,6 +11,8 @@ pub(super) struct Link {
     pub session: u32,
     pub protocol: PhoneSession,
     pub is_welcomed: bool,
+    /// Its backend says which pings it has passed on.
+    pub relays_pings: bool,
     pub is_draining: bool,
     pub is_silent: bool,
     /// Updates were left in the stream, because the application had not read earlier ones.
@@ -27,6 +29,7 @@ impl Link {
             session,
             protocol,
             is_welcomed: false,
+            relays_pings: false,
             is_draining: false,
             is_silent: false,
             has_unread: false,

@@ -294,6 +294,10 @@ impl Phone {
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::Picked => return self.inbox.get_or_insert_default().mark_picked(),
+            Event::PingsPassed(below) => {
+                link.relays_pings = true;
+                return self.pings.release(below);
+            }
             event => {
                 link.is_welcomed |= matches!(event, Event::Welcomed(_));
                 if matches!(event, Event::Echo { number, .. } if link.probe == Some(number)) {

@@ -1,7 +1,8 @@
-//! The pings that no backend is known to have.
+//! The pings that no backend is known to have, or to have passed on.
 //!
 //! A ping needs no answer of its own. On a session that has been welcomed, the transport's
-//! acknowledgement of its last byte shows that the backend has it.
+//! acknowledgement of its last byte shows that the backend has it. A backend that passes pings on may
+//! yet die with it, so the ping is kept until that backend's word, and goes again on the next session.
 
 use std::collections::VecDeque;
 
@@ -19,6 +20,10 @@ pub(super) struct Pings {
     waiting: VecDeque<(Contents, Option<u64>)>,
     /// The number of the first that is waiting.
     first: u64,
+    /// The pings below this number have been confirmed or dropped.
+    settled: u64,
+    /// Those below this need not be kept once they are.
+    released: u64,
     carrier: Option<u32>,
 }
 
@@ -30,13 +35,28 @@ impl Pings {
             && let Some((oldest, _)) = self.waiting.pop_front()
         {
             held -= oldest.held_bytes();
-            events.push(PhoneEvent::PingDropped(self.first));
+            if self.first == self.settled {
+                events.push(PhoneEvent::PingDropped(self.first));
+                self.settled += 1;
+            }
             self.first += 1;
         }
         self.first + self.waiting.len() as u64 - 1
     }
 
-    /// Writes on the newest session every ping that it has not had, and forgets those delivered.
+    /// Takes a backend's word that it has passed on the pings below this number.
+    pub fn release(&mut self, below: u64) {
+        let next = self.first + self.waiting.len() as u64;
+        self.released = self.released.max(below.min(next));
+        let spent = self.released.min(self.settled).saturating_sub(self.first);
+        if spent > 0 {
+            self.waiting.drain(..spent as usize);
+            self.waiting.shrink_to_fit();
+            self.first += spent;
+        }
+    }
+
+    /// Writes on the newest session every ping that it has not had, and confirms those delivered.
     pub fn advance(
         &mut self,
         sessions: &mut impl Sessions,
@@ -60,7 +80,7 @@ impl Pings {
         self.confirm(sessions, newest, events);
     }
 
-    /// Forgets the pings that `link` has delivered.
+    /// Confirms the pings that `link` has delivered.
     fn confirm(
         &mut self,
         sessions: &mut impl Sessions,
@@ -72,12 +92,11 @@ impl Pings {
         }
         let acknowledged = link.act(sessions, PhoneSession::acknowledged);
         let is_delivered = |(_, end): &&(_, Option<u64>)| end.is_some_and(|it| it <= acknowledged);
-        let delivered = self.waiting.iter().take_while(is_delivered).count();
-        if delivered > 0 {
-            self.waiting.drain(..delivered);
-            self.waiting.shrink_to_fit();
-            self.first += delivered as u64;
-            events.push(PhoneEvent::PingDelivered(self.first - 1));
+        let delivered = self.first + self.waiting.iter().take_while(is_delivered).count() as u64;
+        if delivered > self.settled {
+            self.settled = delivered;
+            events.push(PhoneEvent::PingDelivered(delivered - 1));
         }
+        self.release(if link.relays_pings { 0 } else { delivered });
     }
 }
