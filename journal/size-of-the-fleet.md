@@ -2,10 +2,11 @@
 
 A majority means nothing to a balancer that does not know the whole. One that started during a cut knew only its own side.
 
-**Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the nodes with a vote, and the balancers that it remembers.
+**Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the nodes with a vote, and the balancers that have run.
+A 128-bit filter says which balancers those are, so that one which is not running makes up the number only if it was counted.
 Every other node repeats them and writes them to its state file (`homing-fleet/src/roll.rs`). Only a present count from such a balancer can lower them.
 A newcomer takes them as a floor under its own count, and adds the nodes that no count has included. Unless a node has had the numbers firsthand
-within 12 s, the workers that phones' IDs name count too. It knows the fleet, and drops the floor, when one of these holds:
+within 12 s, the workers that phones' IDs name count too. It knows the fleet when one of these holds, and the nodes that it has still not heard then count as lost:
 
 - It knows as many nodes and balancers itself, and the numbers are recent.
 - It hears every balancer and some worker, and no running balancer knows better. This is the start of a whole fleet. In a new fleet, most of the nodes will do.

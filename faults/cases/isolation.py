@@ -1,13 +1,16 @@
 """Balancers that have lost a part of the fleet, and act as if they had not."""
 
+import re
 import shutil
 import signal
 import time
+from pathlib import Path
 
-from faults.cases.simulated import ROOT, simulate
+from faults.cases.simulated import ROOT
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
 from faults.rig.network import cut
+from faults.rig.process import HOMING, run
 from faults.rig.stock import Stock, dial, need_served, public, served_since, wait_served
 
 
@@ -85,6 +88,10 @@ def narrow_network_drops_a_backend(control: bool) -> None:
 def cut_shifts_after_ten_minutes(control: bool) -> None:
     """A backend crosses a cut, which leaves its old side the smaller. In the control it does so within a minute."""
     scenario = (ROOT / "faults/scenarios/cut-shifts-after-ten-minutes.toml").read_text()
-    report = simulate(scenario.replace('"650s"', '"60s"') if control else scenario)
-    ended = report["sessions"]["ended_with_owner"] + report["sessions"]["broken"]
-    expect(not ended, f"the smaller side ends {ended} living sessions")
+    file = Path("scenario.toml")
+    file.write_text(scenario.replace('"650s"', '"60s"') if control else scenario)
+    played = run(HOMING, "sim", "seeds", file, "--trace", "0", check=False)
+    dead = re.findall(r"worker 10\.1\.0\.(\d):\d+ \(\w+\) is gone", played.stderr)
+    need("2" in dead, "the first cut brings no verdict")
+    expect("1" not in dead, "the smaller side condemns the backend that left it")
+    expect(not played.returncode, played.stdout)

@@ -163,3 +163,18 @@ def cut_link_loses_packets(control: bool) -> None:
         took < 0.2,
         f"a ready balancer loses a living backend's packets for {took:.1f} s",
     )
+
+
+@case(tries=5)
+def cut_off_balancer_lingers(control: bool) -> None:
+    """A balancer is cut off from every node, and must serve or stand aside at once. The control has no cut."""
+    fleet = Fleet(seeds=2).start(2, 2)
+    victim, phones = fleet.balancers[1], dial(fleet, 2, 4)
+    wait_served(phones)
+    if not control:
+        cut([victim.ip], addresses(it for it in fleet.nodes if it is not victim))
+    time.sleep(0.05)
+    began = time.monotonic()
+    until(lambda: served_since(began, phones) or not victim.is_ready(), 10)
+    took = time.monotonic() - began
+    expect(took < 1.5, f"a balancer that is cut off stays ready for {took:.1f} s")

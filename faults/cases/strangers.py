@@ -10,7 +10,15 @@ from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
 from faults.rig.network import cut, drop
 from faults.rig.process import HOMING, sh
-from faults.rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
+from faults.rig.stock import (
+    SOURCE,
+    Stock,
+    dial,
+    need_served,
+    public,
+    served_since,
+    wait_served,
+)
 
 
 def expect_to_live(phones: list[Stock], seconds: int) -> None:
@@ -39,7 +47,33 @@ def backend_outside_the_network(control: bool) -> None:
     newcomer = node("backend", "fd00:1:2::2", ECHO)
     wait_ready(balancer.start(*network), newcomer.start(*network))
     expect_to_live(phones, 40)
+    if not control:
+        expect("cannot route" in balancer.process.log(), "its log gives no warning")
+        balancer.process.kill()
+        wait_ready(balancer.start(*wide))
+    # The phones have backed off for as long as they went unanswered.
+    began = time.monotonic()
+    is_served = until(lambda: served_since(began, phones) == len(phones), 90)
+    expect(is_served, "the sessions do not go on once the network is right")
+
+
+@case(tries=3)
+def far_side_outgrows_unseen(control: bool) -> None:
+    """Two nodes of five are cut off, and three backends start beside them. The control has no cut."""
+    fleet = Fleet(seeds=2).start(2, 1)
+    phones = dial(fleet, 2, 4, idle=180)
+    wait_served(phones, echoes=1)
+    far = [fleet.balancers[1], *fleet.backends]
+    near = [it for it in fleet.start(0, 2).nodes if it not in far]
+    time.sleep(3)
+    added = [fleet.backend() for _ in range(3)]
+    mend = None if control else cut(addresses(far + added), addresses(near))
+    wait_ready(*[it.start() for it in added])
+    time.sleep(20)
     need_served(phones)
+    if mend:
+        mend()
+    expect_to_live(phones, 10)
 
 
 @case(tries=3)

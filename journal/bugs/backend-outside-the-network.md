@@ -1,6 +1,6 @@
 # A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions
 
-Status: open
+Status: partly fixed
 
 It was found by reading the code, and then shown on real processes. With IPv4 the balancer stayed ready and dropped the packets, and no session was reset in 30 s.
 With IPv6, the only balancer restarted with a narrower network, and reset the living backend's sessions.
@@ -8,4 +8,12 @@ With IPv6, the only balancer restarted with a narrower network, and reset the li
 **Cause.** Nodes do not compare their networks. An IPv4 ID outside the range is taken for junk. An IPv6 ID holds only 32 bits of its worker's address, and the balancer takes the rest from its own network.
 It then asks at the wrong address, hears nothing, and gives a verdict.
 
-**Test.** `faults/run backend-outside-the-network` shows the reset, and `faults/run narrow-network-drops-a-backend` the drops.
+**Fix.** Such a backend still sends the balancer heartbeats, which it used to ignore (`homing-fleet/src/balancer/members/outsiders.rs`). It now logs a warning, and gives no verdict on the incarnations that they report.
+It stands aside after 3 s if workers hear a ready balancer that misses none of them.
+
+**What is left.** If no balancer holds every backend, they all stay ready, and drop that backend's packets until the setting is mended. With IPv6 and prefixes of different lengths, an ID may also come to name
+the address of another running worker, which resets it as one of an earlier life.
+
+**Rejected.** Widening the range by itself. Some pairs of IPv6 addresses fit no range, and the range is what makes forged IDs rare.
+
+**Test.** `faults/run backend-outside-the-network narrow-network-drops-a-backend`. The first used to expect service through the narrow balancer. It now expects the warning, and that the same sessions go on once the network is right.

@@ -7,17 +7,22 @@ The simulator found another way at dense seed 714008959: a balancer crossed a cu
 
 **Cause.** Nodes that were given up lost their votes on one side, and kept them on the other (`homing-fleet/src/balancer/footing.rs`).
 
-**Fix.** A worker that is declared dead in silence, and a balancer that is written off, go on counting as silent votes. Those lapse after ten minutes, and only while the balancer has a majority.
+**Fix.** A worker that is declared dead in silence, and a balancer that is written off, go on counting as silent votes. Those lapse after ten minutes, and [never while a balancer is lost](cut-shifts-after-ten-minutes.md).
 A goodbye or a closed port still ends a vote at once. A balancer that has drained counts against a verdict for 12 s, since it may have started again beyond the cut
 (`a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut`).
 
 **Tried.** Asking for half of the size that was last agreed, whatever the kind of death. A fleet with one absent balancer then lost its majority for good when most backends were replaced by fewer, and an existing test caught that.
 
-**What is left.** The votes must lapse some time, or every loss would count against the fleet for ever. So a cut that shifts after ten minutes still shows it, and so can one in which the first side's balancers restart.
-That side then gets the same packets as when the nodes had died. So does a side that has most of the fleet as it last knew it, when the fleet has grown out of its sight (dense seed 714028137).
+A balancer that restarts takes over the votes in the count that it is told, and the count names its balancers. A seed whose port is closed therefore no longer stands in for a silent balancer (dense seed 930008965).
+It learns of a recent drain from its state file (`faults/run restart-forgets-a-drained-balancer`), or from another balancer if its disk is empty (dense seed 901009265).
+Backends that start beyond the cut [keep their sessions](returning-nodes-are-outvoted.md).
 
-A balancer that restarts in the 12 s after another's drain reads of that drain in its state file (`faults/run restart-forgets-a-drained-balancer`). With an empty disk it can still condemn.
+**What is left cannot be fixed.** A backend that was on the smaller side when the cut began is condemned, even if that side has since outgrown the other. Take two runs. In one, a balancer and a backend of five nodes lose power.
+In the other they are cut off, and three backends start beside them. Unless a phone of a new backend crosses over, the other three get the same packets in both. P2 demands a verdict in the first run.
+Sparing the backend would mean no verdict whenever any balancer is silent. `faults/run far-side-outgrows-unseen` shows it.
 
-**Test.** `a_side_that_was_the_larger_condemns_nobody_once_the_cut_has_shifted`, and `news_of_deaths_gives_the_small_side_of_a_shifting_cut_no_majority`. The opposite is `nodes_that_were_given_up_lose_their_votes_after_ten_minutes`.
+**Rejected.** Counting the backends that crossing phones name as silent votes. Replayed IDs could then stop every verdict.
 
-**Cost.** Silent losses within ten minutes add up. Once they reach half of the fleet, a balancer among them, verdicts wait for `homing forget-absent`.
+**Test.** `a_side_that_was_the_larger_condemns_nobody_once_the_cut_has_shifted`, and `news_of_deaths_gives_the_small_side_of_a_shifting_cut_no_majority`. `a_seed_that_is_not_running_stands_in_for_no_silent_balancer` and `a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut` have the restarts. The opposite is `nodes_that_were_given_up_lose_their_votes_after_ten_minutes`.
+
+**Cost.** Silent losses add up. Once they reach half of the fleet, a balancer among them, verdicts wait for `homing forget-absent`.

@@ -11,6 +11,9 @@ ID of a new epoch, which only a phone that crosses from the other side can bring
 **Fix.** The larger side rotates the key whenever a balancer is silent, and again when a worker falls silent after that. Without the second rotation, a backend that crosses later
 takes the new epoch with it, and the signal means nothing for 100 s. The first version lacked it, and the test caught that.
 
+A balancer that restarted behind the cut knew no worker beyond it, and took the signal for junk. It now also believes IDs that name a worker in its state file
+(`a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart`).
+
 **Cost.** A balancer's machine that vanishes brings a rotation after 3 s, and every 100 s for ten minutes. Each waits while a phone needs the oldest key.
 
 **With no phone crossing, no rule can mend it.** Take two runs. In one, a cut parts a balancer and a backend from the rest. In the other, the rest lose power. Unless a packet comes from the far side,

@@ -36,6 +36,8 @@ pub enum Event {
     CutOff {
         epoch: u32,
     },
+    /// A running worker's address is not in this balancer's range, so its phones' packets are lost here.
+    OutsideRange(SocketAddr),
     /// The fleet has said that this node's only secret is retired. The node takes no traffic.
     OwnSecretRetired(Fingerprint),
     /// Another node holds nothing but a retired secret, and has been told so.
@@ -104,6 +106,10 @@ impl fmt::Display for Event {
             Self::CutOff { epoch } => write!(
                 f,
                 "cut off from the rest of the fleet, which has moved on to key epoch {epoch}"
+            ),
+            Self::OutsideRange(worker) => write!(
+                f,
+                "cannot route to worker {worker}; widen `fleet.backend_network` and `fleet.backend_ports` to hold it, and restart this balancer"
             ),
             Self::OwnSecretRetired(secret) => write!(
                 f,

@@ -102,6 +102,10 @@ pub(crate) struct Tail {
     pub hears_a_sound_balancer: bool,
     /// From a balancer: the workers whose reports it has, heard or not.
     pub known: Known,
+    /// From a balancer: no phone can hold an ID of a worker that died before it started.
+    pub is_veteran: bool,
+    /// From a balancer: how many others it has seen drain, and not yet seen stay away.
+    pub restarting: u32,
 }
 
 /// Tells whether two balancers know the same workers.

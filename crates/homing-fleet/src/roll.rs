@@ -4,10 +4,11 @@
 //! that side for the fleet, and declare the rest dead.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_quic::Time;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 
@@ -17,8 +18,31 @@ pub(crate) struct Roll {
     pub nodes: u32,
     /// How many of those have joined since a majority was last heard.
     pub newcomers: u32,
-    /// Every balancer that may be running and has not drained, with a vote or without.
+    /// Every balancer that has run and has not drained, with a vote or without.
     pub balancers: u32,
+    /// Which those are.
+    pub names: Names,
+}
+
+/// A set of addresses in a fixed size. In a large one, others may seem to be included too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Names(u128);
+
+impl Names {
+    pub fn with(self, address: SocketAddr) -> Self {
+        let mut bytes = [0; 18];
+        bytes[..2].copy_from_slice(&address.port().to_be_bytes());
+        match address {
+            SocketAddr::V4(it) => bytes[2..6].copy_from_slice(&it.ip().octets()),
+            SocketAddr::V6(it) => bytes[2..].copy_from_slice(&it.ip().octets()),
+        }
+        let hash = SipHasher13::new().hash(&bytes).to_be_bytes();
+        Self((hash[..4].iter()).fold(self.0, |bits, it| bits | 1 << (it % 128)))
+    }
+
+    pub fn contains(self, address: SocketAddr) -> bool {
+        self.with(address) == self
+    }
 }
 
 /// Whom a balancer's own count included. Only its state file holds this.
@@ -72,6 +96,7 @@ impl Hearsay {
             nodes: last.nodes.max(roll.nodes),
             newcomers: last.newcomers.max(roll.newcomers),
             balancers: last.balancers.max(roll.balancers),
+            names: Names(last.names.0 | roll.names.0),
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {
             (self.roll, self.confirmed) = (Some(roll), Some(now));

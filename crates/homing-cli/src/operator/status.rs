@@ -72,7 +72,10 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     let missing: Vec<_> = missing.map(|node| node.address.to_string()).collect();
     ensure!(
         missing.is_empty(),
-        NotYet(format!("missing balancers: {}", missing.join(", ")))
+        NotYet(format!(
+            "missing balancers: {}; if they are gone for good, run `homing forget-absent`",
+            missing.join(", ")
+        ))
     );
     let Status {
         report,

@@ -1,12 +1,15 @@
 //! How much of the fleet a balancer hears, which decides what it may conclude from silence.
 
+mod absent;
+
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use homing_quic::Time;
 
+use self::absent::Absent;
 use super::Balancer;
 use crate::node::Contact;
 use crate::roll::{Counted, Roll, Told};
@@ -31,12 +34,16 @@ pub(super) struct Footing {
     pub fit_since: Option<Time>,
     /// Since when it has counted silence: it is fit, and not just by a guess at the fleet's size.
     pub judging_since: Option<Time>,
+    /// Since when it has heard a worker, and every node that it has not given up.
+    pub calm_since: Option<Time>,
     /// Nothing but old disks vouches for its idea of the fleet, which may have grown beyond a cut.
     /// Waiting does not change that, so the silence of a worker that it has never heard says nothing.
     pub may_be_stale: bool,
-    /// Since when it has known of a running worker, or heard every balancer. Otherwise all the workers
-    /// may have started beyond a cut, so the silence of one that it has never heard says nothing.
-    pub sees_workers_since: Option<Time>,
+    /// It hears no worker and misses a balancer, beside which any number of them may have started.
+    pub may_miss_every_worker: bool,
+    /// Since when a worker that has no vote here could not be a newcomer beyond a cut. While a balancer
+    /// is lost, a veteran takes it for one, since it has seen every earlier worker that a phone can name.
+    pub sees_newcomers_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
@@ -46,9 +53,7 @@ pub(super) struct Footing {
     agreed: Option<u64>,
     /// Another size, and since when. It is agreed once a majority has been heard after that.
     proposed: Option<(u64, Time)>,
-    /// The votes of workers that were given up in silence, and when. They may be running beyond a
-    /// cut, where they count, so for a while they count as silent here.
-    given_up: BTreeMap<SocketAddrV4, (u64, Time)>,
+    pub absent: Absent,
     /// When an operator last said that the absent nodes are gone.
     forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
@@ -70,7 +75,7 @@ impl Footing {
     /// A worker has been declared dead, with no sign from it or its machine since it was `heard`.
     pub fn give_up(&mut self, now: Time, worker: SocketAddrV4, report: Report, heard: Time) {
         if self.forgot < Some(heard) {
-            self.given_up.insert(worker, (share(report), now));
+            self.absent.give_up(now, worker, share(report));
         }
     }
 
@@ -88,15 +93,18 @@ impl Balancer {
     pub(super) fn find_footing(&mut self, now: Time) {
         if now - self.last_tick > PAUSE {
             (self.footing.fit_since, self.footing.judging_since) = (None, None);
-            self.footing.woke = now;
+            (self.footing.calm_since, self.footing.woke) = (None, now);
         }
-        let (is_fit, members) = (self.footing.fit_since.is_some(), &self.members.by_address);
-        self.footing.given_up.retain(|worker, (_, since)| {
-            let is_back = members.get(worker).is_some_and(|it| it.report.is_some());
-            !is_back && (!is_fit || now - *since < MEMORY)
-        });
+        let hears_a_worker = self.members.any_reporting(now);
+        let may_lapse = hears_a_worker && !self.peers.any_lost(now);
+        let (_, known) = self.votes(now, false, |_| true);
+        (self.footing.absent).tick(now, &self.members, known, may_lapse);
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
+        let remembered = told.filter(|_| !knew_fleet);
+        if let Some(roll) = remembered {
+            self.peers.take_count(roll.names);
+        }
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
         let witnessed = self.node.told.witnessed;
         let (heard, known) = self.votes(now, !knew_fleet && !witnessed, |it| it.is_heard(now));
@@ -106,25 +114,29 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
-        let count = self.count(now, known);
-        let remembered = told.filter(|_| !knew_fleet);
-        let floor = remembered.map_or(0, |it| self.floor.votes(it, count.balancers, &self.members));
+        let (balancers, _) = self.peers.count(now);
+        let floor = remembered.map_or(0, |it| self.floor.votes(it, balancers, &self.members));
         let all = known.max(floor);
         let is_sure =
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
         let informed = self.state() != State::Starting && heard > VOTE;
-        let hears_a_worker = self.members.any_reporting();
         let least = if knew_fleet { firsthand } else { told };
+        let unseen = self.peers.unseen_restarting(now);
         let whole = informed
+            && unseen == 0
             && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
             && least.map_or(knew_fleet || hears_a_worker, |it| {
-                count.balancers >= it.balancers
+                self.peers.make_up(now, it)
             });
         let half = informed && self.footing.weigh(heard, all).is_eq();
         let most = informed && self.is_majority(now, heard, all);
 
         // A drain is also how a restart begins, so those balancers may be serving the silent.
-        let restarting = VOTE * self.peers.may_be_restarting(now);
+        let mut restarting =
+            VOTE * (u64::from(self.peers.seen_restarting(now)) + u64::from(unseen));
+        if !hears_a_worker {
+            restarting += VOTE * self.backends_that_ended(now);
+        }
         let is_safe = all - heard < ROUNDING || 2 * heard > all + restarting + ROUNDING;
 
         let footing = &mut self.footing;
@@ -133,20 +145,37 @@ impl Balancer {
         let can_hear = !self.node.is_retired && !self.needs.is_behind;
         footing.judging_since = (can_hear && (whole || most && is_sure && is_safe))
             .then(|| footing.judging_since.unwrap_or(now));
-        footing.sees_workers_since =
-            (whole || hears_a_worker).then(|| footing.sees_workers_since.unwrap_or(now));
+        let is_calm = can_hear && hears_a_worker && all - heard < footing.absent.votes() + ROUNDING;
+        footing.calm_since = is_calm.then(|| footing.calm_since.unwrap_or(now));
+        footing.may_miss_every_worker = !whole && !hears_a_worker;
         footing.leads = most || half && self.peers.hears_lowest(now);
         footing.may_be_stale =
             !(knew_fleet || witnessed || whole || self.config.new_fleet || footing.among_older);
-        // After a verdict's time, the nodes that it has never heard have lost their votes.
+        // After a verdict's time, the nodes that it has never heard are given up.
         let knows_fleet = knew_fleet
             || witnessed
                 && known + VOTE / 2 >= floor
-                && told.is_some_and(|told| count.balancers >= told.balancers)
+                && told.is_some_and(|told| balancers >= told.balancers)
             || (whole || most && self.config.new_fleet) && hears_a_worker && firsthand.is_none()
             || !footing.may_be_stale
                 && (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
-        footing.count = knows_fleet.then_some(count);
+        // Beside a balancer that knows the fleet, the same votes would be passed on for ever.
+        let inherits = knows_fleet && !knew_fleet && !(whole && firsthand.is_some());
+        if inherits {
+            // With every balancer accounted for, new backends can be taken to replace the old.
+            let size = told.filter(|_| whole).map(|it| VOTE * u64::from(it.nodes));
+            let (_, known) = self.votes(now, false, |_| true);
+            (self.footing.absent).inherit(now, known, floor.min(size.unwrap_or(floor)));
+        }
+        let (_, known) = self.votes(now, false, |_| true);
+        let count = knows_fleet.then(|| self.count(now, known));
+        let may_miss_newcomers = self.footing.may_miss_every_worker
+            || self.peers.any_lost(now)
+                && (self.is_veteran(now) || self.peers.hears_a_veteran(now));
+        let footing = &mut self.footing;
+        footing.sees_newcomers_since =
+            (!may_miss_newcomers).then(|| footing.sees_newcomers_since.unwrap_or(now));
+        footing.count = count;
         footing.agreed = footing.agreed.or(knows_fleet.then_some(known));
         footing.reached = footing.reached_next;
         let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers == 1);
@@ -155,6 +184,21 @@ impl Balancer {
         } else {
             self.node.reached
         };
+    }
+
+    /// How many machines' workers it has lately seen end, and not start again.
+    fn backends_that_ended(&self, now: Time) -> u64 {
+        let deaths = (self.members.deaths.iter()).filter(|(_, at)| now - **at < MEMORY);
+        let ended = deaths.map(|(owner, _)| owner.worker).filter(|worker| {
+            let member = self.members.by_address.get(worker);
+            member.is_none_or(|it| it.report.is_none()) && !self.footing.absent.includes(*worker)
+        });
+        BTreeSet::from_iter(ended.map(|worker| *worker.ip())).len() as u64
+    }
+
+    /// No phone can hold an ID of a worker that died before this balancer started.
+    pub(super) fn is_veteran(&self, now: Time) -> bool {
+        self.config.new_fleet || now - self.started >= self.config.phone_memory
     }
 
     /// Of two equal halves, newcomers make a majority only for the one with the lowest address.
@@ -197,7 +241,7 @@ impl Balancer {
             return Err(Wait::OutOfTouch);
         }
         self.peers.dismiss_unheard(now);
-        self.footing.given_up.clear();
+        self.footing.absent = Absent::default();
         self.footing.forgot = Some(now);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
@@ -208,15 +252,12 @@ impl Balancer {
 
     fn count(&self, now: Time, known: u64) -> Roll {
         let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
+        let (balancers, names) = self.peers.count(now);
         Roll {
             nodes: nodes(known),
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
-            balancers: self
-                .peers
-                .iter()
-                .filter(|(_, it)| !it.is_gone() && !it.has_drained(now))
-                .count() as u32
-                + 1,
+            balancers,
+            names,
         }
     }
 
@@ -258,8 +299,7 @@ impl Balancer {
         let usual = members.clone().find_map(|it| it.report).map_or(VOTE, share);
         let workers = members.map(|it| (it.report.map_or(usual, share), it.contact));
         let peers = self.peers.iter().filter(|(_, peer)| peer.has_vote(now));
-        let given_up: u64 = self.footing.given_up.values().map(|(vote, _)| vote).sum();
-        let (mut heard, mut all) = (VOTE, VOTE + given_up);
+        let (mut heard, mut all) = (VOTE, VOTE + self.footing.absent.votes());
         for (vote, contact) in workers.chain(peers.map(|(_, peer)| (VOTE, peer.contact))) {
             heard += vote * u64::from(is_heard(&contact));
             all += vote;

@@ -115,7 +115,7 @@ impl Balancer {
 
     fn hear_worker(&mut self, now: Time, sender: SocketAddr, message: &Message) {
         let Some(worker) = self.config.range.compress(sender) else {
-            return;
+            return self.hear_outsider(now, sender, message);
         };
         let member = self.members.by_address.entry(worker).or_default();
         let (run_before, echoed_before) = (member.contact.stamp.run, member.contact.reached);
@@ -240,6 +240,8 @@ impl Balancer {
             roll: self.roll(now),
             out_of_touch: self.footing.fit_since.is_none(),
             known: self.census.known,
+            is_veteran: self.is_veteran(now),
+            restarting: self.peers.seen_restarting(now),
             misses_a_worker: self.readiness.misses_a_worker,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()
@@ -277,6 +279,8 @@ impl Balancer {
                 if let Some(peer) = self.peers.get_mut(sender) {
                     peer.report = Some(beat.report);
                     peer.publics = beat.extras.publics.clone().unwrap_or_default();
+                    peer.is_veteran = beat.tail.as_ref().is_some_and(|it| it.is_veteran);
+                    peer.restarting = beat.tail.as_ref().map_or(0, |it| it.restarting);
                     peer.knows_more =
                         (beat.tail.as_ref()).is_some_and(|it| it.known.exceeds(self.census.known));
                 }

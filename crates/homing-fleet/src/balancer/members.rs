@@ -1,11 +1,14 @@
 //! What a balancer knows of the workers.
 
+mod outsiders;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
 
 use homing_quic::Time;
 use homing_route::Owner;
 
+use self::outsiders::Outsiders;
 use crate::message::{Known, Message};
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, UNHEARD};
@@ -25,6 +28,7 @@ pub(super) struct Members {
     /// The owners that IDs name by another range than this balancer's, and where each really is.
     /// In IPv6, which bits of an address an ID holds depends on the length of the network's prefix.
     pub aliases: BTreeMap<Owner, SocketAddrV4>,
+    pub outsiders: Outsiders,
 }
 
 /// One worker's address, and whatever process is there.
@@ -233,8 +237,8 @@ impl Members {
     }
 
     /// Whether it hears some worker's heartbeats.
-    pub fn any_reporting(&self) -> bool {
-        (self.by_address.values()).any(|it| it.report.is_some() && it.is_heard())
+    pub fn any_reporting(&self, now: Time) -> bool {
+        (self.by_address.values()).any(|it| it.report.is_some() && it.contact.is_heard(now))
     }
 
     pub fn heard(&self) -> Vec<SocketAddrV4> {

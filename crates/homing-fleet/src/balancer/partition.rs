@@ -50,9 +50,11 @@ impl Balancer {
 
     /// A phone used an ID of `epoch`, whose owner this balancer does not hear.
     pub(super) fn note_id_epoch(&mut self, now: Time, owner: Owner, epoch: u32) {
-        // Junk passes for an ID once in 2^40 tries, but does not guess an incarnation as well.
+        // Junk passes for an ID once in 2^40 tries, but does not guess a worker's incarnation as well,
+        // or the address of one that this balancer counted before it restarted.
         let known = self.members.by_address.get(&owner.worker);
-        if known.and_then(Member::incarnation) == Some(owner.incarnation)
+        if (known.and_then(Member::incarnation) == Some(owner.incarnation)
+            || self.floor.counted.workers.contains(&owner.worker))
             && self.view.stranded_epoch().is_none()
             && epoch > self.outrun.epoch.max(self.node.epoch.number())
         {

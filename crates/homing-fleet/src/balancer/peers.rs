@@ -8,6 +8,7 @@ use homing_quic::Time;
 
 use super::footing::Footing;
 use crate::node::Contact;
+use crate::roll::{Names, Roll};
 use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT};
 use crate::{Event, Fingerprint, Report, Role, State};
 
@@ -26,6 +27,10 @@ pub(super) struct Peer {
     pub report: Option<Report>,
     /// By its last heartbeat, it knew a worker that this balancer did not.
     pub knows_more: bool,
+    /// By its last heartbeat, it has run for longer than any phone keeps a dead worker's IDs.
+    pub is_veteran: bool,
+    /// By its last heartbeat, how many balancers it has seen drain that may be starting again.
+    pub restarting: u32,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
     /// When its port was last reported closed, if it has not been heard since.
@@ -34,8 +39,10 @@ pub(super) struct Peer {
     missing: bool,
     /// It has been silent for as long as a dead worker.
     written_off: bool,
-    /// It was written off, and had been silent for ten minutes while this balancer was fit.
-    lapsed: bool,
+    /// This balancer has heard it, or heard of it.
+    was_heard: bool,
+    /// It is in the count that this balancer was told when it started.
+    was_counted: bool,
     /// It had drained when this balancer last ran.
     had_drained: bool,
     /// Another node has heard it since this one last did.
@@ -51,7 +58,7 @@ impl Peer {
     pub fn hear(&mut self, contact: Contact) {
         (self.contact, self.port_closed, self.written_off) = (contact, None, false);
         (self.heard_by_others, self.retired, self.dismissed) = (false, false, false);
-        (self.lapsed, self.had_drained) = (false, false);
+        (self.was_heard, self.had_drained) = (true, false);
     }
 
     /// It is not running, though its machine may not say so.
@@ -82,10 +89,18 @@ impl Peer {
         self.written_off || self.has_drained(now)
     }
 
-    /// One that was heard and fell silent may be running beyond a cut, so it votes until it is `lapsed`.
+    /// One that was heard and fell silent may be running beyond a cut, so it votes however long that lasts.
     pub fn has_vote(&self, now: Time) -> bool {
-        let may_run = self.report.is_some() && !self.has_drained(now) && !self.has_stopped(now);
-        !self.has_left(now) || may_run && !self.lapsed
+        !self.has_left(now) || self.may_be_running(now)
+    }
+
+    fn may_be_running(&self, now: Time) -> bool {
+        self.is_counted(now) && !self.has_stopped(now)
+    }
+
+    /// It has run, and is not known to have left for good.
+    fn is_counted(&self, now: Time) -> bool {
+        (self.was_heard || self.was_counted) && !self.has_drained(now) && !self.is_gone()
     }
 
     fn last_heard(&self) -> Time {
@@ -115,10 +130,18 @@ impl Peers {
 
     /// Another node hears the balancer at `address`. Gives whether it is new.
     pub fn hear_of(&mut self, now: Time, address: SocketAddr) -> bool {
+        let is_new = self.add(now, address);
         if let Some(peer) = self.peers.get_mut(&address) {
             peer.heard_by_others |= now - peer.last_heard() >= MISSING;
+            peer.was_heard = true;
         }
-        self.add(now, address)
+        is_new
+    }
+
+    pub fn take_count(&mut self, names: Names) {
+        for (address, peer) in &mut self.peers {
+            peer.was_counted = names.contains(*address);
+        }
     }
 
     pub fn add_drained(&mut self, now: Time, address: SocketAddr) {
@@ -175,6 +198,28 @@ impl Peers {
         (self.peers.values()).all(|it| is_heard(&it.contact) || it.has_stopped(now) || it.is_gone())
     }
 
+    /// Whether one that has run is silent, and may be serving workers beyond a cut.
+    pub fn any_lost(&self, now: Time) -> bool {
+        (self.peers.values()).any(|it| it.may_be_running(now) && !it.is_heard(now))
+    }
+
+    pub fn hears_a_veteran(&self, now: Time) -> bool {
+        (self.peers.values()).any(|it| it.is_veteran && it.is_heard(now))
+    }
+
+    /// How many belong in a count of the fleet, itself included, and which.
+    pub fn count(&self, now: Time) -> (u32, Names) {
+        let counted = (self.iter()).filter(|(_, it)| it.is_counted(now));
+        let own = (1, Names::default().with(self.own));
+        counted.fold(own, |(count, names), (it, _)| (count + 1, names.with(it)))
+    }
+
+    /// Whether it knows as many as `roll` counts. One that is not running stands in for no other.
+    pub fn make_up(&self, now: Time, roll: Roll) -> bool {
+        let known = (self.iter()).filter(|(at, it)| it.is_heard(now) || roll.names.contains(*at));
+        known.count() + 1 >= roll.balancers as usize
+    }
+
     /// Whether one that may be running is not known to hold `secret`. A silent one may be forwarding.
     pub fn may_lack(&self, now: Time, secret: Fingerprint) -> bool {
         let mut running = (self.peers.values())
@@ -186,9 +231,17 @@ impl Peers {
     }
 
     /// How many have drained, and have not yet been seen to stay away.
-    pub fn may_be_restarting(&self, now: Time) -> u64 {
+    pub fn seen_restarting(&self, now: Time) -> u32 {
         let drained = (self.peers.values()).filter(|it| it.has_drained(now) && !it.written_off);
-        drained.filter(|it| !it.has_stopped(now)).count() as u64
+        drained.filter(|it| !it.has_stopped(now)).count() as u32
+    }
+
+    /// How many more of those another balancer knows, which drained before this one started.
+    pub fn unseen_restarting(&self, now: Time) -> u32 {
+        let heard = self.peers.values().filter(|it| it.is_heard(now));
+        let known = self.peers.values().filter(|it| it.has_drained(now));
+        let most = heard.map(|it| it.restarting).max().unwrap_or(0);
+        most.saturating_sub(known.count() as u32)
     }
 
     /// Whether no other is part of the fleet. A seed that has never answered, and is not running
@@ -211,9 +264,9 @@ impl Peers {
         silences.filter(|it| (MISSING..MEMORY).contains(it)).min()
     }
 
-    /// Those that have answered, and have not drained. After a restart each has a vote.
+    /// Those that have run, and have not drained. After a restart each has a vote.
     pub fn to_remember(&self, now: Time) -> Vec<SocketAddr> {
-        let kept = (self.iter()).filter(|(_, it)| it.report.is_some() && !it.has_drained(now));
+        let kept = (self.iter()).filter(|(_, it)| it.is_counted(now));
         kept.map(|(address, _)| address).collect()
     }
 
@@ -247,9 +300,11 @@ impl Peers {
         let mut events = Vec::new();
         self.peers.retain(|&address, peer| {
             let last = peer.last_heard();
-            let watched = footing.judging_since.map(|since| now - since.max(last));
+            // A cut that began as a drained one started again would have silenced some other node.
+            let calm_since = footing.calm_since.filter(|_| peer.has_drained(now));
+            let since = footing.judging_since.into_iter().chain(calm_since).min();
+            let watched = since.map(|since| now - since.max(last));
             peer.written_off |= watched >= Some(SILENT_VERDICT);
-            peer.lapsed |= peer.written_off && footing.fit_since.is_some() && now - last >= MEMORY;
             peer.retired = peer.written_off && peer.has_drained(now) && !seeds.contains(&address);
             if peer.is_heard(now) && std::mem::take(&mut peer.missing) {
                 events.push(Event::BalancerBack(address));

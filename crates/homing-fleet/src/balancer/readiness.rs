@@ -16,7 +16,7 @@ pub(super) struct Readiness {
     able: Option<Time>,
     /// When a worker last told of a ready balancer that misses no worker.
     pub better_known: Option<Time>,
-    /// As of the last tick, a probe shows that some worker lives, and its packets cannot go that way.
+    /// As of the last tick, some worker is known to live, and phones' packets have no way to it.
     pub misses_a_worker: bool,
 }
 
@@ -25,7 +25,8 @@ impl Balancer {
     pub(super) fn cannot_route(&mut self, now: Time) -> bool {
         let members = self.members.by_address.values();
         let doubts = members.filter_map(|it| it.doubt.as_ref());
-        let astray = doubts.filter_map(|it| it.astray_since(now)).min();
+        let astray = doubts.filter_map(|it| it.astray_since(now));
+        let astray = astray.chain(self.members.outsiders.since(now)).min();
         self.readiness.misses_a_worker = astray.is_some();
         if !self.is_blind(now) {
             let is_running = self.state() != State::Starting || self.has_caught_up(now);
@@ -54,8 +55,8 @@ impl Balancer {
             && (self.members.deaths.is_empty() || members.any(Member::is_only_silent));
         let heard = self.peers.iter().filter(|(_, it)| it.is_heard(now));
         let mut reports = heard.filter_map(|(_, it)| it.report.map(|it| (it.state, it.role)));
-        // Phones name a silent worker, which may have started beside a balancer that is silent too.
-        let may_miss_them_all = self.footing.sees_workers_since.is_none()
+        // A silent worker may be running beside a balancer that is silent too.
+        let may_miss_them_all = self.footing.may_miss_every_worker
             && self.members.by_address.values().any(Member::is_only_silent);
         is_cut_off
             || may_miss_them_all

@@ -66,15 +66,16 @@ impl Balancer {
             let lapsed = doubt.relay.take_if(|(_, heard)| now - *heard >= OVERDUE);
             self.changed |=
                 lapsed.is_some() || silence >= Some(UNHEARD) && self.view.is_direct(worker);
-            verdicts.extend(member.verdicts(now, &self.footing, self.started).map(
-                |(incarnation, cause)| {
-                    let owner = Owner {
-                        worker,
-                        incarnation,
-                    };
-                    (owner, cause)
-                },
-            ));
+            let is_known = member.is_identified() || self.footing.absent.includes(worker);
+            let found = member.verdicts(now, &self.footing, self.started, is_known);
+            let found = found.filter(|(it, _)| !self.members.outsiders.includes(now, *it));
+            verdicts.extend(found.map(|(incarnation, cause)| {
+                let owner = Owner {
+                    worker,
+                    incarnation,
+                };
+                (owner, cause)
+            }));
         }
         self.announce(now, verdicts);
         // Most often only a heartbeat was lost, which need trouble no other balancer.
@@ -146,6 +147,7 @@ impl Balancer {
     }
 
     fn forget(&mut self, now: Time) {
+        self.members.outsiders.forget(now);
         let deaths = &mut self.members.deaths;
         if let Some(excess) = deaths.len().checked_sub(KEPT_DEATHS + 1) {
             let mut times: Vec<_> = deaths.values().copied().collect();
@@ -175,6 +177,7 @@ impl Member {
         now: Time,
         footing: &Footing,
         started: Time,
+        is_known: bool,
     ) -> impl Iterator<Item = (u32, Cause)> {
         self.doubt.iter().flat_map(move |doubt| {
             // An answer from another node tells a dead process from a firewall that refuses all.
@@ -189,12 +192,11 @@ impl Member {
                 Cause::Silence
             };
             let watched = move |incarnation: &u32, mut since: Time| {
-                if !self.incarnations.contains(incarnation) {
-                    since = since.max(
-                        footing
-                            .sees_workers_since
-                            .filter(|_| !footing.may_be_stale)?,
-                    );
+                if footing.may_be_stale && !self.incarnations.contains(incarnation) {
+                    return None;
+                }
+                if !is_known {
+                    since = since.max(footing.sees_newcomers_since?);
                 }
                 Some(now - since.max(footing.judging_since?))
             };

@@ -171,6 +171,17 @@ fn a_balancer_cut_off_with_a_backend_stands_aside_until_the_cut_heals() {
 }
 
 #[test]
+fn a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart() {
+    let mut rig = Rig::busy(3, 4, 24);
+    rig.run(secs(2));
+    rig.cut_off([balancer(0), worker(0)]);
+    rig.run(secs(10));
+    rig.start_balancer(0, Disk::Kept);
+    rig.run(secs(4));
+    assert_eq!(ready(&rig), [false, true, true]);
+}
+
+#[test]
 fn of_two_equal_halves_one_stands_aside() {
     let mut rig = cut_off_together(2, 2);
     rig.until(secs(6), "one stands aside", |rig| {
@@ -239,6 +250,9 @@ fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
         .map(|it| (it.address(0), it.last_sent))
         .collect();
     (2..12).for_each(|index| rig.workers[index].life = Life::Vanished);
+    (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    // The lost workers vote for ten minutes. Balancers that start after that know nothing of them.
+    rig.run(secs(615));
     (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
     rig.run(secs(3));
     (rig.balancers[2].life, rig.workers[1].life) = (Life::Vanished, Life::Vanished);

@@ -1,9 +1,10 @@
 //! Who counts towards a majority, as the fleet grows and shrinks.
 
+use homing_fleet::WorkerConfig;
 use homing_fleet::admin::{Request, Response};
 
 use crate::partitions::offer_ids;
-use crate::rig::{Disk, Life, Rig, balancer, ms, secrets, secs, worker};
+use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
 
 #[test]
 fn no_number_of_newcomers_gives_the_small_side_of_a_cut_a_majority() {
@@ -242,28 +243,137 @@ fn a_side_that_was_the_larger_condemns_nobody_once_the_cut_has_shifted() {
 fn nodes_that_were_given_up_lose_their_votes_after_ten_minutes() {
     let mut rig = Rig::new(2, 5);
     rig.run(secs(3));
-    rig.balancers[1].life = Life::Vanished;
     (0..2).for_each(|index| rig.workers[index].life = Life::Vanished);
     rig.run(secs(615));
-    rig.workers[2].life = Life::Vanished;
+    (rig.balancers[1].life, rig.workers[2].life) = (Life::Vanished, Life::Vanished);
     rig.run(secs(13));
     assert!(rig.deaths().contains(&worker(2)));
 }
 
 #[test]
-fn a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut() {
+fn no_vote_lapses_while_a_balancer_is_lost() {
+    for restart in [None, Some(Disk::Kept), Some(Disk::Empty)] {
+        let mut rig = Rig::new(3, 4);
+        rig.run(secs(3));
+        // With empty disks, only a seed's address is still known.
+        let (lost, other) = if restart == Some(Disk::Empty) {
+            (1, 2)
+        } else {
+            (2, 1)
+        };
+        rig.cut_off([balancer(lost), worker(0), worker(1)]);
+        rig.run(secs(20));
+        for (index, disk) in [0, other].into_iter().zip(restart.into_iter().cycle()) {
+            rig.start_balancer(index, disk);
+            rig.run(secs(20));
+        }
+        rig.run(secs(640));
+        rig.cut_off([balancer(lost), worker(0), worker(1), worker(2)]);
+        rig.run(secs(20));
+        assert!(!rig.deaths().contains(&worker(2)), "{restart:?}");
+
+        for index in [0, other] {
+            rig.ask(&secrets(), balancer(index), Request::ForgetAbsent);
+        }
+        rig.run(secs(13));
+        assert!(rig.deaths().contains(&worker(2)), "{restart:?}");
+    }
+}
+
+#[test]
+fn a_restart_of_every_balancer_takes_no_silent_workers_vote() {
+    let mut rig = Rig::new(3, 3);
+    rig.run(secs(3));
+    rig.cut_off([worker(2)]);
+    (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    rig.run(secs(20));
+    rig.cut_off([balancer(2), worker(1), worker(2)]);
+    rig.run(secs(20));
+    assert!(!rig.deaths().contains(&worker(1)));
+}
+
+#[test]
+fn backends_that_start_beyond_a_cut_keep_their_sessions() {
     for restarts in [false, true] {
         let mut rig = Rig::new(3, 1);
+        rig.run(secs(3));
+        rig.cut_off([balancer(2), worker(1), worker(2), worker(3)]);
+        for index in 1..4 {
+            let config = WorkerConfig::new(worker(index), range(), vec![balancer(2)]);
+            rig.start_worker_with(index, Disk::Empty, config);
+        }
+        rig.until(secs(5), "they serve", |rig| {
+            rig.balancers[2].core.is_ready() && rig.balancers[2].core.view().direct().count() == 3
+        });
+        rig.connect(12);
+        if restarts {
+            rig.start_balancer(0, Disk::Kept);
+        }
+        offer_ids(&mut rig, 0, &Vec::from_iter(0..12), 30);
+        rig.heal();
+        rig.assert_flowing();
+        assert!(rig.deaths().is_empty(), "{restarts}");
+    }
+}
+
+#[test]
+fn a_side_with_no_worker_counts_the_backends_that_may_have_started_again_beyond_the_cut() {
+    let mut rig = Rig::new(4, 4);
+    rig.run(secs(3));
+    (1..4).for_each(|index| rig.workers[index].life = Life::Killed);
+    rig.run(secs(3));
+    rig.cut_off((0..3).map(balancer));
+    (1..4).for_each(|index| rig.start_worker(index, Disk::Kept));
+    rig.run(secs(30));
+    assert!(!rig.deaths().contains(&worker(0)));
+}
+
+#[test]
+fn a_seed_that_is_not_running_stands_in_for_no_silent_balancer() {
+    let mut rig = Rig::busy(3, 4, 24);
+    rig.run(secs(3));
+    rig.balancers[1].core.drain(rig.now, ms(500));
+    rig.run(secs(1));
+    rig.balancers[1].life = Life::Killed;
+    rig.run(secs(3));
+    rig.cut_off([balancer(0), balancer(1), worker(0)]);
+    rig.run(secs(3));
+    rig.start_balancer(0, Disk::Empty);
+    let phones = rig.phones_of(3);
+    offer_ids(&mut rig, 0, &phones, 20);
+    assert!(!rig.deaths().contains(&worker(3)));
+}
+
+#[test]
+fn a_drain_after_many_losses_blocks_no_verdict() {
+    let mut rig = Rig::new(3, 2);
+    rig.run(secs(3));
+    for index in 0..4 {
+        rig.workers[index].life = Life::Vanished;
+        rig.start_worker(index + 2, Disk::Empty);
+        rig.run(secs(14));
+    }
+    drain_and_switch_off(&mut rig, 2..3);
+    rig.run(secs(14));
+    rig.workers[4].life = Life::Vanished;
+    rig.run(secs(13));
+    assert!(rig.deaths().contains(&worker(4)));
+}
+
+#[test]
+fn a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut() {
+    for restart in [None, Some(Disk::Kept), Some(Disk::Empty)] {
+        let mut rig = Rig::busy(3, 1, 2);
         rig.run(secs(3));
         drain_and_switch_off(&mut rig, 2..3);
         rig.run(secs(2));
         rig.cut_off([balancer(0), balancer(1)]);
         rig.start_balancer(2, Disk::Kept);
-        if restarts {
-            rig.start_balancer(1, Disk::Kept);
+        if let Some(disk) = restart {
+            rig.start_balancer(1, disk);
         }
-        rig.run(secs(30));
-        assert!(rig.deaths().is_empty(), "{restarts}");
+        offer_ids(&mut rig, 1, &[0, 1], 30);
+        assert!(rig.deaths().is_empty(), "{restart:?}");
     }
 }
 
