@@ -1,9 +1,11 @@
-"""An update is `read` only if the app has seen it."""
+"""An update is `read` only if the app has seen it, and is shown only once."""
 
 import asyncio
 import json
+import signal
+from pathlib import Path
 
-from faults.cases.dispatch import start
+from faults.cases.dispatch import ask, settle, start, start_app
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC
 from faults.rig.process import Probe, Process
@@ -23,15 +25,78 @@ def read_while_the_app_stalls(control: bool) -> None:
             stall = "-e", "inject=write,futex:delay_exit=3000000"
             tracer = Process("strace", "strace", *stall, "-p", app.child.pid)
             need(until(lambda: "attached" in tracer.log(), 30), "there is no stall")
-        for _ in range(60):
+        for _ in range(600):
             answer = await dispatcher.request(
                 "homing.update.ann", b"route", 30, headers={"Homing-Sequence": "1"}
             )
-            if (result := json.loads(answer.data)["result"]) != "unknown":
+            result = json.loads(answer.data)["result"]
+            if result not in ("unknown", "backed-up"):
                 break
             await asyncio.sleep(0.1)
         need(result == "read", f"the update is {result}")
         is_seen = app.line(10 if control else 0.5)
         expect(is_seen, "an update is read while the app has not seen it")
+
+    asyncio.run(story())
+
+
+@case()
+def cancelled_call_loses_an_update(control: bool) -> None:
+    """The result of `nextUpdate` is dropped, as Kotlin drops that of a call which is cancelled late. The control calls `peekUpdate`."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        app = Probe("app", PUBLIC, fleet.ca, fleet.token())
+        app.do("up lo 1 127.0.0.1", "open", "ping")
+        app.tell("peek" if control else "next")
+        for _ in range(30):
+            result, _ = await ask(dispatcher, 1)
+            if is_dropped := app.line(1):
+                break
+        need(is_dropped, "the call does not return")
+        if not control:
+            result = await settle(dispatcher, 1)
+        is_seen = app.does("peek", 5)
+        expect(is_seen or result != "read", "an update is read that the app never sees")
+
+    asyncio.run(story())
+
+
+@case()
+def restarted_app_shows_an_update_again(control: bool) -> None:
+    """An app with no folder reads an update and restarts, and the update is retried. In the control it has a folder."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        kind, shown = "courier" if control else "bare-courier", []
+        for _ in range(2):
+            app = Probe(kind, PUBLIC, fleet.ca, fleet.token())
+            app.do("ping")
+            app.tell("update")
+            need(await settle(dispatcher, 1) == "read", "the update is unread")
+            shown.append(app.line(5))
+            app.kill()
+        need(shown[0], "the update is not shown")
+        expect(not shown[1], "an update is shown twice")
+
+    asyncio.run(story())
+
+
+@case()
+def two_phones_show_one_update(control: bool) -> None:
+    """A driver's newer phone is paused when an update comes, and wakes once the older has read it. In the control it runs."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        older = start_app(fleet, 1)
+        Path("queue").rename("old-queue")
+        newer = start_app(fleet, 1)
+        if not control:
+            newer.child.send_signal(signal.SIGSTOP)
+        need(await settle(dispatcher, 1) == "read", "the update is unread")
+        newer.child.send_signal(signal.SIGCONT)
+        shown = [bool(app.line(10)) for app in (older, newer)]
+        need(any(shown), "the update is not shown")
+        expect(not all(shown), "an update is shown twice")
 
     asyncio.run(story())

@@ -1,6 +1,6 @@
 # An app that names no driver waited without end to queue its first photo offline
 
-Status: partly fixed
+Status: proven impossible
 
 The independent test of the fix for [shift changes](shift-change-takes-photos.md) found it. In a new folder, with a token source that gave
 nothing or with no source, `enqueue` never returned, and the photo died with the app. Release 0.2.0 saved it, for whoever logged in next.

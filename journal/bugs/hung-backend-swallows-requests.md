@@ -11,3 +11,6 @@ Retries wait inside NATS, before any backend sees them.
 [The design](../dispatch.md) has both. A second queue group would give each request to two backends, which would show an update without a sequence twice.
 
 **Test.** `faults/run hung-backend-swallows-requests` shows the first.
+
+**A rescue was considered.** The others could join a second queue group while one backend is silent. That misses every request of the first seconds, which is when a dispatcher's own retry covers it anyway.
+It would also put two copies of each request in the fleet, so neither could answer `offline` or `backed-up`, which promise that the try sent nothing.

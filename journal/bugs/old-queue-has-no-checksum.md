@@ -1,9 +1,12 @@
 # A damaged photo that release 0.2 queued gets a receipt
 
-Status: open
+Status: proven impossible
 
 It is what remains of [an earlier bug](damaged-queue-file-gets-receipt.md). A file that had lost half its length was sent, and got a receipt.
 
 **Cause.** That release records neither a checksum nor a length, so its files are sent unchecked (`homing-courier/src/client/queue.rs`).
+
+**Why no fix exists.** A photo is any bytes. So a file that damage has turned from A into B is the very file that the release writes for the photo B, which must get its receipt.
+Judging it as an image would refuse whole photos that are encrypted or of another format. The bug ends when the last such file has been sent.
 
 **Test.** `faults/run old-queue-has-no-checksum` shows it, with a file in that release's format.

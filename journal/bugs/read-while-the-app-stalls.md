@@ -1,10 +1,17 @@
-# An update that `recv` hands over is `read` while the app is still inside that call
+# An update that `recv` handed over was `read` while the app was still inside that call
 
-Status: open
+Status: partly fixed
 
-It is what remains of [an earlier bug](read-but-the-app-was-killed.md). With the calling thread stalled for 3 s inside `recv`, the dispatcher got `read` before the app had the update.
+It is what remained of [an earlier bug](read-but-the-app-was-killed.md). With the calling thread stalled for 3 s inside `recv`, the dispatcher got `read` before the app had the update.
 
-**Cause.** The library believes an app that has lived for 200 ms since the hand-over (`homing-courier/src/client/updates.rs`). With one call it cannot tell a stalled app from a busy one.
-An app that uses `peek` and `confirm` is not affected.
+**Cause.** The library believes an app that has lived for 200 ms since the hand-over. That time began when `recv` woke the client's task, and a wake-up is just where a thread loses its turn.
 
-**Test.** `faults/run read-while-the-app-stalls` shows it. No case shows a call that Kotlin cancels, which has the same cause.
+**Fix.** The time begins with a store to memory, after which `recv` has nothing left to do but return.
+
+**Test.** `faults/run read-while-the-app-stalls`.
+
+**What is left.** What happens after the library has returned is beyond its sight. Kotlin drops the result of a call that is cancelled late, and any app can stall before it uses one.
+`faults/run cancelled-call-loses-an-update` shows the first, through the calls that Kotlin gets.
+
+**Why one call cannot do better.** An app that has shown the update and makes no further call, and one that lost it and makes no further call, do the same things to the library.
+Release 0.2 promises `read` for the first, and the second must not get it. So it takes a second call, which `peek` and `confirm` are.

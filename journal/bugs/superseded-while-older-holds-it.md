@@ -19,6 +19,10 @@ We also first took each run of an app for another phone. The Kotlin phone's job 
 **What is left.** The memory dies with its backend, and ends after those ten minutes. A phone that holds an unread update, out of everyone's reach, then looks the same as no phone at all,
 so only a durable record of each update before it is sent could tell. `faults/run copy-outlives-its-backend` shows it.
 
+We looked for a way without that record. A phone could drop unread updates when their session ends, but a paused one shows what it holds before it can learn of the end. A lease on each update
+fails in the same way, since a pause can come between the check and the showing, and it would withhold updates in a tunnel. Answering `unknown` below the first sequence that a phone has read would cover a replaced phone,
+but not two in use, and would leave a single phone's overtaken first update `unknown` for good. The record itself could only be in the photo store, so every update would wait for a write, and none would go while the store is away.
+
 **Two phones cannot share "at most once".** A phone that falls silent after it was sent an update has either shown it or died first, and the backends see the same in both cases.
-Withholding the retry from the other phone loses it in the second case, and sending it shows it twice in the first. So the promise holds for each phone. For the same reason an older phone's `read` is the
+Withholding the retry from the other phone loses it in the second case, and sending it shows it twice in the first. So the promise holds for each phone, and `faults/run two-phones-show-one-update` shows the rest. For the same reason an older phone's `read` is the
 answer while the newest is silent: the alternative is no `read` for 180 s after each killed app.

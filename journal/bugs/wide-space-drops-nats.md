@@ -10,3 +10,6 @@ The fix is `split_ascii_whitespace` in that library, which parses the line befor
 
 No way around the parser was found. Its latest release is still 0.53.0, it opens its own socket, so nothing can mend a line first, and NATS has no wildcard that leaves such subjects out. A second connection for
 requests would spare only the backends' own mail, and [the order of revocations](../order-of-revocations.md) needs both on one.
+
+A relay inside the backend could mend the lines, but it would have to end TLS itself and hide the servers that NATS announces. A connection that declines headers gets only lines that the library splits rightly,
+but loses `Homing-Sequence` with them. What remains is a NATS client of our own, or a copy of this one with that line changed.

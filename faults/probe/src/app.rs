@@ -74,6 +74,8 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
             }
             ["ping"] => held?.ping_confirmed(b"here".into()).await?,
             ["enqueue", name] => held?.queue_photo(name.into(), vec![7; PHOTO_LEN]).await?,
+            ["next"] => drop(held?.next_update().await?),
+            ["peek"] => drop(held?.peek_update().await?),
             ["receipt"] => assert_eq!(held?.next_photo_outcome().await?.refusal, None),
             _ => panic!("there is no command {words:?}"),
         }

@@ -1,4 +1,4 @@
-//! A driver's app in Rust, which reports its own paths. Its folder is `queue`.
+//! A driver's app in Rust, which reports its own paths. Its folder, if it has one, is `queue`.
 
 use homing::{Client, Interface};
 use homing_courier::{ALPN, ClientOptions, CourierClient};
@@ -7,11 +7,11 @@ use crate::{Outcome, destination, log_events, obey};
 
 pub const PHOTO_LEN: usize = 100_000;
 
-pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
+pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outcome<()> {
     let client = Client::new(destination(address, ca, ALPN)?)?;
     log_events(&client);
     let options = ClientOptions {
-        folder: Some("queue".into()),
+        folder: has_folder.then(|| "queue".into()),
         token: Some(token.into()),
         token_source: None,
     };

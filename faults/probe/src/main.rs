@@ -28,7 +28,8 @@ async fn main() -> Outcome<()> {
         }
         ["phone", address, ca, ref streams @ ..] => phone::run(address, ca, streams).await,
         ["crowd", address, ca, count] => crowd::run(address, ca, count.parse()?).await,
-        ["courier", address, ca, token] => courier::run(address, ca, token).await,
+        ["courier", address, ca, token] => courier::run(address, ca, token, true).await,
+        ["bare-courier", address, ca, token] => courier::run(address, ca, token, false).await,
         ["app", address, ca, token] => app::run(address, ca, token).await,
         _ => Err("the probe does not know these arguments".into()),
     }

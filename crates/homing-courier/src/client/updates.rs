@@ -1,13 +1,14 @@
 //! The hand-over of updates to the application, one at a time, so that "read" means read.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, error::TryRecvError};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::folder::Folder;
 use super::gate::Gate;
@@ -20,8 +21,15 @@ const HAND_OVER: Duration = Duration::from_millis(200);
 
 /// An update's ID, whether a backend picked it, and its bytes.
 type Offer = (Option<UpdateId>, bool, Vec<u8>);
-/// It ends when the application comes back for another update.
-type Absence = oneshot::Receiver<()>;
+
+/// The time that the application spends with an update.
+#[derive(Debug)]
+struct Absence {
+    /// When the call that gave it had nothing left to do but return.
+    began: Arc<OnceLock<Instant>>,
+    /// The application has come back for another.
+    ended: oneshot::Receiver<()>,
+}
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
@@ -143,10 +151,16 @@ impl Updates {
 
     fn hand_over(&mut self) -> Option<Vec<u8>> {
         self.log(UpdateLog::handed_over)?;
-        let (away, absence) = oneshot::channel();
+        let (update, (away, ended)) = (self.next.take()?.update, oneshot::channel());
         self.away = Some(away);
-        _ = self.taken.try_send(absence);
-        Some(self.next.take()?.update)
+        let began = Arc::new(OnceLock::new());
+        _ = self.taken.try_send(Absence {
+            began: began.clone(),
+            ended,
+        });
+        // Waking the client's task can cost this thread its turn, so that comes first.
+        _ = began.set(Instant::now());
+        Some(update)
     }
 
     /// Gives `None` if the client has closed.
@@ -194,8 +208,14 @@ impl Hatch {
 }
 
 /// Waits until the update that was taken can be called read, and lets later runs call it so too.
-async fn confirm(absence: Absence, folder: Option<Arc<Folder>>) {
-    _ = tokio::time::timeout(HAND_OVER, absence).await;
+async fn confirm(mut absence: Absence, folder: Option<Arc<Folder>>) {
+    loop {
+        let began = absence.began.get().copied();
+        let end = began.unwrap_or_else(Instant::now) + HAND_OVER;
+        if timeout_at(end, &mut absence.ended).await.is_ok() || began.is_some() {
+            break;
+        }
+    }
     // If a loss of power undoes this, a retry is called unknown, and is still not shown.
     folder.map(|folder| folder.gate.pass(|| folder.update_log.lock().finish()));
 }

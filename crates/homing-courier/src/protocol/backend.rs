@@ -70,8 +70,13 @@ impl Config {
     }
 }
 
-/// Takes the photos that a session receives. `()` is a desk that has no photo store.
+/// Admits drivers, and takes the photos that a session receives. `()` is a desk that has no photo store.
 pub trait Desk {
+    /// Whether to welcome a driver whose token is genuine. A welcome confirms the pings that have come.
+    fn admits(&mut self, _driver: &Name, _expiry_s: u64) -> bool {
+        true
+    }
+
     fn begin_photo(
         &mut self,
         _stream: StreamId,
@@ -415,8 +420,9 @@ impl BackendSession {
 
         let mut deframer = std::mem::take(&mut self.deframer);
         while self.reports.len() < most_reports
-            && deframer.read_slice(session, |piece| self.take(piece, config, now_us))?
-        {}
+            && deframer.read_slice(session, |piece| self.take(piece, desk, config, now_us))?
+        {
+        }
         self.deframer = deframer;
         match (was_greeted, &self.driver) {
             (false, Some(_driver)) => {
@@ -435,9 +441,15 @@ impl BackendSession {
         Ok(())
     }
 
-    fn take(&mut self, mut piece: Piece<'_>, config: &Config, now_us: u64) -> Result<(), Fault> {
+    fn take(
+        &mut self,
+        mut piece: Piece<'_>,
+        desk: &mut impl Desk,
+        config: &Config,
+        now_us: u64,
+    ) -> Result<(), Fault> {
         match (piece.kind, &self.driver, &mut self.test) {
-            (kind::HELLO, None, _) => self.greet(piece.bytes, config, now_us)?,
+            (kind::HELLO, None, _) => self.greet(piece.bytes, desk, config, now_us)?,
             (kind::HELLO, ..) | (_, None, _) => {
                 return Err(Fault::Malformed);
             }
@@ -484,11 +496,21 @@ impl BackendSession {
         Ok(())
     }
 
-    fn greet(&mut self, hello: &[u8], config: &Config, now_us: u64) -> Result<(), Fault> {
+    fn greet(
+        &mut self,
+        hello: &[u8],
+        desk: &mut impl Desk,
+        config: &Config,
+        now_us: u64,
+    ) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
         let ((driver, expiry_s), key) = config.verify(token, now_us).inspect_err(|_| {
             self.claimant = token::claim(token).map(|(driver, _)| driver);
         })?;
+        if !desk.admits(&driver, expiry_s) {
+            self.claimant = Some(driver);
+            return Err(Fault::InvalidToken);
+        }
         let mut welcome = Vec::new();
         if let Some(plan) = plan {
             let Load {

@@ -1,4 +1,4 @@
-//! Hands one session's photos to the store.
+//! Turns a revoked driver away, and hands one session's photos to the store.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -14,6 +14,7 @@ use crate::{Name, Refusal};
 pub(super) struct Clerk {
     shared: Arc<Shared>,
     photos: Vec<Photo>,
+    pub met_revocation: bool,
 }
 
 pub(super) enum Progress {
@@ -34,6 +35,7 @@ impl Clerk {
         Self {
             shared,
             photos: Vec::new(),
+            met_revocation: false,
         }
     }
 
@@ -88,6 +90,11 @@ fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
 }
 
 impl Desk for Clerk {
+    fn admits(&mut self, driver: &Name, expiry_s: u64) -> bool {
+        self.met_revocation = self.shared.roster.lock().is_revoked(driver, expiry_s);
+        !self.met_revocation
+    }
+
     fn begin_photo(
         &mut self,
         stream: StreamId,

@@ -16,9 +16,13 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    pub fn is_revoked(&self, driver: &Name, expiry_s: u64) -> bool {
+        (self.revoked.get(driver)).is_some_and(|&until_s| expiry_s <= until_s)
+    }
+
     /// Lists a session, and says whether its token may be used.
     pub fn admit(&mut self, driver: &Name, expiry_s: u64, visit: Visit, line: &Arc<Line>) -> bool {
-        if (self.revoked.get(driver)).is_some_and(|&until_s| expiry_s <= until_s) {
+        if self.is_revoked(driver, expiry_s) {
             return false;
         }
         let sessions = self.present.entry(driver.clone()).or_default();

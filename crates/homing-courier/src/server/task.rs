@@ -140,7 +140,9 @@ impl SessionTask {
             let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
             (outcome, protocol.take_reports())
         });
-        if self.listed.is_none() {
+        if self.clerk.met_revocation {
+            self.line.revoke();
+        } else if self.listed.is_none() {
             self.arrive()?;
         }
         if !self.keeps_pings && self.shared.relay.get().is_some() {

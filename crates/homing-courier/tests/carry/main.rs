@@ -361,3 +361,14 @@ fn a_backlog_of_pings_is_reported_a_few_at_a_time() {
         world.seen.most_reports
     );
 }
+
+#[test]
+fn a_revoked_driver_is_refused_before_a_welcome_is_written() {
+    let mut world = World::new(1);
+    world.token = token("revoked", u64::MAX);
+    world.phone.send_ping(ping(0));
+    world.run(1000);
+    assert_eq!(world.seen.faults.first(), Some(&Fault::InvalidToken));
+    let is_welcome = |it: &PhoneEvent| matches!(it, PhoneEvent::Session(_, Event::Welcomed(_)));
+    assert!(world.count(is_welcome) == 0 && world.seen.pings.is_empty());
+}

@@ -390,6 +390,10 @@ impl Backend {
 }
 
 impl Desk for Photos {
+    fn admits(&mut self, driver: &Name, _: u64) -> bool {
+        driver.as_str() != "revoked"
+    }
+
     fn begin_photo(&mut self, stream: StreamId, _: &Name, delivery: &Name) -> Result<(), Refusal> {
         self.partial.insert(stream, (delivery.clone(), Vec::new()));
         Ok(())
