@@ -48,7 +48,7 @@ LAYOUTS = {
     "direct_return": "whole=True, replies through the balancer=False",
 }
 OPERATOR = {
-    "tickets": "early data=False, 12 of 12 resumed",
+    "tickets": "(early data=False, 12 of 12 resumed, forwarded=False; ){2}served=True tickets=0",
     "certificate_is_renewed": "renewed=True old session=True",
     "secret_is_missing": "exit 2: .*other.secret: No such file.*",
     "secret_is_cut_short": "exit 2: .*other.secret.*line 2.*64 hex.*",

@@ -11,6 +11,8 @@ These are mended too.
 - `crowd+direct` gave no verdict, because each move searched every phone's paths. With an index, a short record is judged in 22 s with its plants.
 - `scenarios/failures/run.py` printed violations and exited with 0. It now fails on them.
 - A socket test of the balancer failed once on a loaded machine. [A race for ports](two-balancers-take-one-port.md) makes it do that.
+- The trials checked resumption only over HTTP/3. They now resume the courier's sessions too, try both kinds of ticket on forwarding, and see that a certified client gets none.
+- A reset in `client_cancels` could hide a last chunk that the trial's reader had buffered. Those bytes now count.
 
 These holes are left. **No case shows them,** since they are faults of the checks.
 
@@ -21,5 +23,4 @@ These holes are left. **No case shows them,** since they are faults of the check
 An independent reading of the latest changes to the checks found these too loose.
 
 - `rotates_by_itself` excused any number of early rotations while a balancer was missing. It now excuses one for each loss and one more every 100 s, which has not had a second reading.
-- The trials check resumption only over HTTP/3, and a reset in `client_cancels` can hide a buffered last chunk.
 - The simulator excuses `OutOfIds` even while an older or standby path answers.

@@ -120,9 +120,9 @@ class Bench:
         link.reason = "no answer"
         return link
 
-    async def ticket(self) -> SessionTicket:
+    async def ticket(self, alpn: str = "h3") -> SessionTicket:
         """Only a client that proves no certificate gets one."""
-        link = await self.dial("h3", certified=False)
+        link = await self.dial(alpn, certified=False)
         for _ in range(300):
             if not link.tickets:
                 await asyncio.sleep(0.01)

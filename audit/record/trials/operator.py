@@ -16,10 +16,22 @@ from .forwarding import ALPN, echoes
 
 
 async def tickets(bench: Bench) -> str:
-    ticket = await bench.ticket()
-    links = [await bench.dial("h3", False, session_ticket=ticket) for _ in range(12)]
-    resumed = sum(link.resumed for link in links)
-    return f"early data={bool(ticket.max_early_data_size)}, {resumed} of 12 resumed"
+    """Forwarding demands a certificate, which no ticket may stand in for."""
+    said = []
+    for alpn in "h3", "homing/courier":
+        ticket = await bench.ticket(alpn)
+        links = [
+            await bench.dial(alpn, False, session_ticket=ticket) for _ in range(12)
+        ]
+        resumed = sum(link.resumed for link in links)
+        borrowed = await bench.dial(ALPN, False, session_ticket=ticket)
+        said.append(
+            f"early data={bool(ticket.max_early_data_size)}, {resumed} of 12 resumed,"
+            f" forwarded={await echoes(bench, borrowed)}"
+        )
+    certified = await bench.dial(ALPN)
+    is_served = await echoes(bench, certified)
+    return "; ".join([*said, f"served={is_served} tickets={len(certified.tickets)}"])
 
 
 async def certificate_is_renewed(bench: Bench) -> str:

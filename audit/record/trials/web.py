@@ -7,7 +7,6 @@ import io
 import random
 import signal
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from aioquic.h3.exceptions import InvalidConnectionStateError as GoneAway
@@ -104,9 +103,12 @@ async def response_is_cut_off(bench: Bench) -> str:
 async def remainder(reader: asyncio.StreamReader) -> bytes:
     """What comes before a FIN or a reset."""
     got = b""
-    with suppress(ConnectionResetError):
+    try:
         while more := await reader.read(4096):
             got += more
+    except ConnectionResetError:
+        # A reader raises at once, whatever it had been given before.
+        got += vars(reader)["_buffer"]
     return got
 
 
