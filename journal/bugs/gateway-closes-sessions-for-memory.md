@@ -1,10 +1,31 @@
 # A gateway closes sessions when uploads or many clients' requests fill its memory
 
-Status: open
+Status: fixed
 
-It is what remains of [an earlier bug](burst-of-downloads-closes-sessions.md). A worker of 32 MiB stood before a service that read nothing. It closed sessions when four clients each began 100 uploads,
-and when 60 clients each sent 100 requests with no body.
+It was what remained of [an earlier bug](burst-of-downloads-closes-sessions.md). A worker of 32 MiB stood before a service that read nothing. It closed sessions when four clients each began 100 uploads,
+and when 60 clients each sent 100 requests with no body. Meanwhile it reported no load.
 
-**Cause.** A session is granted its streams and their windows before it uses them, and the grants add up to more than the budget. Only a client that holds over a sixteenth of the budget is made to wait.
+**Cause.** A session is granted its streams and their windows before it uses them, and the grants add up to more than the budget. Past the budget the only remedy was to close whole sessions,
+with the streams that their service was reading.
 
-**Test.** `faults/run unread-uploads-close-sessions` and `faults/run many-clients-requests-close-sessions` show it.
+**Fix.** Clients are held back in steps, the largest first (`homing-quic/src/listener/memory.rs`), and [the manual](../../docs/gateways.md#memory) lists the steps.
+
+1. Near the limit their windows narrow, so buffers shrink as the service reads, and hyper gets one piece of a body at a time. The worker reports that it is busy.
+2. Where sessions used to be closed, the worker stops acknowledging what no reader is waiting for, and the gateway refuses streams that the service has not seen.
+3. A refused packet holds up its whole session, so that must not last. A stream that has stood still for 10 s is reset while its client is over its share. Reading shows in the socket's queue.
+
+The first version rationed a run of packets as one. A run can double many buffers at once, so near the limit each packet is rationed.
+Refused packets also leave gaps, and one wanted packet could then have a whole window zeroed for frames that lay beyond. Those frames now wait aside.
+
+Sessions are still closed three sixteenths later, as when drivers need the memory or a client sends what cannot be refused.
+
+**Rejected.** Small first windows would cost every upload a round trip, and would only raise the number of streams that fill a worker. Setting a window aside for each stream would allow about a hundred idle connections.
+The worker stays ready, since a service that clogs one backend clogs all, and drivers are still served.
+
+**Measured.** A service with four threads read 700 uploads of about 1 MB in order, through a worker of 32 MiB, and all arrived. Of 1,900 at once, 1,623 arrived and the rest were refused or reset. No session was closed.
+
+**Cost.** A worker can count 25 sixteenths of its budget, where it counted 22. A timer runs for each request and for each forwarded chunk that waits, and each stream takes the worker's lock once more.
+
+**Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses`,
+`a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room` and `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read`.
+Also `faults/run unread-uploads-close-sessions` and `faults/run many-clients-requests-close-sessions`.

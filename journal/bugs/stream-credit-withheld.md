@@ -8,6 +8,6 @@ The independent test of the transport found it. A client opened 100 streams ahea
 streams that are not yet written to. Homing neither sent nor heeded STREAMS_BLOCKED.
 
 **Fix.** An end whose `open` has to wait sends STREAMS_BLOCKED, once for each limit. Its peer then announces any free place at once, or the next that is freed.
-Announcing every freed place unasked was rejected, since it adds a frame to each request. So a stock client that never sends that frame can still wait.
+Announcing every freed place unasked was rejected, since it adds a frame to each request. Only [stock clients](silent-client-gets-no-stream.md), which need not send it, are told so.
 
 **Tests.** `a_freed_place_is_offered_to_a_peer_that_opened_its_streams_ahead_of_need` in `crates/homing-quic/src/tests/streams.rs`, and `faults/run stream-credit-withheld`.

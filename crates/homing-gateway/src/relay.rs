@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use homing::quic::Inflow;
-use homing::{RecvStream, SendStream};
+use homing::{RecvStream, SendStream, StreamId};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
@@ -43,7 +43,7 @@ const DISCARD_PAUSE: Duration = Duration::from_millis(1);
 /// The error codes of a stream under ALPN `homing/tcp`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamCode {
-    /// The backend could not connect to the service.
+    /// The backend could not connect to the service, or had no memory for another connection.
     Unreachable = 1,
     /// The TCP connection at the other end was reset, or takes no more.
     Broken = 2,
@@ -205,23 +205,48 @@ impl Socket {
         }
     }
 
-    async fn holding<T>(&self, chunk: &Vec<u8>, step: impl Future<Output = T>) -> T {
-        match &self.tab {
-            Some(tab) => tab.while_waiting(chunk.capacity(), step).await,
-            None => step.await,
+    /// Counts a chunk while it waits. An error if the stream has to make way for others.
+    async fn holding<T>(
+        &self,
+        id: StreamId,
+        chunk: &Vec<u8>,
+        step: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let Some(tab) = &self.tab else {
+            return Ok(step.await);
+        };
+        let progress = || {
+            let (written, queued) = self.progress().ok()?;
+            let (inflow, delivery) =
+                (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
+            let is_taken = self.is_written.load(Relaxed) && queued == 0;
+            (inflow == Inflow::Open || is_taken).then_some((written, queued, delivery))
+        };
+        tokio::select! {
+            biased;
+            outcome = tab.while_waiting(chunk.capacity(), step) => Ok(outcome),
+            () = tab.stall(progress) => {
+                tracing::warn!("reset a stalled connection for want of memory");
+                Err(ErrorKind::OutOfMemory.into())
+            }
         }
     }
 
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
         loop {
             let mut chunk = Vec::new();
-            let read = recv.read_with(|piece| append(&mut chunk, piece, CHUNK_BYTES));
+            // A stream's buffer is freed only once it is empty, so a chunk that waits adds to it.
+            let limit = match self.tab.as_ref().is_some_and(Tab::is_tight) {
+                true => LEAST_CHUNK_BYTES,
+                false => CHUNK_BYTES,
+            };
+            let read = recv.read_with(|piece| append(&mut chunk, piece, limit));
             if read.await?.is_none() {
                 // If the socket is gone, reading it will say how it ended.
                 _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);
                 return Ok(());
             }
-            match self.holding(&chunk, self.write_all(&chunk)).await {
+            match (self.holding(recv.id(), &chunk, self.write_all(&chunk))).await? {
                 // The other end closed in good order, and what it sent first may still be unread.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {
                     recv.stop(StreamCode::Broken as u64);
@@ -260,10 +285,13 @@ impl Socket {
                 Vec::with_capacity(room.unwrap_or(0).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES));
             match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
                 Some(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
-                Some(_) if self.holding(&chunk, send.write_all(&chunk)).await.is_err() => {
-                    return Ok(End::Unwanted);
+                Some(_) => {
+                    let written = self.holding(send.id(), &chunk, send.write_all(&chunk));
+                    if written.await?.is_err() {
+                        return Ok(End::Unwanted);
+                    }
                 }
-                _ => {}
+                None => {}
             }
         }
     }

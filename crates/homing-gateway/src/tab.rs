@@ -18,6 +18,10 @@ const STEP_BYTES: usize = 4 << 10;
 /// How often a session is asked about its worker's memory, by those who wait for a change.
 const MEMORY_CHECK: Duration = Duration::from_millis(200);
 
+/// A stream may stand still for this long although its client is over its share.
+const PATIENCE: Duration = Duration::from_secs(10);
+const STALL_CHECK: Duration = Duration::from_secs(1);
+
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Tab(Arc<Sum>);
@@ -96,6 +100,35 @@ impl Tab {
             Box::pin(tokio::time::sleep(MEMORY_CHECK)).await;
         }
         true
+    }
+
+    /// Ends when a stream that the service has not seen is to be refused: its client is over its
+    /// share and can still be told, and `may_refuse` agrees.
+    pub async fn refusal(&self, may_refuse: impl Fn(&mut Connection) -> bool) {
+        while !self.refuses(&may_refuse) {
+            Box::pin(tokio::time::sleep(MEMORY_CHECK)).await;
+        }
+    }
+
+    pub fn refuses(&self, may_refuse: impl Fn(&mut Connection) -> bool) -> bool {
+        self.session().with_connection(|it| {
+            it.is_over_memory_share() && it.close_reason().is_none() && may_refuse(it)
+        })
+    }
+
+    /// Ends when a stream is to be given up: it has stood still for [`PATIENCE`], and its client is
+    /// over its share. `progress` changes as bytes move, and is `None` while the stream must be kept.
+    pub async fn stall<P: PartialEq>(&self, progress: impl Fn() -> Option<P>) {
+        let (mut last, mut since) = (None, Instant::now());
+        loop {
+            Box::pin(tokio::time::sleep(STALL_CHECK)).await;
+            let now = progress();
+            if now.is_none() || now != last {
+                (last, since) = (now, Instant::now());
+            } else if since.elapsed() >= PATIENCE && self.refuses(|_| true) {
+                return;
+            }
+        }
     }
 
     pub fn should_wait(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use homing::quic::Inflow;
 use homing::{RecvStream, SendStream, Session};
 use ppp::v2;
 use tokio::io::AsyncWriteExt;
@@ -53,6 +54,11 @@ impl TcpGateway {
     }
 
     async fn forward(self, mut send: SendStream, mut recv: RecvStream, tab: Tab) {
+        // The sender of a whole stream may have left already, trusting it to be passed on.
+        if tab.refuses(|it| it.inflow(recv.id()) == Inflow::Open) {
+            tracing::debug!("refused a connection for want of memory");
+            return relay::abort(&mut send, &mut recv, StreamCode::Unreachable);
+        }
         let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(send.session()).await {
             Ok(tcp) => {

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::outlet::Outlet;
 use super::transport::Receiver;
+use crate::tab::Tab;
 
 pub(super) struct RequestBody {
     outlet: Arc<Outlet>,
@@ -37,6 +38,9 @@ pub(super) struct Upload {
 struct Shared {
     reading: Mutex<Option<Reading>>,
     awaiting_client: AtomicBool,
+    tab: Tab,
+    /// The pieces that hyper holds, and who waits for it to let go of them.
+    pieces: Mutex<(usize, Option<Waker>)>,
 }
 
 struct Reading {
@@ -46,7 +50,32 @@ struct Reading {
 
 struct Piece {
     bytes: Bytes,
+    shared: Arc<Shared>,
     _underway: watch::Receiver<()>,
+}
+
+impl Drop for Piece {
+    fn drop(&mut self) {
+        let (count, waker) = &mut *self.shared.pieces.lock();
+        *count -= 1;
+        waker.take().inspect(|it| it.wake_by_ref());
+    }
+}
+
+impl Shared {
+    /// While memory is tight, hyper gets one piece at a time.
+    fn poll_room(&self, cx: &Context<'_>) -> Poll<()> {
+        if self.pieces.lock().0 == 0 || !self.tab.is_tight() {
+            return Poll::Ready(());
+        }
+        match &mut *self.pieces.lock() {
+            (0, _) => Poll::Ready(()),
+            (_, waker) => {
+                *waker = Some(cx.waker().clone());
+                Poll::Pending
+            }
+        }
+    }
 }
 
 impl AsRef<[u8]> for Piece {
@@ -56,11 +85,13 @@ impl AsRef<[u8]> for Piece {
 }
 
 impl Upload {
-    pub fn new(stream: RequestStream<Receiver, Bytes>) -> Self {
+    pub fn new(stream: RequestStream<Receiver, Bytes>, tab: Tab) -> Self {
         let reader = Waker::noop().clone();
         let shared = Shared {
             reading: Mutex::new(Some(Reading { stream, reader })),
             awaiting_client: AtomicBool::new(false),
+            tab,
+            pieces: Mutex::default(),
         };
         Self {
             shared: Arc::new(shared),
@@ -80,7 +111,11 @@ impl Upload {
     /// Whether the service, since the last call, has read or has wanted to. That tells a stuck
     /// service from a slow upload.
     pub fn has_progressed(&self) -> bool {
-        self.outlet.take_progress() || self.shared.awaiting_client.load(Relaxed)
+        self.outlet.take_progress() || self.awaits_client()
+    }
+
+    pub fn awaits_client(&self) -> bool {
+        self.shared.awaiting_client.load(Relaxed)
     }
 
     /// Tells the client that no more is wanted (RFC 9114 §4.1), and fails the body.
@@ -186,13 +221,18 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BodyError>>> {
+        ready!(self.shared.poll_room(cx));
         let filled = self.poll_fill(cx);
         self.outlet.note_progress();
         (self.shared.awaiting_client).store(filled.is_pending(), Relaxed);
         ready!(filled).inspect_err(|_| self.outlet.abandon())?;
         Poll::Ready(self.next.take().map(|bytes| {
-            let _underway = self.underway.clone();
-            Ok(Frame::data(Bytes::from_owner(Piece { bytes, _underway })))
+            self.shared.pieces.lock().0 += 1;
+            Ok(Frame::data(Bytes::from_owner(Piece {
+                bytes,
+                shared: self.shared.clone(),
+                _underway: self.underway.clone(),
+            })))
         }))
     }
 

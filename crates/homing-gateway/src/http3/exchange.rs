@@ -8,7 +8,8 @@ use std::task::Poll;
 use bytes::Bytes;
 use h3::error::{Code, StreamError};
 use h3::server::{RequestResolver, RequestStream};
-use homing::quic::Connection;
+use homing::StreamId;
+use homing::quic::{Connection, Inflow};
 use http::{Request, Response, StatusCode, Version, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Incoming};
@@ -20,7 +21,7 @@ use super::connector::{Carrying, Used};
 use super::departed::Departed;
 use super::read_limit::{self, ReadLimit};
 use super::transport::{Sender, Transport};
-use super::{HttpGateway, headers};
+use super::{HttpGateway, frames, headers};
 use crate::tab::{Charge, Tab};
 
 /// The task of a request that is being read.
@@ -43,6 +44,8 @@ enum Failure {
     Service(#[from] hyper::Error),
     #[error("the service stalled in the middle of its response")]
     Stalled,
+    #[error("it stood still while its client was over its share of memory")]
+    InTheWay,
 }
 
 /// The memory for a request's connection to the service and for its response.
@@ -77,8 +80,14 @@ pub(super) async fn run(
         departed.room(charge.tab().session(), deadline).await;
         charge.tab().room(deadline, is_large).await
     };
+    // The sender of a whole body may leave at once, trusting it to be passed on.
+    let may_refuse = |it: &mut Connection| match it.inflow(id) {
+        Inflow::Over => it.peek(id).is_ok_and(frames::is_one_frame),
+        inflow => inflow == Inflow::Open,
+    };
     tokio::select! {
         biased;
+        () = charge.tab().refusal(may_refuse) => return watch.reject(),
         _ = room => {}
         Ok(_) = watch.stopped() => return,
     }
@@ -113,7 +122,7 @@ async fn pass_on(
     charge.add(HEAD_COPIES * head_bytes);
     let tab = charge.tab();
     let (mut send, recv) = stream.split();
-    let upload = Upload::new(recv);
+    let upload = Upload::new(recv, tab.clone());
     let heir = upload.outlet.heir();
     let mut upload_over = pin!(async {
         tokio::select! {
@@ -131,6 +140,7 @@ async fn pass_on(
         biased;
         outcome = answer(gateway, place, tab, request, &upload, &mut send) => outcome,
         () = cancelled => Err(Failure::Cancelled),
+        () = tab.stall(|| progress(tab, watch.id(), &upload)) => Err(Failure::InTheWay),
     };
     match &outcome {
         Ok(accepted) => {
@@ -146,7 +156,7 @@ async fn pass_on(
         Err(failure) => {
             send.stop_stream(Code::H3_INTERNAL_ERROR);
             upload.stop();
-            if let Failure::Service(_) | Failure::Stalled = failure {
+            if let Failure::Service(_) | Failure::Stalled | Failure::InTheWay = failure {
                 tracing::warn!(service = %gateway.service, %failure, "reset a response");
             } else if upload.outlet.has_connection() {
                 drop((send, watch));
@@ -155,6 +165,21 @@ async fn pass_on(
             }
         }
     }
+}
+
+/// It changes as the service reads or the client acknowledges. `None` if neither has anything to take,
+/// or if the service is owed a body that has arrived whole.
+fn progress(tab: &Tab, id: StreamId, upload: &Upload) -> Option<impl PartialEq + use<>> {
+    let (inflow, delivery) =
+        (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
+    let is_answer_waiting = delivery.as_ref().is_some_and(|it| !it.is_empty());
+    let is_waiting = match inflow {
+        Inflow::Open => {
+            is_answer_waiting || (upload.outlet.is_underway() && !upload.awaits_client())
+        }
+        _ => is_answer_waiting && !upload.outlet.is_on_its_way(),
+    };
+    is_waiting.then(|| (upload.outlet.position(), delivery))
 }
 
 /// After a success it returns the spent body, since dropping that may close its connection.

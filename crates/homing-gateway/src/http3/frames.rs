@@ -130,6 +130,13 @@ impl FrameGate {
     }
 }
 
+/// Whether a stream's bytes are exactly one frame, as those of a request without a body are.
+pub(super) fn is_one_frame(stream: &[u8]) -> bool {
+    let mut gate = FrameGate::for_request();
+    let payload = stream.len() - gate.take(stream);
+    varints(&gate.chunk).nth(1) == Some(payload as u64)
+}
+
 /// The whole variable-length integers that `bytes` begins with (RFC 9000 §16).
 fn varints(mut bytes: &[u8]) -> impl Iterator<Item = u64> {
     std::iter::from_fn(move || {

@@ -1,7 +1,7 @@
 //! What an upload and its connection to the service tell each other, since hyper tells neither.
 
 use std::sync::Weak;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ pub(super) struct Outlet {
     pub half_close: HalfClose,
     /// Set when the service has read, or has wanted to.
     progress: AtomicBool,
+    written: AtomicUsize,
     pub socket: Mutex<Weak<Socket>>,
     /// What the kernel had yet to deliver when progress was last asked about.
     queued: AtomicI32,
@@ -51,6 +52,7 @@ impl Outlet {
             half_close: HalfClose::new(underway.clone()),
             underway,
             progress: AtomicBool::new(false),
+            written: AtomicUsize::new(0),
             socket: Mutex::default(),
             queued: AtomicI32::new(0),
             broken: Notify::new(),
@@ -77,7 +79,13 @@ impl Outlet {
 
     pub fn note_written(&self, bytes: usize) {
         self.note_progress();
+        self.written.fetch_add(bytes, Relaxed);
         self.read_by.lock().add(bytes);
+    }
+
+    /// What has been written, and how much of that is still queued. It changes as the service reads.
+    pub fn position(&self) -> (usize, libc::c_int) {
+        (self.written.load(Relaxed), self.unsent())
     }
 
     /// Whether some of the body has yet to reach the service's socket.

@@ -58,10 +58,7 @@ impl Bidi {
 
     /// Tells the client that it is safe to send the request elsewhere.
     pub fn reject(mut self) {
-        self.0
-            .stream
-            .lock()
-            .reset(Code::H3_REQUEST_REJECTED.value());
+        self.0.reject();
         self.1.stream.stop(Code::H3_REQUEST_REJECTED.value());
     }
 }
@@ -76,6 +73,11 @@ impl Sender {
 
     pub fn id(&self) -> StreamId {
         self.stream.lock().id()
+    }
+
+    /// Tells the client that it is safe to send the request again.
+    pub fn reject(&self) {
+        self.stream.lock().reset(Code::H3_REQUEST_REJECTED.value());
     }
 
     /// Waits until the client has all of the stream or wants no more, or the session has ended, which

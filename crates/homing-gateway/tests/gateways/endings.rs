@@ -1,6 +1,7 @@
 //! However a transfer ends, the far end gets all that was acknowledged, or an error.
 //!
-//! Each play ends with a drain, which is over only when the gateway has let go of everything.
+//! Each play ends with a wait for the gateway's sockets to close, and then a drain, which is over
+//! only when every task has let go of its session.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -19,12 +20,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
-use crate::rig::{Rig, contents, flood, soon};
+use crate::rig::{Rig, contents, flood, soon, until};
 use crate::tcp;
 
 const LONG_GRACE: Duration = Duration::from_secs(600);
 
 async fn assert_nothing_is_left(rig: &Rig) {
+    until(|| !rig.has_sockets()).await;
     rig.server.drain(LONG_GRACE);
     soon(rig.server.stopped()).await.unwrap();
 }
@@ -68,13 +70,14 @@ enum Whole {
     Close,
     DropHandles,
     CloseAndDrain,
+    Evict,
 }
 
 #[tokio::test]
 async fn a_whole_upload_reaches_a_slow_service_that_writes_however_its_client_leaves() {
     use Whole::*;
     play_all(
-        &[Stop, Close, DropHandles, CloseAndDrain],
+        &[Stop, Close, DropHandles, CloseAndDrain, Evict],
         async |ending, mut rng| {
             let rig = tcp::start().await;
             let client = Client::new(rig.config.clone()).unwrap();
@@ -89,6 +92,7 @@ async fn a_whole_upload_reaches_a_slow_service_that_writes_however_its_client_le
                     Stop => recv.stop(0),
                     Close | CloseAndDrain => send.session().close(0, ""),
                     DropHandles => {}
+                    Evict => rig.evict().await,
                 }
                 if ending == CloseAndDrain {
                     rig.server.drain(LONG_GRACE);
@@ -113,13 +117,14 @@ enum Cut {
     Close,
     DropHandles,
     EndOfGrace,
+    Evict,
 }
 
 #[tokio::test]
 async fn an_upload_that_is_cut_off_resets_a_service_that_does_not_read() {
     use Cut::*;
     play_all(
-        &[Reset, Close, DropHandles, EndOfGrace],
+        &[Reset, Close, DropHandles, EndOfGrace, Evict],
         async |ending, _| {
             let rig = tcp::start().await;
             let client = Client::new(rig.config.clone()).unwrap();
@@ -131,6 +136,7 @@ async fn an_upload_that_is_cut_off_resets_a_service_that_does_not_read() {
                 Close => send.session().close(0, ""),
                 DropHandles => drop((send, recv, client)),
                 EndOfGrace => rig.server.drain(Duration::ZERO),
+                Evict => rig.evict().await,
             }
             assert_is_reset(&service).await;
             assert_nothing_is_left(&rig).await;
@@ -167,12 +173,16 @@ enum Local {
     WriterCloses,
     WriterResets,
     Exit,
+    Drain,
+    EndOfGrace,
+    Evict,
 }
 
 #[tokio::test]
 async fn a_writer_that_is_held_back_is_heard_to_end_through_connect() {
     use Local::*;
-    let endings = [WriterCloses, WriterResets, Exit].map(|it| [(it, true), (it, false)]);
+    let endings = [WriterCloses, WriterResets, Exit, Drain, EndOfGrace, Evict];
+    let endings = endings.map(|it| [(it, true), (it, false)]);
     play_all(endings.as_flattened(), async |(ending, is_upload), _| {
         let rig = tcp::start().await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -195,7 +205,10 @@ async fn a_writer_that_is_held_back_is_heard_to_end_through_connect() {
         };
         let written = flood(&mut writer).await;
         match ending {
-            WriterCloses => {
+            WriterCloses | Drain => {
+                if ending == Drain {
+                    rig.server.drain(LONG_GRACE);
+                }
                 drop(writer);
                 assert!(read_slowly(&mut reader, usize::MAX, false).await == contents(written));
             }
@@ -206,8 +219,12 @@ async fn a_writer_that_is_held_back_is_heard_to_end_through_connect() {
                 drop(writer);
                 assert_is_reset(&reader).await;
             }
-            Exit => {
-                drop(stop);
+            Exit | EndOfGrace | Evict => {
+                match ending {
+                    Exit => drop(stop),
+                    Evict => rig.evict().await,
+                    _ => rig.server.drain(Duration::ZERO),
+                }
                 assert_is_reset(&writer).await;
                 assert_is_reset(&reader).await;
             }
@@ -408,21 +425,26 @@ async fn accepted_upload(browser: &mut Browser, head: &str) -> (Stream, TcpStrea
 
 #[tokio::test]
 async fn a_whole_request_reaches_a_slow_service_that_writes_after_its_client_has_left() {
-    play_all(&[Whole::Stop, Whole::CloseAndDrain], async |ending, _| {
-        let mut browser = Browser::start().await;
-        let (mut stream, mut service) =
-            accepted_upload(&mut browser, "HTTP/1.1 202 Accepted\r\n\r\n").await;
-        if ending == Whole::Stop {
-            stream.stop_sending(Code::H3_NO_ERROR);
-        } else {
-            browser.connection.close(0x100_u32.into(), b"");
-            browser.rig.server.drain(LONG_GRACE);
-        }
-        sleep(Duration::from_millis(200)).await;
-        assert!(read_slowly(&mut service, usize::MAX, true).await == contents(QUEUED));
-        drop((service, stream));
-        assert_nothing_is_left(&browser.rig).await;
-    })
+    play_all(
+        &[Whole::Stop, Whole::CloseAndDrain, Whole::Evict],
+        async |ending, _| {
+            let mut browser = Browser::start().await;
+            let (mut stream, mut service) =
+                accepted_upload(&mut browser, "HTTP/1.1 202 Accepted\r\n\r\n").await;
+            if ending == Whole::Stop {
+                stream.stop_sending(Code::H3_NO_ERROR);
+            } else if ending == Whole::Evict {
+                browser.rig.evict().await;
+            } else {
+                browser.connection.close(0x100_u32.into(), b"");
+                browser.rig.server.drain(LONG_GRACE);
+            }
+            sleep(Duration::from_millis(200)).await;
+            assert!(read_slowly(&mut service, usize::MAX, true).await == contents(QUEUED));
+            drop((service, stream));
+            assert_nothing_is_left(&browser.rig).await;
+        },
+    )
     .await;
 }
 
@@ -440,7 +462,8 @@ async fn no_request_shares_a_connection_with_an_upload_that_is_still_unread() {
 
 #[tokio::test]
 async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() {
-    let endings = [Cut::Reset, Cut::Close].map(|it| [(it, true), (it, false)]);
+    let endings = [Cut::Reset, Cut::Close, Cut::EndOfGrace, Cut::Evict];
+    let endings = endings.map(|it| [(it, true), (it, false)]);
     play_all(endings.as_flattened(), async |(ending, is_accepted), _| {
         let (sessions, mut served) = mpsc::unbounded_channel();
         let serve = move |service, session: homing::Session| {
@@ -468,6 +491,10 @@ async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() 
                 }
             })
             .await;
+        } else if let Cut::EndOfGrace = ending {
+            browser.rig.server.drain(Duration::ZERO);
+        } else if let Cut::Evict = ending {
+            browser.rig.evict().await;
         } else {
             browser.connection.close(0x100_u32.into(), b"");
         }
@@ -476,6 +503,39 @@ async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() 
         let mut bytes = Vec::new();
         _ = soon(service.read_to_end(&mut bytes)).await;
         assert!(!bytes.ends_with(b"\r\n0\r\n\r\n"));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_response_that_is_held_back_arrives_whole_or_ends_in_an_error() {
+    use Local::*;
+    let endings = [WriterCloses, WriterResets, Exit, Drain, EndOfGrace, Evict];
+    play_all(&endings, async |ending, mut rng| {
+        let mut browser = Browser::start().await;
+        let (mut stream, mut service, _) = browser.get(&[]).await;
+        // Only the connection's end tells where this response ends.
+        service.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+        let written = flood(&mut service).await;
+        match ending {
+            WriterCloses => service.shutdown().await.unwrap(),
+            Drain => {
+                browser.rig.server.drain(LONG_GRACE);
+                service.shutdown().await.unwrap();
+            }
+            WriterResets => {
+                let linger = Some(Duration::ZERO);
+                SockRef::from(&service).set_linger(linger).unwrap();
+                drop(service);
+            }
+            Exit => browser.connection.close(0x100_u32.into(), b""),
+            EndOfGrace => browser.rig.server.drain(Duration::ZERO),
+            Evict => browser.rig.evict().await,
+        }
+        sleep(Duration::from_millis(rng.u64(..500))).await;
+        let body = response(&mut stream).await.ok().map(|it| it.into_body());
+        assert!(body == matches!(ending, WriterCloses | Drain).then(|| contents(written)));
+        assert_nothing_is_left(&browser.rig).await;
     })
     .await;
 }

@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing::{Client, RecvStream, SendStream, Session};
-use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
+use homing::quic::Load;
+use homing::{Client, RecvStream, SendStream, Session, StreamError};
+use homing_gateway::{HTTP3_ALPN, HttpGateway, StreamCode, TCP_ALPN, TcpGateway};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::StillClock;
 use crate::http3::{Browser, read_until, response};
 use crate::rig::{MEMORY, Rig, contents, flood, soon};
 
@@ -332,5 +335,171 @@ async fn a_lone_session_that_is_full_both_ways_is_not_closed() {
         });
     }
     let _held = floods.join_all().await;
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
+}
+
+/// A worker with a client that has three uploads, of which the service has read nothing.
+struct Clogged {
+    rig: Rig,
+    clock: StillClock,
+    session: Session,
+    uploads: Vec<(SendStream, RecvStream, TcpStream)>,
+    /// The server's end of a session of the same client, which stands for all else that it holds.
+    ballast: Session,
+    _clients: [Client; 2],
+}
+
+impl Clogged {
+    /// Each stream begins with `head`.
+    async fn start(alpn: &'static [u8], head: &[u8]) -> Self {
+        let (clock, (served, mut sessions)) = (StillClock::start(), unbounded_channel());
+        let runtime = clock.runtime.clone();
+        let rig = Rig::start(alpn, move |service, session| {
+            served.send(session.clone()).unwrap();
+            match alpn {
+                TCP_ALPN => runtime.spawn(TcpGateway::new(service).serve(session)),
+                _ => runtime.spawn(HttpGateway::new(service).serve(session)),
+            };
+            async {}
+        });
+        let rig = rig.await;
+        let (first, _) = dial(&rig).await;
+        let ballast = sessions.recv().await.unwrap();
+        let (second, session) = dial(&rig).await;
+        let mut uploads = Vec::new();
+        for _ in 0..3 {
+            let (mut send, recv) = begin(&session, 1, head).await.remove(0);
+            let service = rig.accept().await;
+            flood(&mut send).await;
+            uploads.push((send, recv, service));
+        }
+        let _clients = [first, second];
+        Self {
+            rig,
+            clock,
+            session,
+            uploads,
+            ballast,
+            _clients,
+        }
+    }
+
+    async fn fill(&self) {
+        // The gateways' own room is three eighths.
+        (self.ballast).with_connection(|it| it.set_application_bytes(MEMORY / 32 * 45));
+        counts(&self.rig, |bytes| bytes > MEMORY as u64).await;
+    }
+
+    /// The service reads a little of the first upload in each second.
+    async fn wait(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            let mut piece = vec![0; 200_000];
+            let (send, _, service) = &mut self.uploads[0];
+            let both = async {
+                tokio::select! {
+                    read = service.read_exact(&mut piece) => assert!(read.is_ok()),
+                    () = async { loop { send.write_all(&[0; 1000]).await.unwrap() } } => {}
+                }
+            };
+            soon(both).await;
+            sleep(Duration::from_millis(50)).await;
+            self.clock.advance(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+/// What begins an endless upload through each gateway, and the code that refuses one.
+fn upload_heads() -> [(&'static [u8], Vec<u8>, u64); 2] {
+    let put = [&frame(1, PUT)[..], b"\0\xbf\xff\xff\xff."].concat();
+    [
+        (TCP_ALPN, b".".to_vec(), StreamCode::Unreachable as u64),
+        (HTTP3_ALPN, put, 0x10b),
+    ]
+}
+
+#[tokio::test]
+async fn a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room() {
+    for (alpn, head, code) in upload_heads() {
+        let it = Clogged::start(alpn, &head).await;
+        it.fill().await;
+        assert_eq!(it.rig.server.stats().listener.overload.load, Load::Busy);
+        let (_send, mut recv) = begin(&it.session, 1, &head).await.remove(0);
+        let error = soon(recv.read_u8()).await.unwrap_err();
+        let error = error.get_ref().unwrap().downcast_ref();
+        assert_eq!(error, Some(&StreamError::Reset(code)));
+        it.ballast.with_connection(|it| it.set_application_bytes(0));
+        counts(&it.rig, |bytes| bytes < MEMORY as u64 / 2).await;
+        let _stream = begin(&it.session, 1, &head).await;
+        it.rig.accept().await;
+        assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read() {
+    for (alpn, head, _) in upload_heads() {
+        let mut it = Clogged::start(alpn, &head).await;
+        it.fill().await;
+        let is_reset = async |service: &TcpStream, patience| {
+            (timeout(patience, service.ready(Interest::ERROR)).await).is_ok()
+        };
+        it.wait(8).await;
+        assert!(!is_reset(&it.uploads[1].2, Duration::ZERO).await);
+        it.wait(12).await;
+        for (.., service) in &it.uploads[1..] {
+            assert!(is_reset(service, Duration::from_secs(30)).await);
+        }
+        assert!(!is_reset(&it.uploads[0].2, PAUSE / 10).await);
+        assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
+    }
+}
+
+#[tokio::test]
+async fn more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses() {
+    const LENGTH: usize = 400_000;
+    // However slow the machine, the pause is short on this clock.
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(TcpGateway::new(service).serve(session));
+        async {}
+    };
+    let rig = Rig::start_with_memory(MEMORY / 4, TCP_ALPN, serve).await;
+    let (mut held, mut tasks, (go, gone)) = (Vec::new(), JoinSet::new(), watch::channel(false));
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let (client, session) = dial(&rig).await;
+        held.push(client);
+        for stream in begin(&session, 20, b".").await {
+            streams.push((stream, rig.accept().await));
+        }
+    }
+    // The kernel takes some megabytes of each, so they write until the service reads.
+    for ((mut send, recv), mut service) in streams {
+        let mut gone = gone.clone();
+        tasks.spawn(async move {
+            let (block, has_gone) = (contents(LENGTH), gone.clone());
+            let writing = async {
+                let mut written = 1;
+                while !*has_gone.borrow() {
+                    send.write_all(&block).await.unwrap();
+                    written += LENGTH as u64;
+                }
+                send.finish().unwrap();
+                written
+            };
+            let reading = async {
+                _ = gone.wait_for(|&go| go).await;
+                tokio::io::copy(&mut service, &mut tokio::io::sink()).await
+            };
+            let (written, read) = tokio::join!(writing, reading);
+            assert_eq!(read.unwrap(), written);
+            drop(recv);
+        });
+    }
+    counts(&rig, |bytes| bytes > MEMORY as u64 / 4).await;
+    sleep(PAUSE).await;
+    go.send(true).unwrap();
+    soon(tasks.join_all()).await;
     assert_eq!(rig.server.stats().listener.overload.evictions, 0);
 }

@@ -7,6 +7,7 @@ use homing::{ClientConfig, Server, Session};
 use homing_gateway::{Service, transport_config};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
 
 /// More than every buffer on the way can hold, the kernel's included.
 const FLOOD_BYTES: usize = 64 << 20;
@@ -19,7 +20,8 @@ pub struct Rig {
     pub config: ClientConfig,
     pub service: Option<TcpListener>,
     /// Bound and not listening, so that no other test's service draws a dead one's port.
-    _port: TcpSocket,
+    port: TcpSocket,
+    evicts: watch::Sender<bool>,
 }
 
 impl Rig {
@@ -47,8 +49,13 @@ impl Rig {
         let mut config = homing::tls::server_config(chain.clone(), key, alpn).unwrap();
         config.transport = transport_config().into();
         config.memory = memory;
+        let (evicts, evicting) = watch::channel(false);
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, move |session| {
-            serve(service.clone(), session)
+            let serving = serve(service.clone(), session.clone());
+            let overfilling = overfill(session, evicting.clone());
+            async {
+                tokio::select! { () = serving => {}, () = overfilling => {} }
+            }
         })
         .unwrap();
         let mut config =
@@ -58,7 +65,8 @@ impl Rig {
             server,
             config,
             service: Some(listener),
-            _port: port,
+            port,
+            evicts,
         }
     }
 
@@ -68,6 +76,42 @@ impl Rig {
             .unwrap()
             .0
     }
+
+    /// Has the worker close its one session for memory.
+    pub async fn evict(&self) {
+        self.evicts.send_replace(true);
+        until(|| self.server.stats().listener.overload.evictions > 0).await;
+    }
+
+    /// Whether a descriptor is open on a connection to the service.
+    pub fn has_sockets(&self) -> bool {
+        let service = format!("0100007F:{:04X}", self.port.local_addr().unwrap().port());
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        sockets.lines().any(|line| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            fields[2] == service && fields[9] != "0"
+        })
+    }
+}
+
+/// Never ends.
+async fn overfill(session: Session, mut evicting: watch::Receiver<bool>) {
+    if evicting.wait_for(|&it| it).await.is_ok() {
+        while session.close_reason().is_none() {
+            session.with_connection(|it| it.set_application_bytes(2 * MEMORY));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    std::future::pending().await
+}
+
+pub async fn until(is_so: impl Fn() -> bool) {
+    soon(async {
+        while !is_so() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
 }
 
 /// Fails a test that would otherwise hang.

@@ -8,7 +8,7 @@ use homing::{Client, StreamError};
 use homing_gateway::{Service, StreamCode, TCP_ALPN, TcpGateway};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::clock::StillClock;
 use crate::rig::{Rig, contents, flood, soon};
@@ -147,11 +147,11 @@ async fn deserted_service(rig: &Rig) -> (TcpStream, Client) {
     (rig.accept().await, client)
 }
 
-/// Writes a line for each second that passes on the gateway's clock. False if one failed.
-async fn beat(service: &mut TcpStream, clock: &StillClock, seconds: u32) -> bool {
+/// Writes a line for each second that passes on the relay's clock. False if one failed.
+async fn beat(writer: &mut TcpStream, clock: &StillClock, seconds: u32) -> bool {
     let mut is_written = true;
     for _ in 0..seconds {
-        is_written &= service.write_all(b"beat\n").await.is_ok();
+        is_written &= writer.write_all(b"beat\n").await.is_ok();
         clock.advance(Duration::from_secs(1)).await;
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
@@ -173,6 +173,61 @@ async fn a_writer_that_never_reads_learns_that_the_other_end_has_gone() {
     let (mut service, _client) = deserted_service(&rig).await;
     assert!(beat(&mut service, &clock, 175).await);
     assert!(!beat(&mut service, &clock, 25).await);
+}
+
+/// An application's connection whose service has sent `OWED` bytes and gone. `connect` has heard
+/// that, and runs on the clock.
+async fn deserted_application(clock: &StillClock) -> (TcpStream, Rig) {
+    let (heard, mut has_heard) = tokio::sync::watch::channel(false);
+    let rig = Rig::start(TCP_ALPN, move |_, session| {
+        let heard = heard.clone();
+        async move {
+            let (mut send, mut recv) = session.accept_bi().await.unwrap();
+            recv.stop(StreamCode::Broken as u64);
+            send.write_all(&contents(OWED)).await.unwrap();
+            send.finish().unwrap();
+            heard.send_replace(send.stopped().await == Ok(None));
+            session.closed().await;
+        }
+    });
+    let rig = rig.await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (local, config) = (listener.local_addr().unwrap(), rig.config.clone());
+    let listener = listener.into_std().unwrap();
+    clock.runtime.spawn(async {
+        homing_gateway::connect(TcpListener::from_std(listener).unwrap(), config).await
+    });
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let app = socket.connect(local).await.unwrap();
+    let ticking = async {
+        loop {
+            clock.advance(Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        heard = soon(has_heard.wait_for(|&it| it)) => assert!(heard.is_ok()),
+        () = ticking => {}
+    }
+    (app, rig)
+}
+
+#[tokio::test]
+async fn a_busy_application_that_writes_to_a_service_that_has_gone_gets_all_that_it_is_owed() {
+    let clock = StillClock::start();
+    let (mut app, _rig) = deserted_application(&clock).await;
+    assert!(beat(&mut app, &clock, 170).await);
+    assert!(read_all(&mut app).await.unwrap() == contents(OWED));
+    soon(async { while beat(&mut app, &clock, 1).await {} }).await;
+}
+
+#[tokio::test]
+async fn an_application_that_never_reads_learns_that_its_service_has_gone() {
+    let clock = StillClock::start();
+    let (mut app, _rig) = deserted_application(&clock).await;
+    assert!(beat(&mut app, &clock, 170).await);
+    assert!(!beat(&mut app, &clock, 30).await);
 }
 
 #[tokio::test]

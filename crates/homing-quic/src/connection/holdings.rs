@@ -38,6 +38,15 @@ fn hash(bytes: &[u8]) -> u64 {
     hasher.finish()
 }
 
+/// How far a gateway's client is held back for its worker's memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Restraint {
+    #[default]
+    None,
+    Wait,
+    OverShare,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Holdings {
     account: Account,
@@ -45,7 +54,7 @@ pub(super) struct Holdings {
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
-    should_wait: bool,
+    restraint: Restraint,
 }
 
 impl Connection {
@@ -62,7 +71,14 @@ impl Connection {
     /// Server: whether the worker is nearly full and this gateway's client holds much of it, so that
     /// new work should wait. No event tells of a change.
     pub fn should_wait_for_memory(&self) -> bool {
-        self.holdings.should_wait
+        self.holdings.restraint != Restraint::None
+    }
+
+    /// Server: whether the worker is full and this gateway's client holds more than its share. Its
+    /// streams get only the bytes that a reader is waiting for, which holds up the whole session. So
+    /// the gateway should refuse new streams, and give up stalled ones. No event tells of a change.
+    pub fn is_over_memory_share(&self) -> bool {
+        self.holdings.restraint == Restraint::OverShare
     }
 
     /// Server: whether the worker is nearly full, so that this gateway's session should make no
@@ -71,8 +87,10 @@ impl Connection {
         self.streams.is_tight()
     }
 
-    pub(crate) fn set_should_wait(&mut self, should_wait: bool) {
-        self.holdings.should_wait = should_wait;
+    pub(crate) fn set_restraint(&mut self, restraint: Restraint) {
+        if std::mem::replace(&mut self.holdings.restraint, restraint) != restraint {
+            self.streams.set_narrow(restraint != Restraint::None);
+        }
     }
 
     pub(crate) fn set_intake(&mut self, intake: Intake) {

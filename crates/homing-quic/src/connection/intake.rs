@@ -17,6 +17,8 @@ pub(crate) enum Intake {
     AwaitedUploads,
     /// So does every stream.
     Awaited,
+    /// As below, but a stream may begin, so that its gateway can refuse it.
+    AskedOrNew,
     /// Only the next bytes for a reader that has asked for them, with no others in their packet.
     Asked,
 }
@@ -33,8 +35,13 @@ impl Connection {
             {
                 let bytes = offset..offset + data.len() as u64;
                 let is_wanted = match self.holdings.intake {
-                    Intake::Asked if self.streams.is_asked_for(id, bytes.clone()) => continue,
-                    Intake::Asked => return true,
+                    Intake::AskedOrNew if !self.streams.has(id) => continue,
+                    Intake::AskedOrNew | Intake::Asked => {
+                        if self.streams.is_asked_for(id, bytes) {
+                            continue;
+                        }
+                        return true;
+                    }
                     Intake::AwaitedUploads if !self.streams.is_upload(id) => true,
                     _ => self.streams.awaits(id, bytes),
                 };

@@ -35,11 +35,11 @@ use self::drain::Drain;
 #[cfg(feature = "server")]
 pub use self::holdings::Account;
 use self::idle::Idle;
-#[cfg(feature = "server")]
-pub(crate) use self::intake::Intake;
 pub use self::load::Load;
 #[cfg(feature = "server")]
 pub use self::valve::Valve;
+#[cfg(feature = "server")]
+pub(crate) use self::{holdings::Restraint, intake::Intake};
 use crate::handshake::Handshake;
 use crate::ids::{IssuedIds, PeerIds};
 use crate::paths::{Gate, Paths, SessionKey};

@@ -12,6 +12,10 @@
 //! acknowledging what no reader is waiting for: first to the account that left them, and last to
 //! everyone. Gateways wait for services, so they are stopped early and never stop the others.
 //!
+//! A gateway's clients are held back before any is closed, the largest first: their new work waits,
+//! and then they are over their share. They then get only what a reader asks for, and the gateway
+//! refuses new streams and gives up stalled ones.
+//!
 //! Handshakes from proven addresses borrow what is free. The loan counts as free for everyone else,
 //! since handshakes are closed as it is needed.
 
@@ -20,8 +24,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use super::{Listener, Slot};
-use crate::connection::Intake;
-use crate::{Account, IdIssuer, Time};
+use crate::connection::{Intake, Restraint};
+use crate::{Account, IdIssuer, Load, Time};
 
 /// What an idle session costs, with its application's task. It counts against the session's
 /// account, so that nobody can fill the table of sessions. `max_sessions` bounds the sum.
@@ -39,7 +43,7 @@ const AWAITED_EIGHTHS: usize = 11;
 const MOST_EIGHTHS: usize = 12;
 /// An account whose remains pass this part of the budget is taken only what is asked for.
 const REMAINS_PART: usize = 16;
-/// So is a gateway's client that holds over this part, an eighth early if there are remains.
+/// So is a gateway's client that holds over this part, and an eighth early, if there are remains.
 const MODEST_PART: usize = 256;
 
 /// Handshakes are let in until they and the sessions hold this many eighths of the budget beside
@@ -50,8 +54,17 @@ const RECALL_EIGHTHS: usize = 6;
 /// Gateways' own buffers may take the worker past its budget by this many eighths of it, since the
 /// windows of one session nearly fill the least budget.
 const GATEWAYS_EIGHTHS: usize = 3;
-/// While the worker is nearly full, a gateway's client that holds over this part of the budget waits.
-const WAITING_PART: usize = 16;
+/// A gateway's client that holds over this part of the budget is the first to be held back.
+const LARGE_PART: usize = 16;
+/// Past these sixteenths of the worker's room, large clients wait, and then all but modest ones.
+const WAITING_SIXTEENTHS: [usize; 2] = [12, 14];
+/// Past these, large clients are over their share, then all but modest ones, and then all.
+const SHARE_SIXTEENTHS: [usize; 3] = [16, 17, 18];
+/// So that those steps can work, sessions are closed this much later for what gateways' clients hold.
+const RESPITE_SIXTEENTHS: usize = 3;
+
+/// What one packet can add to a gateway's stream, by doubling its buffer.
+const LARGEST_GROWTH: usize = 128 << 10;
 
 /// Past this part of the budget, the ledger is kept up to date at each step.
 const FILLING_PART: usize = 4;
@@ -184,8 +197,41 @@ impl Ledger {
         left.clamp(budget / WORKING_PART, budget)
     }
 
+    /// Past this, sessions are closed.
+    fn most(&self, budget: usize) -> usize {
+        let room = self.room(budget);
+        room + self.of_gateways.min(room / 16 * RESPITE_SIXTEENTHS)
+    }
+
+    fn is_past(&self, sixteenths: usize, budget: usize) -> bool {
+        self.evictable(budget) > self.room(budget) / 16 * sixteenths
+    }
+
     fn is_nearly_full(&self, budget: usize) -> bool {
-        self.evictable(budget) > self.room(budget) / 4 * 3
+        self.is_past(WAITING_SIXTEENTHS[0], budget)
+    }
+
+    fn held_with_remains(&self, account: Account) -> usize {
+        self.held(account) + self.accounts_remains.held(account)
+    }
+
+    /// Whether the worker is past the step of `sixteenths` that is for a client of this one's size.
+    fn holds_back(&self, account: Account, sixteenths: &[usize], budget: usize) -> bool {
+        let sizes = [budget / LARGE_PART, budget / MODEST_PART, 0];
+        let steps = (sixteenths.iter().zip(sizes)).take_while(|it| self.is_past(*it.0, budget));
+        (steps.last()).is_some_and(|(_, size)| self.held_with_remains(account) > size)
+    }
+
+    fn restraint(&self, charge: Charge, budget: usize) -> Restraint {
+        // One session's requests fit, so they never wait for each other alone.
+        let is_alone = self.buffers - charge.buffers as usize <= budget / LARGE_PART;
+        if self.holds_back(charge.account, &SHARE_SIXTEENTHS, budget) {
+            Restraint::OverShare
+        } else if !is_alone && self.holds_back(charge.account, &WAITING_SIXTEENTHS, budget) {
+            Restraint::Wait
+        } else {
+            Restraint::None
+        }
     }
 
     fn held(&self, account: Account) -> usize {
@@ -213,27 +259,27 @@ impl Ledger {
         let are_remains = self.remains > budget / REMAINS_PART;
         let has_remains =
             are_remains && self.accounts_remains.held(account) > budget / REMAINS_PART;
-        let (buffers, is_in_the_way) = match account {
-            Account::Gateway(_) => {
-                let line = budget / 8 * (AWAITED_EIGHTHS - usize::from(are_remains));
-                let held = || self.held(account) + self.accounts_remains.held(account);
-                (
-                    self.buffers,
-                    self.buffers > line && held() > budget / MODEST_PART,
-                )
-            }
-            // The room that gateways have beyond the budget is their own.
-            _ => (
-                self.buffers - self.of_gateways.saturating_sub(budget),
-                false,
-            ),
-        };
+        let is_gateway = matches!(account, Account::Gateway(_));
+        if is_gateway && !are_remains {
+            return match self.holds_back(account, &SHARE_SIXTEENTHS, budget) {
+                true => Intake::AskedOrNew,
+                false => Intake::All,
+            };
+        }
+        let is_in_the_way = is_gateway
+            && self.buffers > budget / 8 * (AWAITED_EIGHTHS - 1)
+            && self.held_with_remains(account) > budget / MODEST_PART;
+        // The room that gateways have beyond the budget is their own.
+        let buffers =
+            self.buffers - usize::from(!is_gateway) * self.of_gateways.saturating_sub(budget);
         // Strangers share an account, and a newcomer must be able to say who it is.
         if buffers > budget / 8 * MOST_EIGHTHS
             || is_in_the_way
             || (has_remains && account != Account::Stranger)
         {
             Intake::Asked
+        } else if is_gateway && self.holds_back(account, &SHARE_SIXTEENTHS, budget) {
+            Intake::AskedOrNew
         } else if buffers > budget / 8 * AWAITED_EIGHTHS || has_remains {
             Intake::Awaited
         } else if self.is_nearly_full(budget) && self.is_short(budget) {
@@ -257,7 +303,7 @@ impl Ledger {
         self.accounts.adjust(new.holder(), 0, new.bytes());
         self.accounts_remains.adjust(old.account, old.remains(), 0);
         self.accounts_remains.adjust(new.account, 0, new.remains());
-        self.is_overdrawn |= self.evictable(budget) > self.room(budget)
+        self.is_overdrawn |= self.evictable(budget) > self.most(budget)
             || self.held(new.holder()) > self.limit(new, budget)
             || (self.handshakes > 0 && self.held(Account::Stranger) > self.strangers_most(budget))
             || (self.is_short(budget) && !was_short);
@@ -269,6 +315,16 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.ledger.is_short(self.config.memory)
     }
 
+    /// The [`load`](Self::load) to tell operators. A worker that is holding back its
+    /// gateways' clients is busy too, though its other sessions need not take turns.
+    pub(super) fn reported_load(&self) -> Load {
+        let budget = self.config.memory;
+        match self.ledger.is_nearly_full(budget) && self.ledger.of_gateways > budget / 2 {
+            true => self.load().max(Load::Busy),
+            false => self.load(),
+        }
+    }
+
     /// The handshakes that fit in the strangers' part, beside those that are about to say who they are.
     pub(super) fn affordable_handshakes(&self) -> usize {
         (self.config.memory / STRANGERS_PART / 4 * 3 / HANDSHAKE_BYTES).max(1)
@@ -278,6 +334,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn lendable_handshakes(&self) -> usize {
         let free = self.ledger.free_below(LENDING_EIGHTHS, self.config.memory);
         free.saturating_sub(self.ledger.handshakes_excess) / HANDSHAKE_BYTES
+    }
+
+    /// Whether so many packets could take a gateway's client past its share, so that each must be
+    /// rationed by itself. A sender that serves its streams in turn doubles their buffers together.
+    #[inline]
+    pub(super) fn could_overfill(&self, key: u32, packets: usize) -> bool {
+        let budget = self.config.memory;
+        matches!(self.slots[key as usize].charge.account, Account::Gateway(_))
+            && self.ledger.evictable(budget) + packets * LARGEST_GROWTH > self.ledger.room(budget)
     }
 
     /// Comes before a session is given packets.
@@ -361,14 +426,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         if is_gateway {
             let (ledger, budget) = (&self.ledger, self.config.memory);
-            // One session's requests fit, so they never wait for each other alone.
-            let others = ledger.buffers - charge.buffers as usize;
-            let is_tight = ledger.is_nearly_full(budget);
-            let held = || ledger.held(account) + ledger.accounts_remains.held(account);
-            slot.session.streams.set_tight(is_tight);
-            slot.session.set_should_wait(
-                is_tight && others > budget / WAITING_PART && held() > budget / WAITING_PART,
-            );
+            slot.session
+                .streams
+                .set_tight(ledger.is_nearly_full(budget));
+            slot.session.set_restraint(ledger.restraint(charge, budget));
         }
     }
 
@@ -402,7 +463,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     #[cold]
     fn evict_worst(&mut self, now: Time) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
-        let room = ledger.room(budget);
+        let room = ledger.most(budget);
         let is_worker_over = ledger.evictable(budget) > room;
         let is_clogged = is_worker_over && ledger.stuck > budget / 2;
         // While most of the budget is stuck, those that are making progress are not the cause.
@@ -457,7 +518,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
     }
 
-    pub(super) fn evict(&mut self, now: Time, key: u32) {
+    pub(crate) fn evict(&mut self, now: Time, key: u32) {
         let session = &mut self.slots[key as usize].session;
         self.ledger.evictions += u64::from(session.close_reason().is_none());
         session.evict(now);

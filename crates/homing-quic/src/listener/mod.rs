@@ -397,7 +397,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         ListenerStats {
             handshakes_in_progress: self.handshakes.len() as u64,
             overload: OverloadStats {
-                load: self.load(),
+                load: self.reported_load(),
                 queue_delay: Duration::from_secs_f64(self.governor.whole_delay()),
                 buffered_bytes: self.ledger.buffers as u64,
                 memory_budget: self.config.memory as u64,

@@ -87,6 +87,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         run: &mut [&mut [u8]],
     ) -> SmallVec<[usize; 4]> {
         let owner = shared_id(run).and_then(|id| self.owner(id));
+        let owner = owner.filter(|it| !self.could_overfill(it.0, run.len()));
         let slot = |it: &(u32, _)| &self.slots[it.0 as usize];
         let Some((key, id)) =
             owner.filter(|it| slot(it).handshake.is_none() && !slot(it).session.is_shut())

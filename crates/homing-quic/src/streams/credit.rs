@@ -1,5 +1,8 @@
 //! A limit that this end grants and raises: on bytes or on streams (RFC 9000 §4).
 
+/// The most that a narrow window is.
+const NARROW: u32 = 32 << 10;
+
 #[derive(Debug)]
 pub(super) struct Credit {
     /// The limit that the peer has been told, or is about to be.
@@ -12,8 +15,11 @@ pub(super) struct Credit {
     announce: bool,
     /// The peer has said that it waits at the limit.
     is_awaited: bool,
+    /// The peer may wait at the limit and never say so.
+    may_wait_unheard: bool,
     /// Only `raise` moves the limit.
     is_frozen: bool,
+    is_narrow: bool,
     /// The limit has been raised while it was frozen.
     pub has_had_turn: bool,
 }
@@ -28,7 +34,9 @@ impl Credit {
             tolerated: 0,
             announce: false,
             is_awaited: false,
+            may_wait_unheard: false,
             is_frozen: false,
+            is_narrow: false,
             has_had_turn: false,
         }
     }
@@ -47,6 +55,11 @@ impl Credit {
         self.release(0);
     }
 
+    pub fn set_narrow(&mut self, is_narrow: bool) {
+        self.is_narrow = is_narrow;
+        self.release(0);
+    }
+
     /// False if that passes the limit.
     pub fn spend(&mut self, amount: u64) -> bool {
         if amount > self.limit.max(self.tolerated.into()) - self.used {
@@ -62,6 +75,11 @@ impl Credit {
     pub fn on_blocked(&mut self, limit: u64) {
         self.is_awaited |= limit >= self.limit;
         self.release(0);
+    }
+
+    /// Every gain is announced from now on.
+    pub fn expect_no_notice(&mut self) {
+        self.may_wait_unheard = true;
     }
 
     pub fn tolerate(&mut self, limit: u32) {
@@ -102,14 +120,19 @@ impl Credit {
     }
 
     fn gain(&self) -> u64 {
-        (self.released + u64::from(self.window)).saturating_sub(self.limit)
+        let window = match self.is_narrow {
+            true => self.window.min(NARROW),
+            false => self.window,
+        };
+        (self.released + u64::from(window)).saturating_sub(self.limit)
     }
 
     /// A raise is due once it would add a third to what the peer has left.
     fn is_worth_raising(&self) -> bool {
         let (gain, left) = (self.gain(), self.limit - self.used);
+        let is_wanted = self.is_awaited || self.may_wait_unheard;
         // A single stream is worth a frame; a few bytes are not.
-        (gain > u64::from(self.window) >> 10 && gain >= left / 3) || (self.is_awaited && gain > 0)
+        (gain > u64::from(self.window) >> 10 && gain >= left / 3) || (is_wanted && gain > 0)
     }
 
     pub fn announcement(&self) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::receive::ReceiveState;
 use super::uploads::Turn;
 use super::{Stream, StreamId, Streams};
 use crate::Dir;
@@ -22,7 +23,7 @@ pub(crate) struct Footprint {
 }
 
 fn is_waited_on(Stream { receive, .. }: &Stream) -> bool {
-    receive.reader_waiting && receive.is_arriving() && receive.buffer.readable().is_empty()
+    receive.reader_waiting && receive.state == ReceiveState::Open && !receive.has_news()
 }
 
 impl Streams {
@@ -48,12 +49,29 @@ impl Streams {
         self.is_tight
     }
 
-    /// While memory is tight, send buffers give up their spare capacity.
+    /// While memory is tight, send buffers give up their spare capacity. So do narrow streams' receive
+    /// buffers, or one packet each would take a bulk buffer for every waiting reader.
     pub fn set_tight(&mut self, is_tight: bool) {
         self.is_tight = is_tight;
         for stream in self.table.iter_mut().filter(|_| is_tight) {
             stream.send.buffer.shrink();
+            if self.is_narrow {
+                stream.receive.buffer.shrink();
+            }
         }
+    }
+
+    /// Narrow streams are granted little ahead of their readers, so their buffers shrink as they are read.
+    pub fn set_narrow(&mut self, is_narrow: bool) {
+        self.is_narrow = is_narrow;
+        for Stream { receive, .. } in &mut self.table {
+            receive.credit.set_narrow(is_narrow);
+            self.control_pending |= receive.announcement().is_some();
+        }
+    }
+
+    pub fn has(&self, id: StreamId) -> bool {
+        self.find(id).is_some()
     }
 
     pub fn is_upload(&self, id: StreamId) -> bool {
@@ -75,8 +93,8 @@ impl Streams {
         self.find(id).is_some_and(|index| {
             let receive = &self.table[index].receive;
             let next = receive.buffer.ordered_end();
-            !receive.is_arriving()
-                || bytes.end <= next
+            receive.state != ReceiveState::Open
+                || bytes.end <= receive.buffer.placed_end()
                 || (bytes.start <= next && is_waited_on(&self.table[index]))
         })
     }

@@ -67,6 +67,8 @@ pub(crate) struct Streams {
     ends_watched: bool,
     /// The worker is nearly full.
     is_tight: bool,
+    /// This session's client is held back for that.
+    is_narrow: bool,
     download: Download,
     pub events: EventQueue,
 }
@@ -120,6 +122,7 @@ impl Streams {
             turns_wanted: false,
             ends_watched: false,
             is_tight: false,
+            is_narrow: false,
             download: Download::default(),
             events: EventQueue::default(),
         }
@@ -132,6 +135,10 @@ impl Streams {
         (bidi.limit, bidi.first_send_limit) =
             (peer.max_streams_bidi, peer.max_stream_data_bidi_remote);
         (uni.limit, uni.first_send_limit) = (peer.max_streams_uni, peer.max_stream_data_uni);
+        // STREAMS_BLOCKED is optional, so a stock peer is told of each place that is freed.
+        for theirs in self.theirs.iter_mut().filter(|_| !peer.homing) {
+            theirs.credit.expect_no_notice();
+        }
     }
 
     /// Both ends have offered `bytes` or more.
@@ -199,6 +206,7 @@ impl Streams {
         };
         if self.is_server {
             stream.receive.credit.tolerate(self.head_start);
+            stream.receive.credit.set_narrow(self.is_narrow);
         }
         self.table
             .insert(self.table.partition_point(|other| other.id < id), stream);

@@ -78,6 +78,7 @@ impl ReceiveBuffer {
                 break;
             };
             aside.paid = left;
+            aside.allocated -= data.len();
             self.place(*offset, data)?;
             aside.frames.pop();
         }
@@ -128,6 +129,12 @@ impl ReceiveBuffer {
         self.bytes.capacity() + self.later.allocated() + aside
     }
 
+    /// Bytes that end here or earlier take no more room.
+    #[cfg(feature = "server")]
+    pub fn placed_end(&self) -> u64 {
+        self.base + self.bytes.len() as u64
+    }
+
     pub fn read_offset(&self) -> u64 {
         self.read
     }
@@ -176,6 +183,18 @@ impl ReceiveBuffer {
             self.base = self.read;
         }
         is_worth_it
+    }
+
+    /// Gives up most of a buffer that is nearly empty. Frames that are set aside stay there until
+    /// their gap is filled, since to place one could take a whole window.
+    #[cfg(feature = "server")]
+    pub fn shrink(&mut self) {
+        if let Some(aside) = &mut self.aside {
+            aside.paid = 0;
+        }
+        if self.bytes.len() < self.bytes.capacity() / 4 {
+            self.bytes.shrink_to_fit();
+        }
     }
 
     /// Keeps only what can be read.

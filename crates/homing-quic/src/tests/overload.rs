@@ -172,14 +172,37 @@ fn a_worker_that_is_full_of_unread_bytes_drops_none_and_acknowledges_no_more() {
     assert!(is_heard(&mut crowd, bystander));
 }
 
+/// A session of this gateway's client sends what nobody reads, and is closed for memory.
+fn leave_remains(crowd: &mut Crowd, client: &[u8]) {
+    let phone = crowd.join(Account::gateway(client));
+    crowd.stuff(phone, 30);
+    (crowd.listener).evict(crowd.now, crowd.phones[phone].1.unwrap().0);
+    crowd.run(1);
+}
+
+#[test]
+fn gateways_clients_that_fill_a_worker_are_held_back_and_stop_no_driver_and_no_modest_client() {
+    let mut crowd = Crowd::new();
+    let driver = crowd.join(Account::named(b"ann"));
+    let modest = crowd.join(Account::gateway(b"bob"));
+    for client in 0..20 {
+        let phone = crowd.join(Account::gateway(&[client]));
+        crowd.stuff(phone, 30);
+    }
+    assert!((MEMORY..MEMORY / 8 * 9).contains(&(crowd.most_buffered as usize)));
+    assert!(is_heard(&mut crowd, driver) && is_heard(&mut crowd, modest));
+    let id = crowd.begin_upload(driver);
+    assert!(crowd.pour(driver, id, 300) > 1 << 20);
+    assert_eq!(crowd.stats().evictions, 0);
+}
+
 #[test]
 fn the_remains_of_one_clients_sessions_stop_that_client_and_no_other() {
     let mut crowd = Crowd::new();
     let other = crowd.join(Account::gateway(b"bob"));
     let quiet = crowd.join(Account::gateway(b"ann"));
     for _ in 0..20 {
-        let phone = crowd.join(Account::gateway(b"ann"));
-        crowd.stuff(phone, 30);
+        leave_remains(&mut crowd, b"ann");
     }
     assert!(is_heard(&mut crowd, other) && !is_heard(&mut crowd, quiet));
     crowd.releases_closed = true;
@@ -203,8 +226,7 @@ fn a_waiting_reader_gets_its_bytes_or_an_end_whatever_its_client_has_left() {
     let phone = crowd.join(Account::gateway(b"ann"));
     let id = begin_reading(&mut crowd, phone);
     for _ in 0..20 {
-        let other = crowd.join(Account::gateway(b"ann"));
-        crowd.stuff(other, 30);
+        leave_remains(&mut crowd, b"ann");
     }
     crowd.phones[phone].0.write(id, b"b").unwrap();
     crowd.run(5);
@@ -221,8 +243,7 @@ fn what_gateways_clients_hold_and_leave_stops_no_driver_and_no_modest_client() {
     let driver = crowd.join(Account::named(b"ann"));
     let modest = crowd.join(Account::gateway(b"bob"));
     for client in 0..20 {
-        let phone = crowd.join(Account::gateway(&[client]));
-        crowd.stuff(phone, 30);
+        leave_remains(&mut crowd, &[client]);
     }
     assert!(crowd.most_buffered > MEMORY as u64 / 4 * 5);
     assert!(is_heard(&mut crowd, driver) && is_heard(&mut crowd, modest));

@@ -230,6 +230,21 @@ fn a_freed_place_is_offered_to_a_peer_that_opened_its_streams_ahead_of_need() {
 }
 
 #[test]
+fn a_stock_client_is_offered_a_freed_place_without_asking() {
+    let mut setup = Setup::new(20);
+    setup.client.extensions = false;
+    let mut world = setup.connect();
+    world.server.echoes = false;
+    let streams = Vec::from_iter((1..100).map(|_| world.phone.session.open(Dir::Bidi).unwrap()));
+    world.phone.session.finish(streams[0]).unwrap();
+    world.run(100);
+    assert_eq!(world.server.session().read(streams[0], &mut [0]), Ok(0));
+    world.server.session().finish(streams[0]).unwrap();
+    world.run(200);
+    assert!(world.phone.session.open(Dir::Bidi).is_some());
+}
+
+#[test]
 fn unread_streams_that_this_end_opened_hold_up_no_other() {
     let mut setup = Setup::new(20);
     setup.client = TransportConfig {
