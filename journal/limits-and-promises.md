@@ -50,3 +50,23 @@ Release 0.2's manual listed limits beside [its promises](../docs/promises.md). T
 | Whoever publishes on NATS can revoke drivers | No promise is broken. That is dispatch's interface, and NATS controls who may use it. |
 | A subject or header that is not UTF-8 makes a backend reconnect to NATS | Known issue, of the same kind as [a wide space](bugs/wide-space-drops-nats.md) |
 | XDP without AES instructions may leak an ID key by timing | No promise is broken. It needs code on the balancer's machine, which is no outsider. |
+
+## Where that manual contradicted itself
+
+| Contradiction | How it is settled |
+|---|---|
+| P1 keeps acknowledged bytes, and a close for memory dropped them | [In the code](bugs/eviction-drops-acknowledged-bytes.md) |
+| P11 keeps work near its peak, and the results show less | P11 stands, and the shortfall is [a known issue](bugs/overload-outlasts-its-cause.md). |
+| P2, P4 and P10 left out their exceptions, and P8 left out "at any round trip" | The promises stand, and point to the known issues. P8 has the words again. |
+| P3 lets no cut-off balancer end a session, and a partition does so after 12 s, not 20 s | P3 covers an owner that is cut off for 8 s. Its 20 s are for one that packets reach and whose heartbeats are lost. |
+| Opening sessions touches no other, and memory closes the largest holders | The threat model says that no smaller holder goes first, and what many tokens can do. |
+| Sessions outlive an outage of the store or NATS, and end if one backend alone has it | [How it works](../docs/how-it-works.md) says both. The phones are asked to move, as in a drain. |
+| A queued photo stays until its receipt or until a refusal; an update never repeats, or does if the disk fails | The pages and the crate's comments all say "outcome", and all name the disk. |
+| A photo that "the store refuses" is queued again, and a conflict is final | [The courier's page](../docs/courier.md) queues one that the store *fails to take*. |
+| A retry is always safe, but not on release 0.1; events come at most once, and repeat | [Dispatch's page](../docs/dispatch.md) names the release, and says for each kind of event whether it repeats. |
+| The upgrade keeps the fleet up, and separate folders give no receipts | The changelog says that sessions are served, and that photos wait if that step is left out. |
+| A worker holds 250,000 sessions, or a share of 1,000,000 | The first is the library's default and the second the program's, as [the transport's page](../docs/transport.md) says. |
+| A session holds 14 MiB or 29 MiB, and an unread stream holds up no other | Gateways set their own limit. The stream is settled [in the code](bugs/own-unread-streams-block-others.md). |
+| New credentials take a restart, or SIGHUP | [The runbook](../docs/runbook.md#replace-the-fleet-secret) says which files take which. |
+| `/ready` means "takes traffic", and an impaired backend takes some | It means "fit for new traffic", and [the page of metrics](../docs/metrics.md) gives the exception. |
+| A drain lets uploads finish, or restarts one | They finish within `backend.drain`. One that is too short for them is [a known issue](bugs/short-drain-leaves-gaps.md). |

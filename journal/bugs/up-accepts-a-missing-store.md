@@ -8,4 +8,4 @@ The independent test of the operator's tools found it. A delivery got a second r
 
 **Fix.** The same.
 
-**Tests.** See `up_makes_no_new_store_where_its_backends_have_used_one`.
+**Tests.** See `up_takes_no_new_store_and_no_copy_where_its_backends_have_used_one`.

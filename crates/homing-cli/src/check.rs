@@ -8,8 +8,9 @@ use homing_fleet::AddressError;
 use nix::errno::Errno;
 use nix::unistd::{AccessFlags, access};
 
-use crate::config::{Config, ConfigArgs};
+use crate::config::{self, Config, ConfigArgs};
 use crate::node::{self, Role, Tls};
+use crate::operator::NotYet;
 use crate::{host, photos};
 
 #[derive(clap::Args)]
@@ -59,16 +60,42 @@ pub async fn run(args: CheckArgs) -> Result<String> {
                 let store = photos::connect(&config).await?;
                 let fault = || format!("courier.photos: cannot use {}", store.location());
                 store.check_copy().await.with_context(fault)?;
-                for dir in photos::memories(&config)? {
+                let memories = photos::memories(&config)?;
+                for dir in &memories {
                     let by = format!("{}, by what {} remembers", fault(), dir.display());
-                    store.check_memory(dir).await.context(by)?;
+                    store.check_memory(dir.clone()).await.context(by)?;
                 }
                 store.check_races().await.with_context(fault)?;
                 lines.push(format!("photos        {}", photos::describe(&store)));
+                lines.push(format!("state         {}", compared(&memories)));
+            }
+            if let Some(table) = &config.dispatch {
+                lines.push(log_in(&config, table).await?);
             }
         }
     }
     unresolved.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
+}
+
+fn compared(memories: &[PathBuf]) -> String {
+    if memories.is_empty() {
+        return "none found that remembers a store (name one with --set node.state=DIR)".into();
+    }
+    let dirs = Vec::from_iter(memories.iter().map(|it| it.display().to_string()));
+    format!("the store has what is noted in {}", dirs.join(", "))
+}
+
+/// A backend can work with some of its servers, so that is not an error.
+async fn log_in(config: &Config, table: &config::Dispatch) -> Result<String> {
+    let faults = node::dispatch::try_servers(config, table).await?;
+    let fault = format!(
+        "{}: {}",
+        config.origin.at("dispatch.nats"),
+        faults.join("; ")
+    );
+    ensure!(faults.len() < table.nats.0.len(), fault);
+    ensure!(faults.is_empty(), NotYet(fault));
+    Ok("dispatch      every server of NATS takes the login".into())
 }
 
 /// Fails unless this user can write the path, or make it.

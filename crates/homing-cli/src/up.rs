@@ -214,10 +214,12 @@ impl Manifest {
         let config = settings.load()?;
         if config.served_courier().is_some() {
             // Making a store that a backend remembers would hide a volume that is not mounted.
-            match crate::photos::memories(&config)?.is_empty() {
+            let store = match crate::photos::memories(&config)?.is_empty() {
                 false => crate::photos::connect(&config).await?,
                 true => crate::photos::create(&config).await?,
             };
+            let fault = || format!("courier.photos: cannot use {}", store.location());
+            store.check_copy().await.with_context(fault)?;
         }
         let seed = config.seeds().await?[0];
         let ports = config.fleet.backend_ports;

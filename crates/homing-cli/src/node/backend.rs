@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
-use homing_dispatch::Dispatch;
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
 use rustls::pki_types::CertificateDer;
 
@@ -154,7 +153,7 @@ impl Service for Backend {
         self.reports().iter().any(has_room)
             && self.server.is_ready()
             && self.courier.photos.is_ready()
-            && self.courier.dispatch().is_none_or(Dispatch::is_caught_up)
+            && self.courier.is_dispatch_ready()
     }
 
     fn is_alive(&self) -> bool {

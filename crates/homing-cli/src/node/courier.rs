@@ -1,13 +1,15 @@
 //! A backend's one courier application, with its store and its link to dispatch.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use homing::{Server, Session};
-use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
+use homing_courier::{Courier, Standing};
 use homing_dispatch::{Dispatch, Hold};
+use homing_store::Fleet;
 
 use super::applications::REFUSED;
 use super::dispatch::{self, Revoked};
@@ -22,6 +24,8 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 pub struct CourierSlot {
     service: OnceLock<Arc<CourierService>>,
     server: Arc<OnceLock<Weak<Server>>>,
+    standing: OnceLock<Standing>,
+    has_logged_in: Arc<AtomicBool>,
     pub photos: crate::photos::Keeper,
 }
 
@@ -81,14 +85,28 @@ impl CourierSlot {
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
             // The few that have NATS are the best there is, unless a larger part has it too.
-            let fleet = standing.clone();
+            let fleet = self.standing.get_or_init(|| standing.clone()).clone();
+            let has_logged_in = Arc::clone(&self.has_logged_in);
             standing.follow_dispatch(move || {
+                has_logged_in.fetch_or(dispatch.reaches_nats(), Relaxed);
                 let is_connected = dispatch.is_connected();
                 let is_minority = !is_connected && dispatch.reaches_nats();
                 fleet.set_dispatch_minority(is_minority);
                 is_connected || is_minority && !fleet.others_have_dispatch()
             });
         }
+    }
+
+    /// A rolling restart must not go on before this backend has reached the NATS that others have.
+    /// Where none has, waiting would protect nothing. Later trouble impairs the backend.
+    pub fn is_dispatch_ready(&self) -> bool {
+        let none_has_it = |it: &Standing| it.peers().is_some() && !it.others_have_dispatch();
+        self.dispatch().is_none_or(|dispatch| {
+            let has_joined = dispatch.reaches_nats()
+                || self.has_logged_in.load(Relaxed)
+                || self.standing.get().is_none_or(none_has_it);
+            has_joined && dispatch.is_caught_up()
+        })
     }
 
     pub fn dispatch(&self) -> Option<&Dispatch> {

@@ -2,17 +2,22 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use homing_dispatch::{ConnectOptions, Dispatch, Ledger, ServerAddr, Settings};
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
+use tokio::time::timeout;
 
 use super::metrics::Metrics;
 use crate::config::{self, Config};
 use crate::{files, pem};
+
+const LOG_IN_LIMIT: Duration = Duration::from_secs(10);
 
 /// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
 pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
@@ -33,6 +38,23 @@ pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
         options,
         prefix: table.prefix.clone(),
     })
+}
+
+/// Logs in to each server, and gives the fault of each that fails.
+pub async fn try_servers(config: &Config, table: &config::Dispatch) -> Result<Vec<String>> {
+    let mut tries = Vec::new();
+    for server in settings(config, table)?.servers {
+        let options = settings(config, table)?.options;
+        tries.push(async move {
+            let name = format!("{}:{}", server.host(), server.port());
+            let cause = match timeout(LOG_IN_LIMIT, options.connect(server)).await {
+                Ok(outcome) => outcome.err()?.to_string(),
+                Err(_) => "no answer".into(),
+            };
+            Some(format!("cannot log in to {name}: {cause}"))
+        });
+    }
+    Ok(join_all(tries).await.into_iter().flatten().collect())
 }
 
 /// The client reads the files at each dial, so a renewed certificate needs no restart.

@@ -99,5 +99,23 @@ fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
         log.qlog
     ];
     let dispatch = (old.dispatch != new.dispatch).then_some("dispatch");
+    // The table may be all that asks for the courier.
+    new.dispatch = old.dispatch.clone().or(new.dispatch.take());
     keys.into_iter().chain([dispatch]).flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_courier_that_only_dispatch_asked_for_is_served_until_the_restart() {
+        let parse = |more: &str| -> Config {
+            let fleet = "fleet = { balancers = ['lb:1'], backend_network = '10.0.0.0/16' }";
+            toml::from_str(&format!("{fleet}\nforward.to = 'db:1'\n{more}")).unwrap()
+        };
+        let (old, mut new) = (parse("dispatch.nats = 'nats'"), parse(""));
+        assert_eq!(keep_what_is_fixed(&old, &mut new), ["dispatch"]);
+        assert!(new.served_courier().is_some());
+    }
 }

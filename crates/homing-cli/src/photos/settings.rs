@@ -9,6 +9,10 @@ use serde::Deserialize;
 use crate::config::Config;
 use crate::files;
 
+/// The units in `deploy/` name their state directories only on their command lines.
+const UNITS_SETTINGS: &str = "/etc/homing";
+const UNITS_STATE: &str = "/var/lib/homing";
+
 /// How to reach the bucket that `courier.photos` names.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -80,9 +84,11 @@ pub async fn create(config: &Config) -> Result<PhotoStore> {
 /// The state directories here whose backends remember a store.
 pub fn memories(config: &Config) -> Result<Vec<PathBuf>> {
     let mut dirs = Vec::from_iter(config.node.state.iter().map(|it| config.origin.path(it)));
-    let parent = config.origin.path(Path::new("state"));
     let fault = |path: &Path| format!("cannot read {}", path.display());
-    if parent.try_exists().with_context(|| fault(&parent))? {
+    for parent in state_parents(&config.origin.path("")) {
+        if !parent.try_exists().with_context(|| fault(&parent))? {
+            continue;
+        }
         for entry in std::fs::read_dir(&parent).with_context(|| fault(&parent))? {
             dirs.push(entry.with_context(|| fault(&parent))?.path());
         }
@@ -99,7 +105,32 @@ pub fn memories(config: &Config) -> Result<Vec<PathBuf>> {
     Ok(memories)
 }
 
+/// Where nodes keep their state directories, if their settings are in this folder.
+fn state_parents(settings: &Path) -> Vec<PathBuf> {
+    let real = |path: &Path| path.join(".").canonicalize().unwrap_or(path.into());
+    let of_units = real(settings) == real(Path::new(UNITS_SETTINGS));
+    let units = of_units.then(|| UNITS_STATE.into());
+    [settings.join("state")].into_iter().chain(units).collect()
+}
+
 pub fn fault(config: &Config, location: &Location) -> String {
     let key = config.origin.at("courier.photos");
     format!("{key}: cannot use {location}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_state_of_the_shipped_unit_is_looked_at_for_its_settings_only() {
+        let unit = include_str!("../../../../deploy/homing-backend.service");
+        let folder_after = |word| {
+            let path = unit.split_once(word).unwrap().1.split_whitespace().next();
+            Path::new(path.unwrap()).parent().unwrap().to_owned()
+        };
+        let state = folder_after("--state ");
+        assert!(state_parents(&folder_after("HOMING_CONFIG=")).contains(&state));
+        assert!(!state_parents(Path::new("/srv/other")).contains(&state));
+    }
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
+use crate::support::any_port;
 use crate::support::fleet::homing;
 
 async fn initialised() -> TempDir {
@@ -287,7 +288,7 @@ async fn a_file_with_a_nats_password_or_token_is_a_secret() {
         let dir = initialised().await;
         let file = dir.path().join("homing.toml");
         edit(&file, |text| {
-            format!("{text}\n[dispatch]\nnats = 'nats://{login}@127.0.0.1'")
+            format!("{text}\n[dispatch]\nnats = 'nats://{login}@{}'", any_port())
         });
         let error = refusal(dir.path(), &["check"]).await;
         assert!(
@@ -295,7 +296,11 @@ async fn a_file_with_a_nats_password_or_token_is_a_secret() {
             "{error}"
         );
         fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
-        assert!(homing(dir.path(), &["check"]).await.status.success());
+        let error = refusal(dir.path(), &["check"]).await;
+        assert!(
+            error.contains("cannot log in to") && !error.contains("hunter2"),
+            "{error}"
+        );
     }
 }
 
@@ -316,9 +321,14 @@ async fn check_names_a_file_that_the_nats_client_cannot_read() {
     for file in ["ca.pem", "client.pem", "client.key"] {
         let dir = initialised().await;
         edit(&dir.path().join("homing.toml"), |text| {
-            text + "\n[dispatch]\nnats = '127.0.0.1'\nca = 'ca.pem'\ncertificate = 'client.pem'\nkey = 'client.key'"
+            let nats = any_port();
+            format!(
+                "{text}\n[dispatch]\nnats = '{nats}'\nca = 'ca.pem'\ncertificate = 'client.pem'\nkey = 'client.key'"
+            )
         });
-        assert!(homing(dir.path(), &["check"]).await.status.success());
+        // Only once every file has passed is the server dialled.
+        let error = refusal(dir.path(), &["check"]).await;
+        assert!(error.contains("cannot log in to"), "{error}");
         edit(&dir.path().join(file), |text| format!("\u{feff}{text}"));
         let error = refusal(dir.path(), &["check"]).await;
         assert!(

@@ -261,3 +261,34 @@ async fn a_burst_of_updates_without_a_sequence_is_shown_as_it_was_answered() {
     }
     assert!(!read.is_empty() && read.is_subset(&shown));
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_wrong_password_passes_neither_check_nor_the_gate_of_a_rolling_restart() {
+    let nats = Nats::start(1, &["--user", "ann", "--pass", "right"]).await;
+    let url = |password| nats.urls().replace("://", &format!("://ann:{password}@"));
+    let mut fleet = Fleet::up(&["--nats", &url("right"), "--backends=2"]).await;
+    let half_there = format!("{},{}", url("right"), any_port());
+    for (urls, code) in [(url("right"), 0), (half_there, 1), (url("wrong"), 2)] {
+        let set = format!("--set=dispatch.nats={urls}");
+        let output = fleet.homing(&["check", &set]).await;
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+    }
+
+    let mut mistyped = fleet.nodes(Role::Backend).remove(0);
+    (mistyped.argv).push(format!("--set=dispatch.nats={}", url("wrong")));
+    // The other vouches for NATS only after some time, which the first start waits out.
+    for starts in 1..=2 {
+        fleet.kill(&mistyped).await;
+        mistyped.pid = fleet.spawn(&mistyped);
+        until("it to give way", async || {
+            assert!(starts == 1 || !mistyped.is_ready().await);
+            fleet
+                .log()
+                .matches("other backends can use dispatch")
+                .count()
+                == starts
+        })
+        .await;
+    }
+}

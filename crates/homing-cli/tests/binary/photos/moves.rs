@@ -82,7 +82,7 @@ async fn a_fleet_that_starts_afresh_on_another_store_waits_until_that_is_accepte
 }
 
 #[tokio::test]
-async fn up_makes_no_new_store_where_its_backends_have_used_one() {
+async fn up_takes_no_new_store_and_no_copy_where_its_backends_have_used_one() {
     let mut fleet = Fleet::up(&[]).await;
     upload(&phone(&fleet, "ann").await, "1", b"a porch")
         .await
@@ -98,6 +98,10 @@ async fn up_makes_no_new_store_where_its_backends_have_used_one() {
     let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
     assert!(error.contains("there is no store here"), "{error}");
     assert!(!store.exists());
+
+    copy(&fleet.dir().join("unmounted"), &store);
+    let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
+    assert!(error.contains("the folder is a copy"), "{error}");
 }
 
 #[tokio::test]
