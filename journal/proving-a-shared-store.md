@@ -48,16 +48,16 @@ and doubt latched. Each gave false receipts or none for good (see the bugs that 
 | An acceptance is dated by the store's clock, and later steps are numbered above it. One that appears while a backend waits needs no clock. | Operators' clocks were an hour out | Taking any acceptance that is new to a backend would take every store that was ever created |
 | Each proof begins a new trail | Two backends may start from one image of a disk | |
 
-Only the latest step needs to travel, so in a busy fleet one backend, drawn by lot, posts a step in its note every 2 s or so. An idle one posts each minute.
-Balancers remember the greatest note in memory, which covers [backends that all lose their state](bugs/a-fresh-fleet-accepts-a-wrong-store.md).
+Only the latest step needs to travel. A backend posts one in its note [before each batch of receipts](bugs/young-copy-gets-receipts.md), and an idle one each minute.
+Balancers keep the greatest note on their disks, which covers [backends that all lose their state](bugs/a-fresh-fleet-accepts-a-wrong-store.md).
 
 **The model.** `proof/tests.rs` runs fleets of 1 to 12 backends through wrong, old and empty stores, lost and old state, restarts, partitions and wrong clocks.
 It found two faults in the first draft, both of one note hiding another. Doubted backends announced their own steps, and the greatest hid the one step that the
 store lacked. And the greatest silent note was chosen by standing, which hid a founder's later step.
 
 **What no design can see.** A lone backend with no memory, on a copy, receives exactly what it would receive on the store, so it must either take both or refuse both.
-Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only by a heartbeat,
-unless every receipt asks every backend. And a photo and its step are two requests, since S3 has none that writes one key on the condition of another.
+Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only through a balancer
+that both reach. A photo and its step are two requests, since S3 has none that writes one key on the condition of another, so [a listing ties them together](bugs/address-alternates-between-stores.md).
 
 **Why a backend with no memory waits beside a silent one.** Take two histories. In the first, a machine is lost, and a new backend starts on the fleet's store.
 In the second, that machine is only cut off and goes on giving receipts, and the new backend starts on a snapshot that was taken just after the last heartbeat.
@@ -78,6 +78,11 @@ These are photos a second from two backends, in two runs of 4 s on a busy machin
 | Folder | 207, 155 | 137, 163 | 1,760, 1,085 | 698, 2,112 |
 | MinIO | 61, 26 | 29, 21 | 323, 304 | 255, 265 |
 | Garage | 10, 11 | 7, 9 | 41, 15 | 16, 16 |
+
+Waiting for the balancers, reading a key before writing it, and tying a bucket's photo to its trail were added later, and cost this much more.
+These too are photos a second from two backends, in two runs of 4 s on a busy machine.
+
+BENCH
 
 **Upgrade.** Six backends went from release 0.2 to this one and two went back, one at a time under raced uploads, on a folder with the balancers first and on MinIO with
 the balancers last. Each of 7,410 deliveries had one receipt and a photo. Driven by the same model, the old proof gave a false receipt in 35 of 36 stories, and this one in none of 6,000.

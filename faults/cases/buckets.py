@@ -1,5 +1,6 @@
 """Buckets whose service is slow, is half restored, or stops keeping its word."""
 
+import signal
 import threading
 import time
 
@@ -7,7 +8,7 @@ from faults.cases.store import have_receipts, upload, wait_for_store
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet
 from faults.rig.process import HOMING
-from faults.rig.service import Objects, Service
+from faults.rig.service import Objects, Request, Service
 
 PHOTO = "v1/photos/ann/parcel"
 
@@ -136,6 +137,36 @@ def service_overwrites_without_warning(control: bool) -> None:
 
     service.route = route
     expect_no_second_receipt(fleet)
+
+
+@case()
+def service_overwrites_a_racer(control: bool) -> None:
+    """Two backends write one delivery, and the service ignores create-if-absent for the later. In the control it does not."""
+    is_held, may_land = threading.Event(), threading.Event()
+
+    class Late(Request):
+        def serve(self) -> None:
+            if self.path.endswith(PHOTO) and not is_held.is_set():
+                is_held.set()
+                may_land.wait()
+            super().serve()
+
+        do_PUT = serve
+
+    service = Service()
+    service.RequestHandlerClass = Late
+    fleet = running_fleet(2)
+    rival = upload(fleet, "ann", "parcel", 5000)
+    need(is_held.wait(30), "no photo is written")
+    # It finishes the photo in flight, and new phones go to the other.
+    busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
+    busy.signal(signal.SIGTERM)
+    need(until(lambda: "draining" in busy.process.log(), 30), "there is no drain")
+    give_a_receipt(fleet)
+    service.refuses_overwrites = control
+    may_land.set()
+    until(lambda: rival.child.poll() is not None, 20)
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
 
 
 @case()

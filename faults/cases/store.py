@@ -145,6 +145,40 @@ def a_fresh_fleet_accepts_a_wrong_store(control: bool) -> None:
 
 
 @case()
+def restarted_balancer_forgets_the_store(control: bool) -> None:
+    """The backend loses its state and is given an earlier store, and the balancer restarts. In the control it runs on."""
+    fleet, wrong = stopped_beside_an_earlier_store()
+    [balancer], [backend] = fleet.balancers, fleet.backends
+    give_store(backend, wrong)
+    if not control:
+        # It writes its state once a second.
+        time.sleep(3)
+        drain(balancer)
+        balancer.start()
+    backend.lose_state()
+    backend.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
+
+
+@case()
+def overlay_store_is_refused(control: bool) -> None:
+    """A store is created in an image, and used through overlayfs. In the control it is used as it is."""
+    sh(
+        "mkdir -p layers fleet/photos; mount -t tmpfs none layers; cd layers; mkdir l u w"
+    )
+    sh("mount --bind layers/l fleet/photos")
+    fleet = Fleet()
+    if not control:
+        layers = "lowerdir=layers/l,upperdir=layers/u,workdir=layers/w"
+        sh(f"umount fleet/photos; mount -t overlay -o {layers} none fleet/photos")
+    wait_for_store(*fleet.start(1, 1, PUBLIC, HOMING).backends)
+    for delivery in "first", "second":
+        app = upload(fleet, "ann", delivery, 5000)
+        expect(have_receipts([app], 30), f"the {delivery} photo gets no receipt")
+
+
+@case()
 def no_node_remembers_the_store(control: bool) -> None:
     """Every node loses its state, and the backend is given an earlier store. In the control the balancer keeps running."""
     fleet, wrong = stopped_beside_an_earlier_store()

@@ -1,15 +1,18 @@
-# A receipt can be false if the store's address alternates between stores
+# A receipt could be false if the store's address alternated between stores
 
-Status: open
+Status: fixed
 
-It was found while designing [the store's proof](../proving-a-shared-store.md). A photo's request reaches one store, and the step that follows reaches the proven one.
+It was found while designing [the store's proof](../proving-a-shared-store.md). A photo's request reached one store, and the step that followed reached the proven one.
 
-**No design is safe with every such address.** Take two services that mirror each other. While the mirror keeps up, they answer every test as one store does.
-Let it then fall behind, and send two photos for one delivery to one service each, along with every other request of their backends. Each backend sees a sound store in which it is first.
+**Cause.** Nothing tied the two requests to one store. Reading the photo back would not, since that request can go astray in the same way.
 
-**Unrelated stores could be told apart, which was not built.** One listing would have to show both the step and a copy of the photo that the service had made.
-That is a copy of every photo, a listing and a deletion for each receipt. Reading the photo back would not do, since that request can go astray in the same way.
+**Fix.** After each write the service copies the photo into a directory that holds a copy of a step, and one listing must show both. Each copy is made by one request under a fresh name,
+so only one store has it. The answer then follows from the copy: its tag is the photo's MD5 on most services, and otherwise it is read. See `trail/locate.rs`.
 
-Any step or look that reaches the other store already stops the backend, and the log says so.
+**Cost.** Each photo in a bucket takes a copy, a listing and a deletion more, and room for two for a moment. A service whose tags are not MD5s also sends each photo back.
+[The proof's page](../proving-a-shared-store.md) has the rates. Folders are not affected.
 
-**Test.** `faults/run address-alternates-between-stores` shows it.
+**Mirrors cannot be told apart.** While a mirror keeps up, two services answer every test as one store does. Let it then fall behind, and send two photos for one delivery to one service each,
+along with every other request of their backends. Each backend sees a sound store in which it is first. A mirror that has the steps and lacks a photo is [a restore under way](restore-under-way-gives-receipts.md).
+
+**Test.** `faults/run address-alternates-between-stores`.

@@ -1,6 +1,6 @@
 # With a full store, backends that restarted together refused every session
 
-Status: partly fixed
+Status: proven impossible
 
 The independent test of the core found it. Pings and route updates stopped too, though the store could be read.
 

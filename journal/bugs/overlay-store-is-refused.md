@@ -1,12 +1,13 @@
-# A store in a lower layer of overlayfs is refused from its first photo
+# A store in a lower layer of overlayfs was refused from its first photo
 
-Status: open
+Status: fixed
 
 The independent test of the store's fixes found it. Backends said that it lacked confirmed photos until `homing photos create` was run.
 
 **Cause.** The first photo copied `v1/photos` up, which changed its time of birth, and so its origin.
 
-**What failed.** An empty change of owner when the folder was opened brought the copy on first. But a hung store then hung a backend's start and its reload, so we undid it.
-A fix left to try is to make that change where the origin is read, on the blocking threads.
+**Fix.** An empty change of owner brings the copy on first. The watch makes it on the blocking threads whenever it finds a folder that is new to it, and so does `create`.
 
-**No case shows it.** Release 0.2 does not have the bug.
+**What failed.** Making that change when the folder was opened let a hung store hang a backend's start and its reload.
+
+**Test.** `faults/run overlay-store-is-refused`.

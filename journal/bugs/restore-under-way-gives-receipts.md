@@ -1,6 +1,6 @@
 # Backends gave receipts from a bucket that was still being restored
 
-Status: partly fixed
+Status: proven impossible
 
 The independent test of the store's proof found it. A rescued bucket was copied in key order into a new service at the old address.
 The steps and the label arrived before the photos, so backends resumed, and a delivery got a second receipt for a photo that the copy then overwrote.
@@ -17,4 +17,5 @@ Keeping the time in the label was set aside, because release 0.2 could not read 
 
 **What is left.** A copy into the old bucket or folder that leaves its label alone, or one that keeps write times, has the old origin. That cannot be fixed. Once the steps have arrived, such a copy has the same keys, bytes and times as the whole store
 from which an operator has deleted old photos. The manual allows that, and the fleet must go on serving from it. No request tells the two apart.
+Nor would a list of photos on the backends, since it would name the deleted ones too.
 The manual says to stop the backends for such a copy, or to copy the steps last. `faults/run restore-under-way-gives-receipts` shows it. Steps of release 0.2 have no origin.

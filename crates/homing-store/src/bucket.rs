@@ -122,6 +122,10 @@ impl Races {
             let claims = layout::under(CLAIMS, driver, delivery);
             return claims::put(objects, &key, &claims, photo).await;
         }
+        // A service that has stopped keeping to the condition must not take a stored photo's place.
+        if let Some(is_same) = objects.holds(&key, &photo).await? {
+            return is_same.then_some(()).ok_or(StoreError::Conflict);
+        }
         let failure = match objects.create(&key, photo.clone()).await {
             Ok(true) => return Ok(()),
             // S3 also refuses a write while another of the same key is unfinished.

@@ -5,7 +5,9 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
+use std::os::unix::fs::{
+    DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown, lchown,
+};
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
@@ -51,6 +53,7 @@ impl Folder {
         let missing = photos.ancestors().position(Path::exists).unwrap_or(0);
         private().recursive(true).create(&photos)?;
         self.expect_owner()?;
+        self.settle_birth();
         self.make_incoming()?;
         photos.ancestors().take(missing + 1).try_for_each(sync)?;
         self.label(self.inode()?)
@@ -84,6 +87,12 @@ impl Folder {
             Some(Err(error)) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => self.hand_over(path),
         }
+    }
+
+    /// Overlayfs gives a directory a new time of birth at its first change. This empty change brings
+    /// that on. Where it fails, no photo could bring it on either.
+    pub fn settle_birth(&self) {
+        _ = chown(self.root.join(PHOTOS), None, None);
     }
 
     /// Tells this folder from one that was put in its place.
@@ -148,6 +157,13 @@ impl Folder {
     /// Durably writes something other than a photo, in place of what is there.
     pub fn write(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
         self.finish(self.new_file()?, key, bytes)
+    }
+
+    pub fn touch(&self, key: &str) -> io::Result<()> {
+        let path = self.root.join(key);
+        self.make_directory(path.parent().unwrap_or(&path))?;
+        (File::options().append(true).create(true).mode(0o600)).open(&path)?;
+        self.hand_over(&path)
     }
 
     /// Writes an empty file into the store `identity`, and into no folder that has taken its place.

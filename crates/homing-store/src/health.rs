@@ -1,17 +1,16 @@
 //! Whether a backend may give receipts from its store, and if not, why not.
 
 use std::io::{self, ErrorKind};
-use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
 
 use crate::StoreError;
-use crate::pace::{Pace, SLOW};
+use crate::pace::Pace;
+use crate::places::Places;
 use crate::shelf::Identity;
 use crate::trail::step::Step;
 
@@ -21,12 +20,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
 /// The same where phones are being sent away, since a phone leaves only once its photos are answered.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(1);
-/// A write that takes this long has the store tested, unless others are getting through.
-const SUSPECT: Duration = Duration::from_secs(2);
-/// The places in a slow store share this out, and any number of them divides it.
-const ROOM: u32 = 840;
-/// A write gives up its place after this long, since it may have been lost.
-const PLACE_LASTS: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{detail}")]
@@ -111,9 +104,7 @@ pub(crate) struct Health {
     pub has_seemed_right: AtomicBool,
     /// The store takes no write, but has every step that this backend knows of, such as this one.
     pub readable: Mutex<Option<Step>>,
-    room: Arc<Semaphore>,
-    /// Held by the next photo to get a place, so that the size of its place is up to date.
-    queue: tokio::sync::Mutex<()>,
+    pub places: Places,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
     pub failures: AtomicU64,
@@ -130,8 +121,7 @@ impl Health {
             is_emptying: false.into(),
             has_seemed_right: false.into(),
             readable: Mutex::default(),
-            room: Arc::new(Semaphore::new(ROOM as usize)),
-            queue: Default::default(),
+            places: Places::default(),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),
             failures: AtomicU64::new(0),
@@ -145,56 +135,6 @@ impl Health {
             Err(StoreError::Io(_)) => &self.failures,
         };
         counter.fetch_add(1, Relaxed);
-    }
-
-    /// The first part of a photo may go no further than a local disk, so only the `last` needs a place.
-    pub async fn place_in_a_slow_store(&self, last: bool) -> Option<OwnedSemaphorePermit> {
-        if !last || !self.pace.lock().is_slow() {
-            return None;
-        }
-        let _turn = self.queue.lock().await;
-        let share = ROOM / self.pace.lock().places();
-        self.room.clone().acquire_many_owned(share).await.ok()
-    }
-
-    /// Runs a write to its end, and learns from it how the store does.
-    pub async fn time<T>(
-        &self,
-        write: impl Future<Output = Result<T, StoreError>>,
-        last: bool,
-        place: Option<OwnedSemaphorePermit>,
-    ) -> Result<T, StoreError> {
-        let (mut write, began) = (pin!(write), Instant::now());
-        let (stored, has_failed) = (self.stored.load(Relaxed), |it: &_| {
-            matches!(it, Err(StoreError::Io(_)))
-        });
-        let mut outcome = timeout_at(began + SUSPECT, &mut write).await;
-        if outcome.is_err() {
-            if self.stored.load(Relaxed) == stored {
-                self.suspicion.notify_one();
-            }
-            outcome = timeout_at(began + SLOW, &mut write).await;
-        }
-        if last {
-            self.pace
-                .lock()
-                .count(outcome.as_ref().is_ok_and(|it| !has_failed(it)));
-        }
-        if outcome.is_err() {
-            outcome = timeout_at(began + PLACE_LASTS, &mut write).await;
-        }
-        if last && !outcome.as_ref().is_ok_and(has_failed) {
-            self.pace.lock().adjust_places(outcome.is_ok());
-        }
-        drop(place);
-        let outcome = match outcome {
-            Ok(outcome) => outcome,
-            Err(_) => write.await,
-        };
-        if has_failed(&outcome) {
-            self.suspicion.notify_one();
-        }
-        outcome
     }
 
     /// Waits until photos may go to the store.
@@ -246,48 +186,7 @@ impl Health {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::join_all;
-    use tokio::time::sleep;
-
     use super::*;
-
-    /// The store serves two writes a second in turn, and is offered five. A request times out after 30 s.
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_store_is_given_no_more_than_it_can_finish_in_time() {
-        let (health, store) = (Health::new(), Semaphore::new(1));
-        let photos = (0..200).map(async |number| {
-            sleep(Duration::from_millis(200) * number).await;
-            let (place, began) = (health.place_in_a_slow_store(true).await, Instant::now());
-            let write = async {
-                let _turn = store.acquire().await;
-                sleep(Duration::from_millis(500)).await;
-                Ok(began.elapsed())
-            };
-            health.time(write, true, place).await.unwrap()
-        });
-        let longest = join_all(photos).await.into_iter().max().unwrap();
-        assert!(longest < Duration::from_secs(30), "{longest:?}");
-    }
-
-    /// The link carries one photo in 4 s, in pieces that take turns, and is offered 100 at once.
-    #[tokio::test(start_paused = true)]
-    async fn photos_that_share_a_narrow_link_do_not_all_time_out_together() {
-        let (health, link) = (Health::new(), Semaphore::new(1));
-        (0..8).for_each(|_| health.pace.lock().count(false));
-        let photos = (0..100).map(async |_| {
-            let place = health.place_in_a_slow_store(true).await;
-            let write = timeout(Duration::from_secs(30), async {
-                for _ in 0..40 {
-                    let _turn = link.acquire().await;
-                    sleep(Duration::from_millis(100)).await;
-                }
-            });
-            let write = async { Ok(write.await.map_err(io::Error::from)?) };
-            health.time(write, true, place).await.is_ok()
-        });
-        let stored = join_all(photos).await.into_iter().filter(|&it| it).count();
-        assert!(stored >= 80, "{stored}");
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_photo_waits_longer_for_a_stalled_store_unless_its_phone_can_go_elsewhere() {

@@ -16,6 +16,7 @@ mod layout;
 mod listing;
 mod objects;
 mod pace;
+mod places;
 mod proof;
 mod races;
 mod registry;

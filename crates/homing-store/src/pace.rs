@@ -27,6 +27,9 @@ pub(crate) struct Pace {
     last_prompt: Option<Instant>,
     slow_share: f32,
     places: f32,
+    /// About the shortest time that a photo has lately waited for its slowest request. So much is
+    /// down to the store's distance, and fewer places would not shorten it.
+    quickest: Duration,
 }
 
 impl Default for Pace {
@@ -35,6 +38,7 @@ impl Default for Pace {
             last_prompt: None,
             slow_share: 0.0,
             places: MOST_PLACES,
+            quickest: Duration::ZERO,
         }
     }
 }
@@ -46,14 +50,30 @@ impl Pace {
         self.last_prompt = self.last_prompt.max(was_prompt.then(Instant::now));
     }
 
-    /// Counts a photo that was stored in good time, or one that is in danger of timing out.
-    /// Writes that share a narrow link all time out together, so the store must be given fewer.
-    pub fn adjust_places(&mut self, was_in_time: bool) {
-        let places = match was_in_time {
-            true => self.places + 1.0 / self.places,
-            false => self.places / 2.0,
+    /// How long a request may go unanswered before sharing is taken for the cause.
+    pub fn patience(&self, at_least: Duration) -> Duration {
+        at_least.max(self.quickest.mul_f32(1.5))
+    }
+
+    /// Counts a stored photo, whose slowest request took `wait`.
+    pub fn count_stored(&mut self, wait: Duration, was_late: bool) {
+        let growth = match wait <= self.quickest.mul_f32(1.2) {
+            _ if was_late => 0.0,
+            true => 1.0,
+            false => 1.0 / self.places,
         };
-        self.places = places.clamp(1.0, MOST_PLACES);
+        self.places = MOST_PLACES.min(self.places + growth);
+        self.quickest = wait.min(self.quickest.mul_f32(1.02) + Duration::from_millis(50));
+    }
+
+    /// No photo at all was stored during `wait`.
+    pub fn count_silence(&mut self, wait: Duration) {
+        self.quickest = self.quickest.max(wait);
+    }
+
+    /// Writes that share a narrow link all time out together, so the store must be given fewer.
+    pub fn halve_places(&mut self) {
+        self.places = (self.places / 2.0).max(1.0);
     }
 
     /// How many photos to give the store at once while it is slow.

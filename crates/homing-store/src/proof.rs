@@ -5,19 +5,22 @@
 //! 2. It writes a *mark* with a fresh name, and announces the name. A proven backend that finds that
 //!    mark in its own store writes a *witness* beside it. No copy, however recent, has the witness.
 //! 3. Where no backend is proven, one *founder* goes first without a witness.
+//! 4. A write is answered after three rounds, each of which asks the balancers for the latest step
+//!    and looks for it. The first takes a later step, the second announces that, and the third sees
+//!    it arrive. So whoever writes next is held to that step, whatever becomes of this backend.
 //!
 //! A refusal is judged afresh at each look, so it ends when its cause does.
 
 mod doubt;
 mod note;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 
 use crate::claims::Storage;
 use crate::folder::Lineage;
@@ -34,7 +37,7 @@ use note::{Note, Others, Standing};
 const FOUNDING: Duration = Duration::from_millis(1200);
 /// How often a backend that answers nothing posts a step.
 const POST_EVERY: Duration = Duration::from_secs(60);
-/// How often some backend of a fleet that gives receipts posts one.
+/// How often a busy backend syncs its memory and reads the acceptance, and a doubted fleet posts.
 const BUSY_POST_EVERY: Duration = Duration::from_secs(2);
 /// A backend that may not found stands aside after this long, by when a starting one has heard the fleet.
 const BARRED: Duration = Duration::from_secs(3);
@@ -50,6 +53,20 @@ pub(crate) struct Site<'a> {
     pub trail: &'a Trail,
     pub identity: Identity,
     pub lineage: Lineage,
+}
+
+/// What a proven backend does for its answers in one round, having just heard from the balancers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    /// It looks for every step again, and then announces the one that it last posted.
+    Check,
+    /// It also posts one.
+    Post,
+}
+
+impl Errand {
+    /// What lies between a write and its answer.
+    pub const ANSWER: [Self; 3] = [Self::Post, Self::Check, Self::Check];
 }
 
 #[derive(Debug)]
@@ -77,12 +94,16 @@ pub(crate) struct Proof {
     founding_since: Option<Instant>,
     /// Since when only a witness or an operator could prove it.
     barred_since: Option<Instant>,
+    /// When it last posted a step that its memory keeps through a power loss.
     posted: Option<Instant>,
     /// When this backend last posted a step, or heard of a later one.
     news: Option<Instant>,
     /// Since when it has drawn lots for the next post.
     drawing_since: Option<Instant>,
-    is_leaving: bool,
+    /// The note of the last post. It waits for a round, or it could hide a step that came meanwhile.
+    unannounced: Option<Note>,
+    wants_to_post: bool,
+    errand: Option<Errand>,
 }
 
 impl Proof {
@@ -124,7 +145,9 @@ impl Proof {
             posted: None,
             news: None,
             drawing_since: None,
-            is_leaving: false,
+            unannounced: None,
+            wants_to_post: false,
+            errand: None,
         }
     }
 
@@ -133,7 +156,6 @@ impl Proof {
         let mut note = self.note.clone();
         if !store_works && note.is_proven() {
             note.standing = Standing::Ailing;
-            note.set_step(trail.last().filter(|_| trail.has_answered()).as_ref());
         } else if !store_works {
             note.standing = Standing::Doubted;
             note.set_step(trail.last().or(self.heard.clone()).as_ref());
@@ -181,20 +203,33 @@ impl Proof {
         now: Instant,
     ) -> io::Result<Result<(), Doubt>> {
         let (Site { shelf, trail, .. }, others) = (site, Others::of(peers));
-        if look {
+        let errand = self.errand.take();
+        if look || errand.is_some() {
             self.found.clear();
+        }
+        if look {
             self.witnessed.clear();
             self.tidy(shelf, now);
         }
         if self.note.is_proven() {
-            if trail.is_open()
-                && (!look || trail.leads_to(shelf).await?)
-                && !self.lacks_a_step(site, &others, true).await?
-            {
-                let is_doubted = self.witness(site, &others, look).await?;
-                if self.is_post_due(is_doubted || trail.has_answered(), peers, now) {
-                    self.post(site, Acceptance::of(shelf).await?, now).await?;
+            let is_rechecked = look || errand.is_some();
+            let is_recent = self.posted.is_some_and(|at| now - at < BUSY_POST_EVERY);
+            let (leads_here, lacks, acceptance) = tokio::join!(
+                async { io::Result::Ok(!is_rechecked || trail.leads_to(shelf).await?) },
+                self.lacks_a_step(site, &others, true),
+                OptionFuture::from(
+                    (errand == Some(Errand::Post) && !is_recent).then(|| Acceptance::of(shelf))
+                ),
+            );
+            if leads_here? && !lacks? && trail.is_open() {
+                if errand.is_some() {
+                    self.announce_post();
                 }
+                if errand == Some(Errand::Post) {
+                    self.post(site, acceptance.transpose()?, now).await?;
+                }
+                let is_doubted = self.witness(site, &others, look).await?;
+                self.wants_to_post |= self.is_post_due(is_doubted, peers, now);
                 return Ok(Ok(()));
             }
             self.found.clear();
@@ -325,6 +360,13 @@ impl Proof {
         let former = std::mem::replace(&mut self.note, note);
         if std::mem::take(&mut self.is_marked) {
             self.former.push_back((None, former));
+        }
+    }
+
+    fn announce_post(&mut self) {
+        if let Some(note) = self.unannounced.take() {
+            self.announce(note);
+            self.is_marked = true;
         }
     }
 
@@ -478,7 +520,9 @@ impl Proof {
         }
         trail.open(shelf, site.identity, first).await;
         self.is_at_home = true;
-        self.post(site, acceptance, now).await.map(|()| true)
+        self.post(site, Some(acceptance), now).await?;
+        self.announce_post();
+        Ok(true)
     }
 
     /// Says whether a founder has some other store, of which a new step would tell it.
@@ -512,13 +556,19 @@ impl Proof {
         self.founding_since = None;
     }
 
-    /// From now on each answer is followed by a post, since the backend is about to stop.
-    pub fn hurry(&mut self) {
-        self.is_leaving = true;
+    /// Even a post that no write waits for is an errand, or it could hide a step that was not checked.
+    pub fn errand_of_its_own(&self) -> Option<Errand> {
+        let check = self.unannounced.as_ref().map(|_| Errand::Check);
+        (self.wants_to_post.then_some(Errand::Post).or(check)).filter(|_| self.note.is_proven())
     }
 
-    /// Any backend's step covers what all have stored before it, so in a busy fleet they draw lots.
-    /// The chance doubles each second, since this may be the only one that has answered.
+    /// Sets the errand of the next [`advance`](Self::advance). Call it just after an exchange of notes.
+    pub fn set_errand(&mut self, errand: Option<Errand>) {
+        self.errand = errand;
+    }
+
+    /// Any backend's new step tells a stranger, so they draw lots. The chance doubles each second,
+    /// since this may be the only one that has heard of it.
     fn is_post_due(&mut self, is_wanted: bool, peers: Option<&Peers>, now: Instant) -> bool {
         let has_passed = |at: Option<Instant>, time| at.is_none_or(|at| now - at >= time);
         let is_drawn = is_wanted && has_passed(self.news, BUSY_POST_EVERY);
@@ -527,25 +577,24 @@ impl Proof {
             let lots = peers.map_or(0, |it| it.noted) >> (now - since).as_secs().min(31);
             fastrand::usize(..=lots) == 0
         };
-        has_passed(self.posted, POST_EVERY)
-            || (is_wanted && self.is_leaving)
-            || self.drawing_since.is_some_and(wins)
+        has_passed(self.posted, POST_EVERY) || self.drawing_since.is_some_and(wins)
     }
 
+    /// A post that comes with the store's `acceptance` is also remembered durably.
     async fn post(
         &mut self,
         Site { shelf, trail, .. }: Site<'_>,
-        acceptance: Acceptance,
+        acceptance: Option<Acceptance>,
         now: Instant,
     ) -> io::Result<()> {
-        trail.stay_above(acceptance.excuses);
-        let posted = trail.post(shelf).await?;
+        trail.stay_above(acceptance.map_or(0, |it| it.excuses));
+        let posted = trail.post(shelf, acceptance.is_some()).await?;
         let note = Note::new(Standing::Proven, Some(&posted));
         // A backend of an earlier release stops if it cannot find the marks of the proven ones.
         let keys = [posted.key(), note.mark()];
-        try_join_all(keys.iter().map(|key| shelf.write(key, Bytes::new()))).await?;
-        self.announce(note);
-        (self.is_marked, self.posted, self.news) = (true, Some(now), Some(now));
+        try_join_all(keys.iter().map(|key| shelf.touch(key))).await?;
+        (self.unannounced, self.wants_to_post, self.news) = (Some(note), false, Some(now));
+        self.posted = acceptance.map(|_| now).or(self.posted);
         Ok(())
     }
 
@@ -564,15 +613,22 @@ impl Proof {
         }
         let (objects, folder) = (shelf.objects.clone(), shelf.folder.clone());
         tokio::spawn(async move {
+            let posts = old
+                .iter()
+                .filter(|it| it.is_proven())
+                .filter_map(Note::step);
+            let latest = HashMap::<_, _>::from_iter(posts.map(|it| (it.trail.clone(), it)));
             for note in old {
                 objects.delete(&note.mark()).await?;
-                match note.step().filter(|_| note.is_proven()) {
-                    Some(posted) => posted.remove_earlier(&objects).await?,
-                    None => objects.delete(&note.witness()).await?,
+                if !note.is_proven() {
+                    objects.delete(&note.witness()).await?;
                 }
                 if let Some(path) = folder.as_ref().map(|it| it.root.join(note.directory())) {
                     _ = blocking(move || std::fs::remove_dir(path)).await;
                 }
+            }
+            for posted in latest.into_values() {
+                posted.remove_earlier(&objects).await?;
             }
             io::Result::Ok(())
         });

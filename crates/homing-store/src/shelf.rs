@@ -153,6 +153,14 @@ impl Shelf {
         }
     }
 
+    /// Writes an empty object, which a power loss may take. Only its own directory may be new.
+    pub async fn touch(&self, key: &str) -> io::Result<()> {
+        match (self.folder.clone(), key.to_owned()) {
+            (Some(folder), key) => blocking(move || folder.touch(&key)).await,
+            (None, key) => self.write(&key, Bytes::new()).await,
+        }
+    }
+
     /// Writes an empty object, and only into the store `identity`.
     pub async fn sign(&self, identity: Identity, key: String) -> io::Result<()> {
         match self.folder.clone() {
@@ -200,16 +208,33 @@ impl Shelf {
         .await
     }
 
+    /// Puts what was spooled before the last `pieces`, since a bucket's photo is sent from memory.
+    pub async fn unspool(
+        &self,
+        draft: Option<Draft>,
+        pieces: Vec<Bytes>,
+    ) -> io::Result<(Option<folder::Draft>, Vec<Bytes>)> {
+        let spool = match draft {
+            Some(Draft::Spooled(spool)) => spool,
+            Some(Draft::InFolder(draft)) => return Ok((Some(draft), pieces)),
+            None => return Ok((None, pieces)),
+        };
+        let (size, first) = (spool.bytes, blocking(move || spool.read()));
+        let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
+        Ok((None, [first].into_iter().chain(pieces).collect()))
+    }
+
     /// Adds the last `pieces`, and returns once the store has confirmed the photo.
     pub async fn commit(
         &self,
         identity: Identity,
         names: &(String, String),
-        draft: Option<Draft>,
+        draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
     ) -> Result<(), StoreError> {
         let key = layout::key(&names.0, &names.1);
         let Identity::Bucket(races, _) = identity else {
+            let draft = draft.map(Draft::InFolder);
             let commit = move |folder| match Draft::append(draft, folder, key, pieces)? {
                 Draft::InFolder(draft) => draft.commit(),
                 Draft::Spooled(_) => unreachable!("only a bucket's photos are spooled"),
@@ -222,14 +247,7 @@ impl Shelf {
         if races == Races::CreateIfAbsent {
             self.expect_a_recent_refusal().await?;
         }
-        let Some(Draft::Spooled(spool)) = draft else {
-            return races
-                .put(&self.objects, names, pieces.into_iter().collect())
-                .await;
-        };
-        let (size, first) = (spool.bytes, blocking(move || spool.read()));
-        let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
-        let photo = [first].into_iter().chain(pieces).collect();
+        let photo = pieces.into_iter().collect();
         races.put(&self.objects, names, photo).await
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::budget::Budget;
 use crate::claims::Storage;
-use crate::folder::{Folder, Lineage};
+use crate::folder::{self, Folder, Lineage};
 use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
 use crate::proof::{self, Doubt};
@@ -33,12 +33,37 @@ pub(crate) struct Inner {
 }
 
 impl Inner {
+    /// Ends a photo with `pieces`, and returns once the proven store has it, or has another.
+    pub async fn commit(
+        &self,
+        identity: Identity,
+        names: &(String, String),
+        draft: Option<folder::Draft>,
+        pieces: Vec<Bytes>,
+    ) -> Result<(), StoreError> {
+        let outcome = (self.shelf.commit(identity, names, draft, pieces.clone())).await;
+        let is_answer = !matches!(outcome, Err(StoreError::Io(_)));
+        if !is_answer || self.shelf.folder.is_some() || !self.trail.has_begun() {
+            return outcome;
+        }
+        let key = layout::key(&names.0, &names.1);
+        match (
+            outcome,
+            self.trail.locate(&self.shelf.objects, &key, pieces).await,
+        ) {
+            (Err(StoreError::Conflict), Ok(())) => {
+                Err(io::Error::other("the store has given two photos for one delivery").into())
+            }
+            (_, located) => located,
+        }
+    }
+
     /// Runs a write, and gives its receipt or conflict only if the store is still the fleet's.
     pub async fn answer(
         &self,
         write: impl Future<Output = Result<(), StoreError>>,
     ) -> Result<(), StoreError> {
-        let outcome = self.trail.answer(&self.shelf, write).await;
+        let outcome = self.trail.answer(write).await;
         if let Err(StoreError::Io(_)) = outcome {
             self.health.suspicion.notify_one();
         }
@@ -192,7 +217,7 @@ impl PhotoStore {
         let identity = { *self.0.health.proven.borrow() }.ok_or_else(unusable)?;
         let names = (driver.to_owned(), delivery.to_owned());
         self.run(async move |it| {
-            let commit = it.0.shelf.commit(identity, &names, None, vec![photo]);
+            let commit = it.0.commit(identity, &names, None, vec![photo]);
             it.0.answer(commit).await
         })
         .await

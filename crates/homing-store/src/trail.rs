@@ -2,7 +2,9 @@
 //!
 //! Each step is made out of the one before, in one request. So it can be taken only in a store that
 //! has everything that this backend has answered for, and no earlier state of the store has it.
+//! The [watch](crate::watch) takes the step, and lets the write be answered once the fleet knows of it.
 
+mod locate;
 pub(crate) mod memory;
 pub(crate) mod origin;
 pub(crate) mod step;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 use crate::StoreError;
@@ -36,7 +39,8 @@ pub(crate) struct Trail {
     clock: fn() -> u64,
     state: Mutex<State>,
     /// Held for the whole of a step.
-    turn: tokio::sync::Mutex<Turn>,
+    turn: tokio::sync::Mutex<Memory>,
+    has_written: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -48,19 +52,32 @@ struct State {
     identity: Option<Identity>,
     /// How many trails have been begun. A tool's handle has none, and its answers need no step.
     begun: u64,
-    /// How many writes have asked for a step.
-    asked: u64,
+    written: Batch,
+    /// Where a bucket has this trail's anchor.
+    anchored: Option<String>,
     /// Every new step has a greater number.
     floor: u64,
-    has_answered: bool,
 }
 
+/// Writes that have ended and wait for their answer. They fail if it is dropped.
 #[derive(Debug, Default)]
-struct Turn {
-    memory: Memory,
-    /// The writes that the last step was for, and its error.
-    served: u64,
-    failure: Option<Trouble>,
+pub(crate) struct Batch(Vec<oneshot::Sender<Result<(), Trouble>>>);
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn answer(self, verdict: Result<(), Trouble>) {
+        (self.0.into_iter()).for_each(|write| _ = write.send(verdict.clone()));
+    }
+}
+
+impl State {
+    fn expect(&self, begun: u64) -> io::Result<()> {
+        let is_unbroken = self.is_open && self.begun == begun;
+        is_unbroken.then_some(()).ok_or_else(broken)
+    }
 }
 
 impl Trail {
@@ -69,12 +86,13 @@ impl Trail {
             clock,
             state: Mutex::default(),
             turn: Default::default(),
+            has_written: Notify::new(),
         }
     }
 
     /// Takes up what the backend remembers.
     pub async fn recall(&self, memory: Memory, last: Option<Step>) {
-        self.turn.lock().await.memory = memory;
+        *self.turn.lock().await = memory;
         self.stay_above(last.as_ref().map_or(0, |it| it.number));
         self.state.lock().last = last;
     }
@@ -85,6 +103,11 @@ impl Trail {
 
     pub fn is_open(&self) -> bool {
         self.state.lock().is_open
+    }
+
+    /// A tool's handle has none.
+    pub fn has_begun(&self) -> bool {
+        self.state.lock().begun > 0
     }
 
     /// No write that is under way will be answered.
@@ -98,9 +121,15 @@ impl Trail {
         state.floor = state.floor.max(number);
     }
 
-    /// Whether a write has been answered since the last [`post`](Self::post).
-    pub fn has_answered(&self) -> bool {
-        self.state.lock().has_answered
+    /// Adds the writes that have ended since the last call to `batch`.
+    pub fn hand_over_written(&self, batch: &mut Batch) {
+        batch.0.append(&mut self.state.lock().written.0);
+    }
+
+    pub async fn until_written(&self) {
+        while self.state.lock().written.is_empty() {
+            self.has_written.notified().await;
+        }
     }
 
     /// Leaves room for the step that is posted beside it.
@@ -122,10 +151,10 @@ impl Trail {
     }
 
     pub async fn open(&self, shelf: &Shelf, identity: Identity, first: Step) {
-        let mut turn = self.turn.lock().await;
-        (turn.memory.keep(&first, &shelf.location.to_string(), true)).await;
+        let mut memory = self.turn.lock().await;
+        (memory.keep(&first, &shelf.location.to_string(), true)).await;
         let mut state = self.state.lock();
-        state.identity = Some(identity);
+        (state.identity, state.anchored) = (Some(identity), None);
         (state.last, state.is_open, state.begun) = (Some(first), true, state.begun + 1);
     }
 
@@ -144,38 +173,29 @@ impl Trail {
         Ok(state.is_open)
     }
 
-    /// Runs a write, and gives its receipt or conflict only after a step. Writes that end while
-    /// one step is taken share the next. Do not drop the future.
+    /// Runs a write, and gives its receipt or conflict only once its [`Batch`] is answered.
     pub async fn answer(
         &self,
-        shelf: &Shelf,
         write: impl Future<Output = Result<(), StoreError>>,
     ) -> Result<(), StoreError> {
         let begun = self.state.lock().begun;
         if begun == 0 {
             return write.await;
         }
-        self.expect(begun)?;
+        self.state.lock().expect(begun)?;
         let outcome = write.await;
         if let Err(StoreError::Io(_)) = outcome {
             return outcome;
         }
-        let ticket = {
+        let (sender, verdict) = oneshot::channel();
+        {
             let mut state = self.state.lock();
-            state.asked += 1;
-            state.asked
-        };
-        let mut turn = self.turn.lock().await;
-        self.expect(begun)?;
-        if turn.served < ticket {
-            let asked = self.state.lock().asked;
-            let taken = self.take_step(shelf, &mut turn.memory, false).await;
-            (turn.served, turn.failure) = (asked, taken.err().map(Trouble::from));
+            state.expect(begun)?;
+            state.written.0.push(sender);
         }
-        if let Some(trouble) = turn.failure.clone() {
-            return Err(io::Error::from(trouble).into());
-        }
-        self.state.lock().has_answered = true;
+        self.has_written.notify_one();
+        (verdict.await.map_err(|_| broken())?).map_err(io::Error::from)?;
+        self.state.lock().expect(begun)?;
         outcome
     }
 
@@ -189,32 +209,15 @@ impl Trail {
         let value = read.await?;
         if begun > 0 {
             self.leads_to(shelf).await?;
-            self.expect(begun)?;
+            self.state.lock().expect(begun)?;
         }
         Ok(value)
     }
 
-    fn expect(&self, begun: u64) -> io::Result<()> {
-        let state = self.state.lock();
-        let is_unbroken = state.is_open && state.begun == begun;
-        is_unbroken.then_some(()).ok_or_else(broken)
-    }
-
     /// Takes a step, and names one to be written beside it, which stays for other backends to find.
     /// A listing could miss the step that moves.
-    pub async fn post(&self, shelf: &Shelf) -> io::Result<Step> {
-        let mut turn = self.turn.lock().await;
-        let step = self.take_step(shelf, &mut turn.memory, true).await?;
-        self.state.lock().has_answered = false;
-        Ok(step.numbered(step.number - 1))
-    }
-
-    async fn take_step(
-        &self,
-        shelf: &Shelf,
-        memory: &mut Memory,
-        durable: bool,
-    ) -> io::Result<Step> {
+    pub async fn post(&self, shelf: &Shelf, durable: bool) -> io::Result<Step> {
+        let mut memory = self.turn.lock().await;
         let last = self.last().filter(|_| self.is_open()).ok_or_else(broken)?;
         let next = match self.move_on(shelf, &last).await {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -225,7 +228,7 @@ impl Trail {
         };
         self.state.lock().last = Some(next.clone());
         (memory.keep(&next, &shelf.location.to_string(), durable)).await;
-        Ok(next)
+        Ok(next.numbered(next.number - 1))
     }
 
     /// Fails with `NotFound` if the store lacks `last`.

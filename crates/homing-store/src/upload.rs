@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
-use crate::shelf::Draft;
+use crate::shelf::{Draft, Identity};
+use crate::store::Inner;
 use crate::threads::{RUNTIME, detached};
 use crate::{PhotoStore, StoreError};
 
@@ -182,7 +183,11 @@ impl Job {
                 .await;
             let turn = (room, self.share.writes.clone().take().await);
             health.usable().await;
-            let place = health.place_in_a_slow_store(whole).await;
+            // The first part of a photo may go no further than a local disk, so it needs no place.
+            let place = match whole {
+                true => health.place_in_a_slow_store().await,
+                false => None,
+            };
             let identity = health.usable().await;
             let (job, mut kept) = (self.clone(), kept.unwrap_or(Kept(None, None)));
             if !whole && kept.1.is_none() {
@@ -190,17 +195,17 @@ impl Job {
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
             }
+            let (_is_wanted, dropped) = oneshot::channel();
             let written = detached(async move {
                 let (_turn, store) = (turn, &job.store.0);
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
                 let (shelf, draft) = (&store.shelf, kept.0.take());
                 if whole {
-                    let commit = shelf.commit(identity, &job.names, draft, pieces);
-                    let commit = store.health.time(commit, whole, place);
+                    let commit = job.commit(identity, draft, pieces, place, dropped);
                     return store.answer(commit).await.map(|()| None);
                 }
                 let append = shelf.append(identity, &job.names, draft, pieces);
-                kept.0 = Some(store.health.time(append, whole, place).await?);
+                kept.0 = Some(store.health.suspect(append).await?);
                 Ok(Some(kept))
             });
             let written = written.await;
@@ -211,6 +216,33 @@ impl Job {
             written
         };
         health.patiently(in_turn).await
+    }
+
+    /// A write that has given way in a jam waits for a new turn, and goes if its upload is `dropped` first.
+    async fn commit(
+        &self,
+        identity: Identity,
+        draft: Option<Draft>,
+        pieces: Vec<Bytes>,
+        mut place: Option<OwnedSemaphorePermit>,
+        mut dropped: oneshot::Receiver<()>,
+    ) -> Result<(), StoreError> {
+        let store @ Inner { shelf, health, .. } = &*self.store.0;
+        let (mut draft, pieces) = shelf.unspool(draft, pieces).await?;
+        loop {
+            let write = store.commit(identity, &self.names, draft.take(), pieces.clone());
+            if let Some(outcome) = health.time(write, shelf.folder.is_none(), place).await {
+                return outcome;
+            }
+            let turn = async {
+                let place = health.place_in_a_slow_store().await;
+                identity.expect(health.usable().await).map(|()| place)
+            };
+            place = tokio::select! {
+                turn = turn => turn?,
+                _ = &mut dropped => return Err(io::Error::other("the photo was given up").into()),
+            };
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
+mod answers;
 mod stall;
 mod tester;
 mod trials;
@@ -22,9 +23,10 @@ use crate::pace::Condition;
 use crate::proof::{Doubt, Peers, Proof, Site};
 use crate::shelf::Identity;
 use crate::store::Inner;
-use crate::threads::RUNTIME;
+use crate::threads::{RUNTIME, blocking};
 use crate::trail::memory::{HEARD_FILE, NOTE_FILE};
 use crate::trail::step::Step;
+use answers::Answers;
 use stall::STALL;
 use tester::Tester;
 use trials::Trials;
@@ -35,7 +37,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const EAGER_ROUND: Duration = Duration::from_millis(10);
 /// How often the store is read, and the least time between two trial writes.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// The longest time between the looks of a backend that is not proven.
+/// The longest time between two looks.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// A backend takes new phones for this long while it waits for a witness.
 const GRACE: Duration = Duration::from_secs(3);
@@ -56,9 +58,10 @@ pub trait Fleet: Send + Sync + 'static {
     fn is_any_impaired(&self) -> bool;
     /// Takes how the store does now, and says whether the backend is sending its phones away.
     fn review(&self, condition: Condition) -> bool;
-    /// Whether the backend is draining, so that the others must soon learn its last step.
-    fn is_leaving(&self) -> bool {
-        false
+    /// Gives the balancers this backend's note, and brings [`peers`](Self::peers) up to date.
+    /// It does not wait long for balancers that do not answer.
+    fn exchange_notes(&self) -> impl Future<Output = ()> + Send {
+        async {}
     }
     /// The watch ends when this is true.
     fn is_gone(&self) -> bool;
@@ -94,11 +97,18 @@ impl PhotoStore {
                 lineage: Lineage::Copy,
                 next_look: None,
                 is_shunned: false,
+                answers: Answers::new(),
             };
             while !reporter.fleet.is_gone() {
                 let pause = reporter.round(&mut checker).await;
-                sleep(pause).await;
+                _ = timeout(pause, checker.answers.until_due(&reporter.store.0.trail)).await;
             }
+            reporter.store.0.trail.close();
+            reporter
+                .store
+                .0
+                .trail
+                .hand_over_written(&mut Default::default());
         });
     }
 
@@ -128,11 +138,20 @@ struct Checker {
     next_look: Option<Instant>,
     /// Nothing may be written there.
     is_shunned: bool,
+    answers: Answers,
 }
 
 impl Checker {
     async fn check(&mut self, store: &Inner, fleet: &impl Fleet) -> Result<Identity, Trouble> {
+        let backends = fleet.peers().map_or(0, |it| it.noted) + 1;
+        let errand =
+            (self.answers.begin_round(&store.trail, backends)).or(self.proof.errand_of_its_own());
+        if errand.is_some() {
+            fleet.exchange_notes().await;
+        }
+        self.proof.set_errand(errand);
         let verdict = self.prove(store, fleet).await;
+        self.answers.end_round(verdict.as_ref().err());
         let readable = match verdict.as_ref().map_err(|trouble| trouble.cause) {
             Err(Cause::Full | Cause::Failed) => self.may_read(store, fleet).await.ok().flatten(),
             _ => None,
@@ -168,9 +187,6 @@ impl Checker {
             }
         };
         let (site, peers) = (self.site(store, identity), fleet.peers());
-        if fleet.is_leaving() {
-            self.proof.hurry();
-        }
         let shunned = self.proof.shuns(site, peers.as_ref(), began).await?;
         self.is_shunned = shunned.is_some();
         if let Some(doubt) = shunned {
@@ -187,9 +203,9 @@ impl Checker {
         );
         let verdict = tested.and(verdict)?;
         if is_due {
-            // On a slow store, looks would leave no time for the rounds that a proof waits for.
-            let took = verdict.is_err().then(|| began.elapsed().min(LONGEST_PAUSE));
-            self.next_look = Some(Instant::now() + LOOK_EVERY.max(took.unwrap_or_default()));
+            // On a slow store, looks would leave no time for the rounds that proofs and answers wait for.
+            self.next_look =
+                Some(Instant::now() + began.elapsed().clamp(LOOK_EVERY, LONGEST_PAUSE));
         }
         if matches!(verdict, Err(Doubt::Unwitnessed)) && self.proof.has_found_the_latest_step() {
             store.health.has_seemed_right.store(true, Relaxed);
@@ -199,10 +215,17 @@ impl Checker {
     }
 
     async fn look(&mut self, Inner { shelf, trail, .. }: &Inner) -> io::Result<Identity> {
-        let identity = shelf.identify().await?;
+        let mut identity = shelf.identify().await?;
         if self.identity != Some(identity) {
             trail.close();
             (self.identity, self.tester.passed, self.lineage) = (None, None, Lineage::Copy);
+            if let Some(folder) = shelf.folder.clone() {
+                identity = blocking(move || {
+                    folder.settle_birth();
+                    folder.identity()
+                })
+                .await?;
+            }
         }
         if self.lineage != Lineage::Original || !trail.is_open() {
             self.lineage = shelf.lineage().await?;

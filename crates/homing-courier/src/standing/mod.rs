@@ -6,7 +6,7 @@ mod comparison;
 use std::sync::{Arc, OnceLock, Weak};
 
 use homing::Server;
-use homing::fleet::{Note, State};
+use homing::fleet::Note;
 use homing_store::{Condition, Fleet, Peers};
 use parking_lot::Mutex;
 
@@ -113,9 +113,10 @@ impl Fleet for Standing {
         })
     }
 
-    fn is_leaving(&self) -> bool {
-        let reports = self.server.upgrade().map(|it| it.reports());
-        reports.is_some_and(|it| it.iter().any(|it| it.state == State::Draining))
+    async fn exchange_notes(&self) {
+        if let Some(server) = self.server.upgrade() {
+            server.exchange_notes().await;
+        }
     }
 
     fn set_impaired(&self, impaired: bool) {

@@ -2,7 +2,7 @@
 //! Every receipt must come from a store that has every earlier receipt's photo.
 //!
 //! Two things leave no evidence, and are not done here: the loss of every node's memory at once,
-//! and a copy from the last seconds that is put behind the address of a proven backend's store.
+//! and a copy that lacks only the receipts from beyond a partition.
 
 mod folders;
 mod world;
@@ -330,8 +330,6 @@ async fn a_store_that_goes_back_by_one_receipt_stops_the_whole_fleet() {
             world.run(1).await;
         }
         (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
-        // The others learn of it from the backend that gave the receipt, at its next look.
-        world.receipts.clear();
         world.run(5 * SECOND).await;
         assert_eq!(world.giving_receipts(), [0; 0]);
     }
@@ -355,23 +353,24 @@ async fn the_balancers_remember_the_store_of_backends_that_have_all_lost_their_d
     }
 }
 
-/// A draining backend needs a round and a heartbeat. Any other may wait for 2 s and four doublings.
 #[tokio::test]
-async fn a_receipt_soon_outlives_its_backend_and_that_backends_disk() {
-    for (seed, is_leaving) in (0..100).zip([false, true].into_iter().cycle()) {
+async fn a_receipt_outlives_its_backend_and_that_backends_disk() {
+    for seed in 0..100 {
         let Story {
             mut world, store, ..
         } = Story::new(seed, 12).await;
         world.has_phones = false;
         world.run(30 * SECOND).await;
         let copy = store.copy();
-        if is_leaving {
-            world.drain(0);
-        }
+        // Another may be paused just before a step of its own, which must not hide the receipt's.
+        world.beat(1, true);
         world.upload(0).await;
-        world.run(if is_leaving { 2 } else { 7 * SECOND }).await;
-        world.kill(0);
+        world.bury(0);
         (world.machines.iter_mut()).for_each(|it| it.bucket = Some(copy.clone()));
+        if seed % 2 == 0 {
+            world.act(1, Some(Errand::Post)).await;
+        }
+        world.upload(1).await;
         world.run(20 * SECOND).await;
         assert_eq!(world.giving_receipts(), [0; 0]);
     }
@@ -423,6 +422,9 @@ async fn a_busy_fleet_leaves_few_objects_behind() {
         mut world, store, ..
     } = Story::new(1, 3).await;
     world.run(600 * SECOND).await;
+    // The marks of the last receipts linger.
+    world.has_phones = false;
+    world.run(14 * SECOND).await;
     let left = store
         .shelf()
         .objects

@@ -22,8 +22,9 @@ pub fn trouble() -> Trouble {
 
 /// Waits for `progress`, and says whether the store stalled instead.
 pub async fn is_quiet(store: &PhotoStore, progress: &Notify) -> bool {
-    let stored = store.stats().stored;
-    timeout(STALL, progress.notified()).await.is_err() && store.stats().stored == stored
+    let places = &store.0.health.places;
+    let written = places.written();
+    timeout(STALL, progress.notified()).await.is_err() && places.written() == written
 }
 
 /// Returns if a bucket answers a new request so quickly that the work which `began` then must have

@@ -176,12 +176,13 @@ impl World {
         }
     }
 
-    pub fn lack(&self, index: usize) -> Option<Doubt> {
-        self.machines[index].process.as_ref()?.proof.lack()
+    /// The balancers find its port closed.
+    pub fn bury(&mut self, index: usize) {
+        (self.machines[index].process, self.machines[index].notes) = Default::default();
     }
 
-    pub fn drain(&mut self, index: usize) {
-        self.machines[index].process.as_mut().unwrap().proof.hurry();
+    pub fn lack(&self, index: usize) -> Option<Doubt> {
+        self.machines[index].process.as_ref()?.proof.lack()
     }
 
     pub fn set_clock_ahead(&mut self, index: usize, micros: u64) {
@@ -216,10 +217,12 @@ impl World {
             let mut order = Vec::from_iter(0..self.machines.len());
             self.random.shuffle(&mut order);
             for &index in &order {
-                self.beat(index);
+                self.beat(index, false);
             }
             for &index in &order {
-                self.check(index).await;
+                let process = self.machines[index].process.as_ref();
+                self.check(index, process.and_then(|it| it.proof.errand_of_its_own()))
+                    .await;
                 if self.has_phones && self.random.usize(..self.machines.len()) == 0 {
                     self.upload(index).await;
                 }
@@ -229,14 +232,15 @@ impl World {
         }
     }
 
-    fn beat(&mut self, index: usize) {
+    pub fn beat(&mut self, index: usize, is_asked: bool) {
         let is_split = (0..2).all(|side| self.machines.iter().any(|it| it.side == side));
         let (machine, tick) = (&mut self.machines[index], self.tick);
         let (Some(process), side) = (&machine.process, machine.side) else {
             return;
         };
         let note = Some((process.proof.note(&process.trail, process.works), u64::MAX));
-        if machine.notes[side] == note && !(tick + index as u64).is_multiple_of(SECOND) {
+        let is_due = is_asked || (tick + index as u64).is_multiple_of(SECOND);
+        if machine.notes[side] == note && !is_due {
             return;
         }
         if let Some((note, _)) = note.as_ref().filter(|_| machine.notes[side] != note) {
@@ -278,7 +282,15 @@ impl World {
         });
     }
 
-    async fn check(&mut self, index: usize) {
+    async fn check(&mut self, index: usize, errand: Option<Errand>) {
+        if errand.is_some() {
+            self.beat(index, true);
+        }
+        self.act(index, errand).await;
+    }
+
+    /// The rest of a round, after its exchange of notes.
+    pub async fn act(&mut self, index: usize, errand: Option<Errand>) {
         let (machine, now) = (
             &mut self.machines[index],
             self.began + TICK * self.tick as u32,
@@ -286,6 +298,7 @@ impl World {
         let Some(it) = &mut machine.process else {
             return;
         };
+        it.proof.set_errand(errand);
         it.proof.hear(it.peers.as_ref(), now).await;
         let look = self.tick >= it.next_look || !it.works || it.proof.is_broken(&it.trail);
         if look {
@@ -325,8 +338,12 @@ impl World {
         };
         let (shelf, names) = (bucket.shelf(), (index.to_string(), self.tick.to_string()));
         let write = shelf.commit(process.identity.unwrap(), &names, None, Vec::new());
-        if process.trail.answer(&shelf, write).await.is_ok() {
-            machine.save();
+        let mut is_answered = process.trail.is_open() && write.await.is_ok();
+        for errand in Errand::ANSWER {
+            self.check(index, Some(errand)).await;
+            is_answered &= self.giving_receipts().contains(&index);
+        }
+        if is_answered {
             // Each receipt before the last was in the bucket that gave the last.
             if let Some(photo) = self.receipts.last() {
                 let is_true = bucket.has(photo).await;
