@@ -82,7 +82,13 @@ These are photos a second from two backends, in two runs of 4 s on a busy machin
 Waiting for the balancers, reading a key before writing it, and tying a bucket's photo to its trail were added later, and cost this much more.
 These too are photos a second from two backends, in two runs of 4 s on a busy machine.
 
-BENCH
+| Store | One phone, before | One phone | 32 phones, before | 32 phones |
+|---|---|---|---|---|
+| Folder | 144, 63 | 42, 37 | 804, 1,393 | 520, 264 |
+| MinIO | 22, 56 | 12, 18 | 738, 270 | 174, 96 |
+| Garage | 3, 3 | 2, 2 | 8, 10 | 6, 7 |
+
+The earlier build was optimized and the later was not, so the table overstates the cost.
 
 **Upgrade.** Six backends went from release 0.2 to this one and two went back, one at a time under raced uploads, on a folder with the balancers first and on MinIO with
 the balancers last. Each of 7,410 deliveries had one receipt and a photo. Driven by the same model, the old proof gave a false receipt in 35 of 36 stories, and this one in none of 6,000.

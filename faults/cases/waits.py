@@ -28,6 +28,8 @@ class NarrowLink(Request):
 
     carrying: list["NarrowLink"]
     takes_turns: bool
+    # A proxy has taken each photo whole, and passes it on even if it is given up.
+    has_buffers = False
     is_open = threading.Event()
 
     def serve(self) -> None:
@@ -36,7 +38,8 @@ class NarrowLink(Request):
 
     def carry(self) -> bool:
         hang_up, carried = select.poll(), 0.0
-        hang_up.register(self.connection, select.POLLRDHUP)
+        if not self.has_buffers:
+            hang_up.register(self.connection, select.POLLRDHUP)
         self.carrying.append(self)
         self.is_open.wait()
         while carried < SECONDS_EACH and not hang_up.poll(100):
@@ -51,11 +54,9 @@ class NarrowLink(Request):
     do_PUT = serve
 
 
-@case(tries=2)
-def suddenly_slow_store_takes_no_photo(control: bool) -> None:
-    """32 photos meet a link to the store that has just turned narrow. In the control they take turns on it."""
+def burst_on_a_narrow_link(takes_turns: bool) -> None:
     service = Service()
-    NarrowLink.carrying, NarrowLink.takes_turns = [], control
+    NarrowLink.carrying, NarrowLink.takes_turns = [], takes_turns
     service.RequestHandlerClass = NarrowLink
     fleet = running_fleet()
     apps = [upload(fleet, f"driver{n}", "parcel", 5000) for n in range(PHOTOS)]
@@ -65,6 +66,19 @@ def suddenly_slow_store_takes_no_photo(control: bool) -> None:
     NarrowLink.is_open.set()
     has_receipt = until(lambda: any(it.child.poll() == 0 for it in apps), 18)
     expect(has_receipt, "no photo is stored in 18 s, where six fit")
+
+
+@case(tries=2)
+def suddenly_slow_store_takes_no_photo(control: bool) -> None:
+    """32 photos meet a link to the store that has just turned narrow. In the control they take turns on it."""
+    burst_on_a_narrow_link(takes_turns=control)
+
+
+@case(tries=2)
+def buffered_photos_jam_a_slow_link(control: bool) -> None:
+    """32 photos meet a narrow link that keeps those which are given up. In the control they take turns on it."""
+    NarrowLink.has_buffers = True
+    burst_on_a_narrow_link(takes_turns=control)
 
 
 @case(tries=3)

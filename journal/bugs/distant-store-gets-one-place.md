@@ -7,7 +7,8 @@ The independent test of the store's fixes found it. With each request to Garage 
 **Cause.** Each write over 15 s halved the places, whether or not sharing had made it slow.
 
 **Fix.** What can time out is a request, so a write is judged by its slowest request. That is late only if it also takes half as long again as the quickest recent one,
-since so much is down to distance. The places double while photos take no longer than that one did. DISTANT
+since so much is down to distance. The places double while photos take no longer than that one did. Garage now stores all 40 in 130 s, eight at a time, since each photo now takes more requests.
+Where only the photo's own request is held, for 17 s, 35 of 40 are stored in 150 s.
 
 **What failed.** We let a late write that had the only place restore all eight. But a narrow link also makes a lone photo late, and with photos of 17 s it then stored 4 in 300 s, where it had stored 12.
 

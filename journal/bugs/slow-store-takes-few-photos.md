@@ -9,7 +9,15 @@ The store's own end-to-end test found it. With MinIO at 400 kB/s, 68 photos were
 **Fix.** Photos [go on beside a trial](store-stays-full.md). By itself that stored no photo at all, because eight from each backend shared the link until all timed out.
 So a backend now halves its places when a photo takes 15 s, and adds one after each round of quicker ones. It makes no trial at a slow store that is taking photos.
 
-**What is left.** `crates/homing-store/e2e/slow.py --seconds 170` stored 72, 80 and 101 photos, against 66 before, on a busy machine. None is stored in the first 80 s,
-which go to the 96 writes that began before the store was slow and to their retries. In the last minute of one run it took about 1.1 photos a second, of 1.6 that fit.
+Writes that began before the store was slow still shared the link, so 20 photos of 17 s each got no receipt in 270 s. Now, once a bucket has finished nothing for 8 s,
+two of them go on and the rest are dropped and made again in turn. That link then stored 14, of 15 that fit.
 
-**Tests.** `faults/run slow-store-takes-few-photos` and `photos_that_share_a_narrow_link_do_not_all_time_out_together`. `faults/run suddenly-slow-store-takes-no-photo` shows the wait that is left, with one backend, where it lasts about 30 s.
+**What failed.** At first a dropped write kept its turn after its phone had been refused, and the phone's next try waited behind it. One run then stored 5 photos in 170 s.
+
+**Cost.** A first burst at a store that takes over 8 s for a photo however many it has is sent twice, and then a few at a time.
+
+**What is left.** A write that is dropped stays on the link if the system or a proxy has buffered it. `crates/homing-store/e2e/slow.py --seconds 170` has such a proxy, and stores about one photo a second,
+of 1.6 that fit, but almost none from the 20th to the 70th second. Those go to the 96 writes that began before the store was slow. A limit on the bytes under way at a prompt store would shorten that, and was not tried.
+
+**Tests.** `faults/run slow-store-takes-few-photos suddenly-slow-store-takes-no-photo`, `photos_that_share_a_narrow_link_do_not_all_time_out_together` and
+`large_photos_that_start_together_on_a_narrow_link_are_stored_in_turn`. `faults/run buffered-photos-jam-a-slow-link` shows what is left.

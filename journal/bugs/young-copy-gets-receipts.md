@@ -7,7 +7,7 @@ It was found while designing [the store's proof](../proving-a-shared-store.md). 
 **Cause.** Only the backend that gave the last receipt knew its step, for some seconds. If it died meanwhile, nobody ever did.
 
 **Fix.** A receipt waits for three rounds of the watch. Each begins with a heartbeat to every balancer, waits for the answers, and looks in the store for the latest step that they know of.
-The first round takes a later step, the second announces it, and the third sees that the balancers have it. Writes that end together share their rounds, and rounds overlap.
+The first round takes a later step, the second announces it, and the third sees that the balancers have it. Writes that end together share their rounds.
 
 **What failed.** With two rounds, the step was announced as soon as it was taken. The model showed that a backend which was paused just before its step then took it in the copy,
 and its greater number hid the lost step. Now a step is announced only after a look that came after it.

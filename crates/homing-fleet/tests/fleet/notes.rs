@@ -74,3 +74,21 @@ fn a_worker_that_asks_learns_what_any_balancer_was_just_told_and_waits_for_no_si
     let told = rig.workers[0].core.neighbours(rig.now).unwrap();
     assert_eq!(told.greatest_ever, note);
 }
+
+#[test]
+fn a_balancer_that_has_forgotten_the_greatest_note_does_not_hide_it() {
+    for forgetful in 0..3 {
+        let (mut rig, note) = (Rig::new(3, 2), Note::new(&[0, 1, 2]));
+        rig.workers[1].core.set_note(rig.now, note.clone());
+        rig.run(secs(2));
+        rig.cut_off([worker(1)]);
+        rig.run(secs(30));
+        rig.start_balancer(forgetful, Disk::Empty);
+        rig.workers[0].core.set_note(rig.now, Note::new(&[0, 1, 1]));
+        for _ in 0..50 {
+            rig.run(secs(1) / 5);
+            let told = rig.workers[0].core.neighbours(rig.now).unwrap();
+            assert_eq!(told.greatest_ever, note);
+        }
+    }
+}
