@@ -238,8 +238,17 @@ async fn a_writer_that_is_held_back_is_heard_to_end_through_connect() {
 /// Sends until it is held back.
 async fn flood_request(stream: &mut Stream) {
     let block = Bytes::from(contents(50_000));
-    let patience = Duration::from_millis(400);
-    while let Ok(sent) = timeout(patience, stream.send_data(block.clone())).await {
+    let patience = Duration::from_millis(200);
+    loop {
+        let mut sending = std::pin::pin!(stream.send_data(block.clone()));
+        // One wait may be a stall of the machine, and quinn sends no close while its window is full.
+        let mut sent = timeout(patience, &mut sending).await;
+        for _ in 0..2 {
+            if sent.is_err() {
+                sent = timeout(patience, &mut sending).await;
+            }
+        }
+        let Ok(sent) = sent else { return };
         sent.unwrap();
     }
 }

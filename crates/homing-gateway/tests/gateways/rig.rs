@@ -1,10 +1,12 @@
 //! A gateway, a client's settings for it, and a service that the test plays.
 
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use homing::rustls::pki_types::PrivateKeyDer;
 use homing::{ClientConfig, Server, Session};
 use homing_gateway::{Service, transport_config};
+use socket2::{SockRef, Type};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
@@ -83,13 +85,20 @@ impl Rig {
         until(|| self.server.stats().listener.overload.evictions > 0).await;
     }
 
-    /// Whether a descriptor is open on a connection to the service.
+    /// Whether this process has a descriptor open on a connection to the service. Other processes
+    /// may have old connections to the same port.
     pub fn has_sockets(&self) -> bool {
-        let service = format!("0100007F:{:04X}", self.port.local_addr().unwrap().port());
-        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
-        sockets.lines().any(|line| {
-            let fields = Vec::from_iter(line.split_whitespace());
-            fields[2] == service && fields[9] != "0"
+        let service = self.port.local_addr().unwrap();
+        let names = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let mut descriptors = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        descriptors.any(|descriptor| {
+            // SAFETY: It is only asked about, which fails if it has just been closed.
+            let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+            let socket = SockRef::from(&descriptor);
+            socket
+                .peer_addr()
+                .is_ok_and(|it| it.as_socket() == Some(service))
+                && socket.r#type().is_ok_and(|it| it == Type::STREAM)
         })
     }
 }
