@@ -144,8 +144,11 @@ def overload_outlasts_its_cause(control: bool) -> None:
     expect(sessions["peak"] >= 3400, f"only {sessions['peak']} phones got a session")
 
 
-def flood_from_one_address(control: bool) -> dict[str, Any]:
+def flood_from_one_address(control: bool, *changes: tuple[str, str]) -> dict[str, Any]:
     scenario = (ROOT / "faults/scenarios/flood-from-one-address.toml").read_text()
+    for old, new in changes:
+        need(old in scenario, f"the scenario lacks {old}")
+        scenario = scenario.replace(old, new)
     return simulate(without(scenario, "attack") if control else scenario)
 
 
@@ -160,6 +163,38 @@ def floods_crowd_out_others(control: bool) -> None:
     """The same flood's large packets compete with photos, which take under a second without it."""
     took = flood_from_one_address(control)["photo_ms"]["p50"] / 1000
     expect(took <= 3, f"photos wait {took:.0f} s behind one sender's flood")
+
+
+@case()
+def wide_flood_slows_moves(control: bool) -> None:
+    """The same flood comes from 1,000 addresses. The control has no flood."""
+    report = flood_from_one_address(control, ("addresses = 1", "addresses = 1_000"))
+    delay = report["handover"]["all"]["excess_ms"]["p99"]
+    expect(delay <= 200, f"the handover delay is {delay:.0f} ms at p99")
+
+
+def expect_new_phones(control: bool, senders: int) -> None:
+    """50 phones a second begin to connect until second 20, and handshakes flood from second 5 to 25."""
+    report = flood_from_one_address(
+        control,
+        ("addresses = 1", f"addresses = {senders}"),
+        ('"junk"', '"connect"'),
+        ('ramp = "3s"', 'ramp = "20s"'),
+    )
+    served = sum(it["sessions"] for it in report["work_by_second"]["road"][:25])
+    expect(served >= 950, f"only {served} of 1,000 phones connect during the flood")
+
+
+@case()
+def few_senders_handshakes_crowd_out_phones(control: bool) -> None:
+    """Four senders flood a balancer with handshakes. The control has no flood."""
+    expect_new_phones(control, 4)
+
+
+@case()
+def many_senders_handshakes_crowd_out_phones(control: bool) -> None:
+    """100 senders flood a balancer with handshakes. The control has no flood."""
+    expect_new_phones(control, 100)
 
 
 @case()

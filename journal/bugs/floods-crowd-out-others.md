@@ -5,25 +5,33 @@ Status: partly fixed
 The threat model listed it, though it breaks P11. Made-up packets at one true ID, from a steady address, all reach the worker and crowd out its other
 sessions. One address can also take four fifths of a worker's handshakes. [A flood at one ID](../flood-at-one-id.md) has the balancer's part.
 
-**Cause.** Small packets rank first, and a node that has too many lets senders in by turns. One sender's flood filled every turn that it had, so the
-share of senders fell for everyone. A balancer's thread has the same rules, and shows it on the virtual clock.
+**Cause.** A node that has too many packets of a rank lets senders in by turns, or thins uploads at random. One sender's flood filled every turn that it had, so the
+share fell for everyone. A balancer's thread has the same rules, and shows it on the virtual clock.
 
-**Fix.** While a node turns away senders of small packets, it counts them. One that alone sends an eighth of what the thread takes, and over 500 a second,
-ranks below everything else until it slows down. It still gets any room that is left. At most 16 senders are held so.
+**Fix.** While a node is pressed, it counts its senders. One that alone sends an eighth of what the thread takes, and over 500 a second, while others of its rank are shed,
+ranks below everything else until it slows down. At most 16 senders are held so.
 
-| Junk at three times the thread's capacity | Handover excess p50 and p99, ms | Photos p50, s |
-|---|---|--:|
-| From one address, before | 1,150; 11,477 | 9.5 |
-| From one address, after | 100; 141 | 8.4 |
-| From 1,000 addresses, after | 279; 4,588 | 8.2 |
+- Of an upload's packets, only those that are dropped count. A fast upload slows down when it meets loss, and a flood does not.
+- Floods leave three tenths of the thread idle. When they took all that was left, the queue stood at its target, and workers held photos back.
+- A flood is singled out as soon as its count is reached, and small packets are let in again at once. When that waited for the end of a window of 200 ms, moves in the flood's first moments broke P8.
 
-**Tests.** `faults/run one-senders-flood-stops-moves`, and `floods_of_small_packets_from_a_few_senders_crowd_nobody_out` in `homing-udp`.
+| Junk from one address at three times the thread's capacity | Photos p50, s | Seeds of 24 that break P8 |
+|---|--:|--:|
+| Only its small packets rank last | 8.6 to 12.0 | 9 |
+| All its packets rank last, on one seed | 4.8 | |
+| It leaves the thread some rest | 0.32 to 0.36 | 6 |
+| It is found early | 0.32 to 0.35 | 0 |
 
-**Cost.** One test for each datagram, and a search of up to 48 entries for each small one while a queue grows or is shed.
+**What failed.** Opening every rank when a flood was found made moves late by seconds under handshakes from 20 or 100 senders, which were found again and again.
+
+**Tests.** `faults/run one-senders-flood-stops-moves floods-crowd-out-others few-senders-handshakes-crowd-out-phones`. In `homing-udp`, `floods_of_any_kind_from_a_few_senders_crowd_nobody_out`
+and `a_fast_upload_that_meets_some_loss_is_no_flood`.
+
+**Cost.** One test for each datagram, and a search of up to 48 entries for each while a queue grows or is shed.
 
 ## What is left
 
-- **A flood of large packets still holds up photos.** `faults/run floods-crowd-out-others` shows it. The same rule would rank a fast upload last, and was not tried.
-- **A flood from many addresses or ports** has no sender that stands out.
+- **A flood from many addresses or ports** has no sender that stands out. `faults/run wide-flood-slows-moves many-senders-handshakes-crowd-out-phones` shows it.
+  The kernel's filter sees only a datagram's size and sender, so it cannot tell those from phones.
 - **One address can still take four fifths of a worker's handshakes or sessions.** That limit binds only at a worker that is nearly full, and leaves the rest to others.
   A carrier's NAT looks the same, so it was left as it is.

@@ -1,7 +1,7 @@
-//! Finds the few senders whose small packets alone fill a thread, so that they can be shed first.
+//! Finds the few senders that flood a thread, so that they can be shed first.
 //!
-//! Small packets rank first and are shed by whole senders in turns, so one flood of them would
-//! otherwise shut everyone else out. See `journal/bugs/floods-crowd-out-others.md`.
+//! One flood would otherwise take the room of everyone else in its rank and below.
+//! See `journal/bugs/floods-crowd-out-others.md`.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use crate::Sender;
 
 /// Senders are judged by what they send in this long, so that a phone's burst does not count.
 const WINDOW: Duration = Duration::from_millis(200);
-/// A hog sends more than this part of what the thread takes in a window, and more than this many.
+/// A hog's count is over this part of what the thread takes in a window, and over this many.
 const TOO_MANY: (u32, u32) = (8, 100);
 const MOST_HOGS: usize = 16;
 /// With this many counts, none is short by more than a 33rd of the datagrams (Misra and Gries).
@@ -17,12 +17,18 @@ const SUSPECTS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Hogs {
-    /// Each with what it would have sent in this window if nothing were shed.
+    /// Each with its count in this window.
     hogs: Vec<(Sender, f32)>,
-    suspects: Vec<(Sender, u32)>,
+    suspects: Vec<Suspect>,
     taken: u32,
     window_ends: Duration,
-    was_cutting: bool,
+}
+
+struct Suspect {
+    sender: Sender,
+    count: f32,
+    /// Others' datagrams of its kind were being shed.
+    has_crowded: bool,
 }
 
 impl Hogs {
@@ -30,37 +36,54 @@ impl Hogs {
         self.hogs.iter().map(|it| it.0)
     }
 
-    /// Counts a small datagram, and says whether it is a hog's. Hogs get `share` of theirs through.
-    pub fn count(&mut self, sender: Sender, share: f32) -> bool {
-        if let Some((_, sent)) = self.hogs.iter_mut().find(|it| it.0 == sender) {
-            *sent += share.recip();
+    /// Counts a datagram, and says whether it is a hog's. `shares` are the parts that get through
+    /// of others' datagrams of its kind, and of hogs'.
+    pub fn count(&mut self, sender: Sender, is_bulk: bool, shares: (f32, f32)) -> bool {
+        // A fast upload slows down when it meets loss, so only the part of it that is shed counts.
+        let weight = |share: f32| share.recip() - f32::from(is_bulk);
+        if let Some((_, count)) = self.hogs.iter_mut().find(|it| it.0 == sender) {
+            *count += weight(shares.1);
             return true;
         }
-        if let Some((_, count)) = self.suspects.iter_mut().find(|it| it.0 == sender) {
-            *count += 1;
+        // The other kinds are shed by whole senders, so this one has lost none.
+        let weight = if is_bulk { weight(shares.0) } else { 1.0 };
+        let has_crowded = shares.0 < 1.0;
+        if let Some(suspect) = self.suspects.iter_mut().find(|it| it.sender == sender) {
+            suspect.count += weight;
+            suspect.has_crowded |= has_crowded;
         } else if self.suspects.len() < SUSPECTS {
-            self.suspects.push((sender, 1));
+            self.suspects.push(Suspect {
+                sender,
+                count: weight,
+                has_crowded,
+            });
         } else {
-            self.suspects.iter_mut().for_each(|it| it.1 -= 1);
-            self.suspects.retain(|it| it.1 > 0);
+            self.suspects.iter_mut().for_each(|it| it.count -= weight);
+            self.suspects.retain(|it| it.count > 0.0);
         }
         false
     }
 
-    /// The thread has taken so many more datagrams of all kinds. Nobody becomes a hog unless it
-    /// `is_cutting` other senders of small packets at some time in the window.
-    pub fn review(&mut self, now: Duration, taken: u32, is_cutting: bool) {
+    /// The thread has taken so many more datagrams of all kinds, and can take `capacity` a second if
+    /// that is known. A hog is found without waiting for the window's end. True if there was none before.
+    pub fn review(&mut self, now: Duration, taken: u32, capacity: f32) -> bool {
         self.taken = self.taken.saturating_add(taken);
-        self.was_cutting |= is_cutting;
-        if now < self.window_ends {
-            return;
-        }
-        self.window_ends = now + WINDOW;
-        let most = (std::mem::take(&mut self.taken) / TOO_MANY.0).max(TOO_MANY.1);
-        (self.hogs).retain_mut(|(_, sent)| std::mem::take(sent) > most as f32);
-        let was_cutting = std::mem::take(&mut self.was_cutting);
-        let found = (self.suspects.drain(..)).filter(|it| was_cutting && it.1 > most);
-        self.hogs.extend(found.map(|(sender, _)| (sender, 0.0)));
+        let is_over = now >= self.window_ends;
+        let whole = match is_over {
+            true => std::mem::take(&mut self.taken),
+            false => self.taken.max((capacity * WINDOW.as_secs_f32()) as u32),
+        };
+        let most = (whole / TOO_MANY.0).max(TOO_MANY.1) as f32;
+        let was_empty = self.hogs.is_empty();
+        let found = (self.suspects).extract_if(.., |it| it.has_crowded && it.count > most);
+        self.hogs.extend(found.map(|it| (it.sender, it.count)));
         self.hogs.truncate(MOST_HOGS);
+        let is_found = was_empty && !self.hogs.is_empty();
+        if is_over {
+            self.window_ends = now + WINDOW;
+            (self.hogs).retain_mut(|(_, count)| std::mem::take(count) > most);
+            self.suspects.clear();
+        }
+        is_found
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The thread keeps its queue short by having the kernel turn senders away: those of photos first,
 //! then new clients, then handshakes under way, and those of moves and small messages last.
-//! Before all of them goes a sender that floods it with small packets, and it remembers no other.
+//! Before all of them goes a sender that floods it, and it remembers no other.
 //! `journal/balancer-overload.md` compares this with a short queue alone.
 
 use std::io;
@@ -39,6 +39,9 @@ const WAIT_AFTER_STALLS: Duration = Duration::from_millis(400);
 const WAIT_FOR_SMALL: Duration = Duration::from_millis(30);
 /// Nor are they while they need less than this part of the capacity.
 const BEARABLE: f32 = 0.9;
+/// Floods that do not fit leave this part of the capacity idle. A queue would have workers hold
+/// uploads back, and the floods would take their room too.
+const KEPT_FROM_HOGS: f32 = 0.3;
 /// A wait of this many times the target shows that the load has changed, and the past is no guide.
 const FAR_OFF: u32 = 4;
 /// The kernel takes as long to compile a sieve as to forward thirty datagrams. So for this long a
@@ -61,7 +64,7 @@ enum Rank {
     Handshake,
     Newcomer,
     Bulk,
-    /// The small packets of [`Hogs`].
+    /// All that [`Hogs`] send.
     Hog,
 }
 
@@ -186,10 +189,17 @@ impl Shedding {
 
     /// What the kernel then decides, as in [`Sieve::lets_in`].
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
-        let is_hog = self.hogs.senders().any(|it| it == sender.into());
-        match is_hog && Class::of(datagram) == Class::Small {
+        match self.hogs.senders().any(|it| it == sender.into()) {
             true => u32::from(random) < places(self.shares[Rank::Hog as usize]),
             false => (self.sieve()).is_none_or(|it| it.lets_in(sender, datagram, random)),
+        }
+    }
+
+    /// The part of what flooding senders send that is let in.
+    pub fn floods_share(&self) -> f32 {
+        match self.hogs.senders().len() {
+            0 => 1.0,
+            _ => self.shares[Rank::Hog as usize],
         }
     }
 
@@ -208,13 +218,18 @@ impl Shedding {
     #[inline]
     pub fn took(&mut self, datagram: &[u8], sender: impl FnOnce() -> Sender) {
         let mut rank = Rank::of(datagram);
-        if self.is_pressed()
-            && matches!(rank, Rank::Small)
-            && self.hogs.count(sender(), self.shares[Rank::Hog as usize])
-        {
+        if self.is_pressed() && self.is_hogs(rank, sender()) {
             rank = Rank::Hog;
         }
         self.period.taken[rank as usize] += 1;
+    }
+
+    fn is_hogs(&mut self, rank: Rank, sender: Sender) -> bool {
+        let arcs @ [small, .., hog] = self.arcs();
+        let is_bulk = matches!(rank, Rank::Bulk);
+        // Bulk datagrams are thinned within the small ones' arc.
+        let share = arcs[rank as usize] / if is_bulk { small } else { 1.0 };
+        self.hogs.count(sender, is_bulk, (share, hog))
     }
 
     #[inline]
@@ -240,8 +255,16 @@ impl Shedding {
         let grew = wait > self.target && wait > period.first_wait && !is_stall;
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
-        let is_cutting = self.shares[Rank::Small as usize] < 1.0;
-        (self.hogs).review(now, period.taken.iter().sum(), is_cutting);
+        let is_flood_found =
+            (self.hogs).review(now, period.taken.iter().sum(), self.capacity.get());
+        if is_flood_found && self.shares[Rank::Small as usize] < 1.0 {
+            // Moves cannot wait for a new measure of the demand, which was mostly the hog's. Later
+            // hogs open nothing, or one that kept changing its port would keep the queue long.
+            self.shares[Rank::Small as usize] = 1.0;
+            self.shares[Rank::Hog as usize] = LEAST_SHARE;
+            (self.demand, self.changed) = (Default::default(), now);
+            return true;
+        }
 
         let is_news = now - self.changed >= wait + self.period_len() / 2;
         let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
@@ -367,12 +390,15 @@ impl Shedding {
             false => 0.0,
         };
         let mut left = room - kept_for_bulk;
+        let total = small + handshake + newcomer + bulk + hog;
+        let idle = f32::from(total > room.min(BEARABLE * self.capacity.get())) * KEPT_FROM_HOGS;
+        let kept_from_hogs = f32::from(self.hogs.senders().len() > 0) * idle * self.capacity.get();
         let claims = [
             (small, 0.0),
             (handshake, 0.0),
             (newcomer, 0.0),
             (bulk, kept_for_bulk),
-            (hog, 0.0),
+            (hog, -kept_from_hogs),
         ];
         for (share, (demand, kept)) in self.shares.iter_mut().zip(claims) {
             // Rounding must not turn anyone away.
@@ -386,6 +412,7 @@ impl Shedding {
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
+    use std::net::UdpSocket;
 
     use super::*;
 
@@ -502,7 +529,7 @@ mod tests {
 
     /// Phones need 40% of the thread, and each of `floods` sends twice its capacity. Returns the
     /// part of the phones' datagrams that passed in the last two seconds of four.
-    fn flood(shedding: &mut Shedding, floods: &[SocketAddr], seed: u64) -> f64 {
+    fn flood(shedding: &mut Shedding, floods: &[SocketAddr], datagram: &[u8], seed: u64) -> f64 {
         let (mut queue, mut random) = (VecDeque::new(), fastrand::Rng::with_seed(seed));
         let mut passed = 0;
         for ms in 1..=4000 {
@@ -510,11 +537,11 @@ mod tests {
             let phones = [(); 40].map(|()| ([10, 0, 0, random.u8(..)], random.u16(..)).into());
             let mut senders = [&phones, &floods.repeat(2 * CAPACITY)[..]].concat();
             random.shuffle(&mut senders);
-            senders.retain(|&it| shedding.lets_in(it, DATAGRAMS[0], random.u16(..)));
+            senders.retain(|&it| shedding.lets_in(it, datagram, random.u16(..)));
             queue.extend(senders.into_iter().map(|it| (now, it)));
             let mut wait = Duration::ZERO;
             for (arrived, sender) in queue.drain(..CAPACITY.min(queue.len())) {
-                shedding.took(DATAGRAMS[0], || sender.into());
+                shedding.took(datagram, || sender.into());
                 wait = now - arrived;
                 passed += u32::from(ms > 2000 && wait < 3 * TARGET && !floods.contains(&sender));
             }
@@ -524,12 +551,13 @@ mod tests {
     }
 
     #[test]
-    fn floods_of_small_packets_from_a_few_senders_crowd_nobody_out() {
-        for seed in 0..12 {
+    fn floods_of_any_kind_from_a_few_senders_crowd_nobody_out() {
+        for (seed, datagram) in (0..12).flat_map(|seed| DATAGRAMS.map(|it| (seed, it))) {
             let floods = Vec::from_iter((0..=seed % 4).map(|it| address(5000 + 7 * seed + it)));
             let mut shedding = Shedding::new(TARGET);
-            let passed = flood(&mut shedding, &floods, seed.into());
+            let passed = flood(&mut shedding, &floods, datagram, seed.into());
             assert!(passed > 0.97, "seed {seed}: {passed}");
+            assert!(shedding.floods_share() < 0.5);
             for ms in 4001..5000 {
                 shedding.review(MS * ms, Duration::default);
             }
@@ -538,11 +566,28 @@ mod tests {
     }
 
     #[test]
-    fn the_kernel_thins_only_the_small_packets_of_hogs() {
-        let senders = [(); 4].map(|()| std::net::UdpSocket::bind(address(0)).unwrap());
-        let hogs = [0, 1, 2].map(|it| senders[it].local_addr().unwrap());
+    fn a_fast_upload_that_meets_some_loss_is_no_flood() {
         let mut shedding = Shedding::new(TARGET);
-        flood(&mut shedding, &hogs, 0);
+        shedding.shares[Rank::Bulk as usize] = 0.9;
+        (0..10_000).for_each(|_| shedding.took(DATAGRAMS[2], || address(5000).into()));
+        shedding.hogs.review(MS, 10_000, 0.0);
+        assert_eq!(shedding.hogs.senders().len(), 0);
+    }
+
+    /// A socket at another address, whose place on the circle is the same.
+    fn twin_of(sender: SocketAddr) -> UdpSocket {
+        let twins = (2..=254).map(|host| ([127, 0, 0, host], sender.port() ^ 1 ^ u16::from(host)));
+        let mut sockets = twins.filter_map(|it| UdpSocket::bind(SocketAddr::from(it)).ok());
+        sockets.next().unwrap()
+    }
+
+    #[test]
+    fn the_kernel_thins_only_what_hogs_send() {
+        let mut senders = Vec::from([(); 4].map(|()| UdpSocket::bind(address(0)).unwrap()));
+        let hogs = [0, 1, 2].map(|it| senders[it].local_addr().unwrap());
+        senders.extend(hogs.map(twin_of));
+        let mut shedding = Shedding::new(TARGET);
+        flood(&mut shedding, &hogs, DATAGRAMS[0], 0);
         shedding.shares = [1.0, 1.0, 1.0, 1.0, 0.0];
         let socket = Socket::bind(address(0), crate::Options::default()).unwrap();
         shedding.apply(&socket, Framing::Bare).unwrap();
@@ -553,12 +598,13 @@ mod tests {
         {
             sender.send_to(datagram, socket.local_addr()).unwrap();
             let from = sender.local_addr().unwrap();
-            if datagram.len() > 100 || !hogs.contains(&from) {
+            assert_eq!(shedding.lets_in(from, datagram, 0), !hogs.contains(&from));
+            if !hogs.contains(&from) {
                 expected.push((from, datagram.len()));
             }
         }
         let (mut batch, mut heard) = (crate::RecvBatch::new(16), Vec::new());
-        while heard.len() + (socket.kernel_drops().unwrap() as usize) < 12 {
+        while heard.len() + (socket.kernel_drops().unwrap() as usize) < 3 * senders.len() {
             _ = socket.recv(&mut batch);
             heard.extend(batch.iter_mut().map(|it| (it.from, it.bytes.len())));
         }

@@ -8,8 +8,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
-    BPF_MEM, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR,
-    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_AD_OFF,
+    SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
@@ -59,13 +59,21 @@ pub(crate) fn is_newcomers(datagram: &[u8]) -> bool {
     datagram.get(ID_LEN_AT as usize) != Some(&(ISSUED_ID_LEN as u8))
 }
 
-/// A source address and port, as a sieve knows it: by its place on the circle.
+/// A source port and address, as a sieve knows it: by 32 bits of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sender(u32);
+pub struct Sender {
+    ip: u32,
+    port: u16,
+}
 
 impl Sender {
     fn new(ip: u32, port: u16) -> Self {
-        Self((ip ^ u32::from(port)).wrapping_mul(SCATTER))
+        Self { ip, port }
+    }
+
+    /// On the circle. Other senders have the same.
+    fn place(self) -> u32 {
+        (self.ip ^ u32::from(self.port)).wrapping_mul(SCATTER)
     }
 }
 
@@ -142,7 +150,7 @@ impl Sieve {
     /// anew for each.
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
         let (start, [small, handshake, newcomer, bulk]) = self.arcs();
-        let Sender(place) = sender.into();
+        let place = Sender::from(sender).place();
         let arc = match Class::of(datagram) {
             Class::Small => small,
             Class::Handshake if is_newcomers(datagram) => newcomer,
@@ -166,7 +174,7 @@ impl Sieve {
         (places(self.start) << 16, shares.map(places))
     }
 
-    /// A classic BPF program, which sees a datagram from its UDP header on. The small datagrams of
+    /// A classic BPF program, which sees a datagram from its UDP header on. The datagrams of
     /// `hogs` have no arc, and `hogs_share` of them pass at random.
     pub(crate) fn program(
         &self,
@@ -193,13 +201,6 @@ impl Sieve {
                 UDP_HEADER_LEN + TUNNEL_CLIENT_PORT_AT,
             ),
         };
-        program.extend([
-            op(BPF_LD | BPF_W | BPF_ABS, ip_at),
-            op(BPF_MISC | BPF_TAX, 0),
-            op(BPF_LD | BPF_H | BPF_ABS, port_at),
-            op(BPF_ALU | BPF_XOR | BPF_X, 0),
-            op(BPF_ALU | BPF_MUL, SCATTER),
-        ]);
         let thin = |chance| {
             [
                 op(
@@ -212,27 +213,26 @@ impl Sieve {
                 op(BPF_RET, 0),
             ]
         };
+        let (load_ip, load_port) = (BPF_LD | BPF_W | BPF_ABS, BPF_LD | BPF_H | BPF_ABS);
         if let count @ 1.. = hogs.len() as u8 {
             let thinning = thin(places(hogs_share));
-            let to_the_rest = thinning.len() as u8;
-            program.extend([
-                op(BPF_ST, 0),
-                op(BPF_LD | BPF_W | BPF_LEN, 0),
-                branch(BPF_JGE, packet + LARGE as u32, 1 + count + to_the_rest, 0),
-                op(BPF_LD | BPF_MEM, 0),
-            ]);
-            program.extend(hogs.zip((0..count).rev()).map(|(Sender(place), left)| {
-                branch(
-                    BPF_JEQ,
-                    place,
-                    left,
-                    if left == 0 { to_the_rest } else { 0 },
-                )
-            }));
+            for (Sender { ip, port }, left) in hogs.zip((0..count).rev()) {
+                let past_thinning = u8::from(left == 0) * thinning.len() as u8;
+                program.extend([
+                    op(load_port, port_at),
+                    branch(BPF_JEQ, port.into(), 0, 2 + past_thinning),
+                    op(load_ip, ip_at),
+                    branch(BPF_JEQ, ip, 4 * left, past_thinning),
+                ]);
+            }
             program.extend(thinning);
-            program.push(op(BPF_LD | BPF_MEM, 0));
         }
         program.extend([
+            op(load_ip, ip_at),
+            op(BPF_MISC | BPF_TAX, 0),
+            op(load_port, port_at),
+            op(BPF_ALU | BPF_XOR | BPF_X, 0),
+            op(BPF_ALU | BPF_MUL, SCATTER),
             op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),

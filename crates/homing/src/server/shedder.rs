@@ -104,9 +104,10 @@ impl Shedder {
         seen.max(TARGET * u32::from(is_thinning))
     }
 
-    /// The least share of senders that the socket takes, of any class.
+    /// The least share of senders that the socket takes, of any class, or of a flood's datagrams.
     pub fn least_share(&self) -> f32 {
-        self.shedding.sieve().map_or(1.0, |it| it.least_share())
+        let senders = self.shedding.sieve().map_or(1.0, |it| it.least_share());
+        senders.min(self.shedding.floods_share())
     }
 
     pub fn is_sieving(&self) -> bool {
