@@ -58,6 +58,9 @@ capacity, in about 12 s at a half, and in about 20 s at two thirds. There it rel
 The phones that are answered last all send their keep-alives together, so those were spread over the second half of their interval. Doing so in a full fleet made recovery 10 s slower on six seeds.
 Doing so after any load made it about 5 s quicker on three and slower on three. Neither was kept.
 
+A phone with no stream's bytes in flight was also made to search as patiently as in a full fleet. On the case's seed, recovery went from 21 s to 16 s, and to 19 s when such a phone also sent no copies.
+That misses the goal of 15 s, and would slow a quiet phone's way round a dead node, so it was not kept.
+
 ## Costs and what else is left
 
 A pile of messages takes up to half as many packets again while the fleet is loaded. It ranks with moves, so those stay slow until it has passed.

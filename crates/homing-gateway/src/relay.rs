@@ -4,6 +4,7 @@
 //! failure at either end resets both. A stream that has arrived whole is owed to the socket, even
 //! after its sender has gone.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -235,12 +236,14 @@ impl Socket {
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
         loop {
             let mut chunk = Vec::new();
-            // A stream's buffer is freed only once it is empty, so a chunk that waits adds to it.
-            let limit = match self.tab.as_ref().is_some_and(Tab::is_tight) {
-                true => LEAST_CHUNK_BYTES,
-                false => CHUNK_BYTES,
-            };
-            let read = recv.read_with(|piece| append(&mut chunk, piece, limit));
+            let read = poll_fn(|cx| {
+                // A stream's buffer is freed only once it is empty, so a chunk that waits adds to it.
+                let limit = match self.tab.as_ref().is_some_and(Tab::is_tight) {
+                    true => LEAST_CHUNK_BYTES,
+                    false => CHUNK_BYTES,
+                };
+                recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
+            });
             if read.await?.is_none() {
                 // If the socket is gone, reading it will say how it ended.
                 _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);

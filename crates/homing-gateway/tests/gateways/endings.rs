@@ -20,13 +20,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
-use crate::rig::{Rig, contents, flood, soon, until};
+use crate::rig::{Rig, contents, flood, soon};
 use crate::tcp;
 
 const LONG_GRACE: Duration = Duration::from_secs(600);
 
 async fn assert_nothing_is_left(rig: &Rig) {
-    until(|| !rig.has_sockets()).await;
+    rig.sockets_closed().await;
     rig.server.drain(LONG_GRACE);
     soon(rig.server.stopped()).await.unwrap();
 }
@@ -526,6 +526,13 @@ async fn a_response_that_is_held_back_arrives_whole_or_ends_in_an_error() {
         // Only the connection's end tells where this response ends.
         service.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
         let written = flood(&mut service).await;
+        // A server that exits sends one close, which a client's full socket would drop.
+        let (mut heard, mut quiet) = (0, 0);
+        while quiet < 3 {
+            sleep(Duration::from_millis(100)).await;
+            let now = browser.connection.stats().udp_rx.datagrams;
+            (heard, quiet) = (now, if now == heard { quiet + 1 } else { 0 });
+        }
         match ending {
             WriterCloses => service.shutdown().await.unwrap(),
             Drain => {

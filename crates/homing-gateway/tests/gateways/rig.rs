@@ -1,5 +1,6 @@
 //! A gateway, a client's settings for it, and a service that the test plays.
 
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -85,22 +86,30 @@ impl Rig {
         until(|| self.server.stats().listener.overload.evictions > 0).await;
     }
 
-    /// Whether this process has a descriptor open on a connection to the service. Other processes
-    /// may have old connections to the same port.
-    pub fn has_sockets(&self) -> bool {
+    /// Waits until this process has no connection to the service.
+    pub async fn sockets_closed(&self) {
         let service = self.port.local_addr().unwrap();
-        let names = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
-        let mut descriptors = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
-        descriptors.any(|descriptor| {
-            // SAFETY: It is only asked about, which fails if it has just been closed.
-            let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
-            let socket = SockRef::from(&descriptor);
-            socket
-                .peer_addr()
-                .is_ok_and(|it| it.as_socket() == Some(service))
-                && socket.r#type().is_ok_and(|it| it == Type::STREAM)
+        // The search is slow, and must not hold up the clients that run on this thread.
+        let search = || tokio::task::spawn_blocking(move || is_connected_to(service));
+        soon(async {
+            while search().await.unwrap() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
         })
+        .await;
     }
+}
+
+fn is_connected_to(service: SocketAddr) -> bool {
+    let names = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let mut descriptors = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    descriptors.any(|descriptor| {
+        // SAFETY: It is only asked about, which fails if it has just been closed.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let socket = SockRef::from(&descriptor);
+        (socket.peer_addr()).is_ok_and(|it| it.as_socket() == Some(service))
+            && socket.r#type().is_ok_and(|it| it == Type::STREAM)
+    })
 }
 
 /// Never ends.
@@ -114,7 +123,7 @@ async fn overfill(session: Session, mut evicting: watch::Receiver<bool>) {
     std::future::pending().await
 }
 
-pub async fn until(is_so: impl Fn() -> bool) {
+async fn until(is_so: impl Fn() -> bool) {
     soon(async {
         while !is_so() {
             tokio::time::sleep(Duration::from_millis(20)).await;

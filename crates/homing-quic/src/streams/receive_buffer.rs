@@ -79,6 +79,10 @@ impl ReceiveBuffer {
             };
             aside.paid = left;
             aside.allocated -= data.len();
+            // Frames that were kept aside to save memory must not double the buffer as they leave.
+            if left == 0 && self.bytes.capacity() - self.bytes.len() < data.len() {
+                self.bytes.reserve_exact(data.len() + spare::BULK);
+            }
             self.place(*offset, data)?;
             aside.frames.pop();
         }
