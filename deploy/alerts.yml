@@ -36,10 +36,11 @@ groups:
 
       - alert: HomingOverloaded
         expr: >-
-          count(avg_over_time(homing_load[2m]) > 0.5 or homing_shed_uploads_percent > 0) > 0
+          count(avg_over_time(homing_load[2m]) > 0.5 or homing_shed_uploads_percent > 0
+            or homing_shed_floods_percent > 0 or homing_shed_percent > 0) > 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} nodes are holding photos back"}
+        annotations: {summary: "{{ $value }} nodes are holding photos back, or shedding a flood"}
 
       - alert: HomingPhotoStoreUnusable
         expr: homing_photo_store_ready == 0

@@ -14,8 +14,9 @@ pub struct Counters {
     pub forwarded: Vec<(&'static str, u64)>,
     /// Packets, by reason.
     pub dropped: Vec<(&'static str, u64)>,
-    /// By kind of traffic, the share of senders that the busiest thread is turning away now.
-    pub shed: [(&'static str, f64); 3],
+    /// By kind of traffic, the share of senders that the busiest thread is turning away now. For
+    /// floods, it is the share of their packets.
+    pub shed: [(&'static str, f64); 4],
 }
 
 impl Counters {
@@ -83,7 +84,7 @@ impl Counters {
             ),
             ("send_to_phone_failed", sum(&|tally| &tally.to_phone.failed)),
         ]);
-        let shed = Class::ALL.map(|class| {
+        let [small, handshakes, uploads] = Class::ALL.map(|class| {
             let lanes = shared.lanes.iter();
             let most = lanes.map(|lane| lane.tally.shed(class)).fold(0.0, f32::max);
             let name = match class {
@@ -93,10 +94,12 @@ impl Counters {
             };
             (name, most.into())
         });
+        let floods = shared.lanes.iter().map(|lane| lane.tally.floods_shed());
+        let floods = ("floods", floods.fold(0.0, f32::max).into());
         Self {
             forwarded,
             dropped,
-            shed,
+            shed: [small, handshakes, uploads, floods],
         }
     }
 
@@ -120,6 +123,7 @@ pub(crate) struct Tally {
     dropped: [Counter; Discard::ALL.len()],
     /// By class, the bits of the share that is turned away.
     shed: [AtomicU32; 3],
+    floods_shed: AtomicU32,
 }
 
 impl Tally {
@@ -127,7 +131,8 @@ impl Tally {
         self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
     }
 
-    pub fn set_sieve(&self, sieve: Option<Sieve>) {
+    pub fn set_sieve(&self, sieve: Option<Sieve>, floods_share: f32) {
+        (self.floods_shed).store((1.0 - floods_share).to_bits(), Relaxed);
         let shares = sieve.map_or([1.0; 3], |it| {
             let [small, handshake, bulk] = it.shares;
             [small, handshake * it.newcomers, bulk]
@@ -135,6 +140,10 @@ impl Tally {
         for (shed, share) in self.shed.iter().zip(shares) {
             shed.store((1.0 - share).to_bits(), Relaxed);
         }
+    }
+
+    fn floods_shed(&self) -> f32 {
+        f32::from_bits(self.floods_shed.load(Relaxed))
     }
 
     pub fn shed(&self, class: Class) -> f32 {
