@@ -13,6 +13,7 @@ use super::reply_ids::ReplyIds;
 use super::way_back::WayBack;
 use super::width::FullLosses;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames, ProbeData};
+use crate::wire::header::MIN_DATAGRAM;
 use crate::{Event, PathEvent, Route, Time};
 
 /// Candidates that are kept for timed repeats and for answers that come by another path.
@@ -26,6 +27,18 @@ const STILL_SEARCHING: Range<Duration> = Duration::from_millis(900)..Duration::f
 const MAX_CANDIDATES: usize = 128;
 /// Tries at the full-size validation that follows a small one (RFC 9000 §8.2.1).
 const SIZE_CHECKS: u8 = 3;
+/// For this long, the answer to a test of a path's width may have been on its way.
+const ANSWER_IN_FLIGHT: Duration = Duration::from_secs(1);
+
+/// A client's padded challenge, and the ID that it came under.
+#[derive(Clone, Copy, Debug, Default)]
+struct WidthTest {
+    data: u64,
+    id: u64,
+    /// A hash of its source.
+    from: u64,
+    matters_until: Time,
+}
 
 #[derive(Debug)]
 pub(crate) struct ServerPaths {
@@ -39,6 +52,7 @@ pub(crate) struct ServerPaths {
     owed: ProbeData,
     /// One of those challenges tests the path's width.
     tests_width: bool,
+    last_test: WidthTest,
     full_losses: FullLosses,
     /// When the active path is next challenged, when it last was, and when it last answered.
     check_at: Time,
@@ -64,6 +78,7 @@ impl ServerPaths {
             reply_ids: ReplyIds::new(),
             owed: ProbeData::default(),
             tests_width: false,
+            last_test: WidthTest::default(),
             full_losses: FullLosses::default(),
             check_at: Time::NEVER,
             last_check: None,
@@ -165,6 +180,18 @@ impl ServerPaths {
                 return Change::default();
             }
         }
+        let test = arrival
+            .challenges
+            .iter()
+            .find(|it| arrival.tests_width(*it) && !is_check(*it));
+        if let Some(data) = test.filter(|_| arrival.fresh) {
+            self.last_test = WidthTest {
+                data,
+                id: arrival.id,
+                from: context.key.hash(arrival.route.remote),
+                matters_until: now + ANSWER_IN_FLIGHT,
+            };
+        }
         let (mut from, mut persists) = (None, false);
         if from_active {
             let id = self.reply_ids.active().0;
@@ -195,6 +222,20 @@ impl ServerPaths {
             // What is left out is data that was overtaken on a path that has been left.
             let index = self.candidate_for(now, arrival);
             let candidate = &mut self.candidates[index];
+            // A NAT that rebinds loses the answer to a test, and a second test would make the move
+            // late (P8). So the new address gets that answer too, though it has not paid for padding.
+            let test = self.last_test;
+            if context.homing
+                && arrival.fresh
+                && !candidate.original
+                && arrival.id == test.id
+                && now < test.matters_until
+                && arrival.len < MIN_DATAGRAM
+                && context.key.hash(arrival.route.remote) != test.from
+            {
+                candidate.owed.push(test.data);
+                self.last_test.matters_until = now + ANSWER_IN_FLIGHT;
+            }
             self.claims += u32::from(is_highest && candidate.claim.is_none());
             let was_replay = candidate.mere_replay;
             candidate.on_arrival(now, arrival, is_highest, context.homing);

@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::world::Setup;
 use super::world::fleet::{CELL, Fleet, WIFI, path};
+use super::world::{Setup, World};
 use crate::*;
 
 #[test]
@@ -100,4 +100,30 @@ fn a_hard_move_to_a_slow_path_does_not_go_back_to_the_earlier_one() {
     fleet.dialer.migrate(fleet.now, path(SLOW));
     fleet.run(650);
     assert_eq!(fleet.first().route().local, SLOW);
+}
+
+#[test]
+fn a_rebinding_that_loses_the_answer_to_the_test_of_width_costs_no_round_trip() {
+    let mut world = Setup::new(600).connect();
+    world.soft_move(600);
+    world.run(50);
+    world.rebind();
+    // The next challenge leaves after 100 ms, and the server must hear it and have its own answered.
+    assert!(
+        world
+            .run_until(50 + 300 + 600 + 20, |it| it.has_followed())
+            .is_some()
+    );
+}
+
+#[test]
+fn a_slow_standby_does_not_take_over_from_a_new_path_that_is_a_little_slower() {
+    let mut world = Setup::new(40).connect();
+    let standby = world.network.add_link(550);
+    let new = world.hard_move(700);
+    world.phone.session.set_standby(world.now, standby);
+    world.phone.send(0, 32);
+    let is_left = |it: &mut World| it.phone.session.route().local == standby;
+    assert_eq!(world.run_until(1500, is_left), None);
+    assert_eq!(world.phone.session.route().local, new);
 }

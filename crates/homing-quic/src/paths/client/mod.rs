@@ -420,8 +420,13 @@ impl ClientPaths {
         let is_overdue = self.is_overdue(now);
         let mut trials = self.trials.iter_mut();
         let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
-            let probe = leg.take_probe(false, context);
+            let mut probe = leg.take_probe(false, context);
             leg.await_answer(self.caution, context);
+            // If an earlier test was lost, the server must not wait a round trip more for this one (P8).
+            probe.with_ping = context.homing
+                && probe.padded
+                && probe.with_copies
+                && !leg.width.tests.keep_failing();
             let with_copies = with_copies && (is_overdue || leg.may_copy(&probe));
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {

@@ -29,6 +29,8 @@ const QUICK_PORTS: usize = 2;
 const LONGEST_GAP: Duration = Duration::from_secs(8);
 /// From this round on, counting from 1, a standby path that has answered takes over.
 const STANDBY_ROUND: u8 = 2;
+/// With a shorter round trip, a standby path answers within P8's bound for any path that it overtakes.
+const SLOW_STANDBY: Duration = Duration::from_millis(400);
 /// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
 const IDS_KEPT_FOR_MOVES: u32 = 18;
 /// A session is silent once nothing has answered for this long, and for this many waits.
@@ -255,8 +257,11 @@ impl ClientPaths {
     pub(super) fn take_relief(&mut self, context: &mut Context<'_>) -> Option<Leg> {
         let active = self.active.as_mut()?;
         let search = active.search.filter(|it| it.rounds >= STANDBY_ROUND)?;
+        // A path that has not been timed may only be slow, and a slow standby would then come later.
+        let may_be_slow = active.rtt.is_none() && context.now < search.since + SILENCE;
+        let is_worth_it = |rtt| !may_be_slow || rtt < SLOW_STANDBY;
         let mut leg = (self.standby).take_if(|leg| {
-            leg.id.is_some() && leg.rtt.is_some() && leg.answered_for >= search.since
+            leg.id.is_some() && leg.rtt.is_some_and(is_worth_it) && leg.answered_for >= search.since
         })?;
         leg.since = search.since;
         active.report_unresponsive(context);
