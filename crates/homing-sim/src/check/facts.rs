@@ -57,6 +57,8 @@ pub enum Ending {
     Left,
     TimedOut,
     OutOfIds,
+    /// It ran out of IDs, though a port that the phone still has was answering it.
+    OutOfIdsWithAPath,
     /// Anything else, such as a transport error from either end.
     Failed(String),
 }
@@ -109,7 +111,7 @@ pub enum Origin {
 /// What the checkers learnt when a datagram was sent. It travels with the datagram.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Note {
-    pub(super) session: Option<SessionId>,
+    pub(crate) session: Option<SessionId>,
     pub(super) sent: Duration,
     /// From a phone: the path that it took.
     pub(super) path: u32,
@@ -118,7 +120,7 @@ pub struct Note {
     /// From a phone: the addresses that it proves the phone can hear at.
     pub(super) proves: [Option<SocketAddrV4>; 3],
     /// From a phone: it asks for an acknowledgement.
-    pub(super) elicits: bool,
+    pub(crate) elicits: bool,
     /// It carries the probe of the handover in progress, or its echo.
     pub(super) has_probe: bool,
     /// From a phone: it is the first, or among the first, to carry a ping.

@@ -315,9 +315,10 @@ impl Session {
             self.judge_close(at, true, faults, results);
         } else if *ending == Ending::Left {
             // P3 calls this a choice, and not an ending.
-        } else if *ending == Ending::OutOfIds {
+        } else if matches!(ending, Ending::OutOfIds | Ending::OutOfIdsWithAPath) {
             results.sessions.broken += 1;
-            results.check(Promise::P9, at, self.may_lack_ids(), || {
+            let is_allowed = *ending == Ending::OutOfIds && self.may_lack_ids();
+            results.check(Promise::P9, at, is_allowed, || {
                 format!("{} and {} silent paths", describe(), self.silent_moves)
             });
         } else {

@@ -654,6 +654,13 @@ fn p9_catches_an_id_on_two_paths_and_running_out_early() {
 }
 
 #[test]
+fn p9_catches_running_out_beside_a_path_that_answers() {
+    let mut run = Run::new();
+    (0..30).for_each(|_| run.judge.moved(run.now, 0, MoveKind::Hard));
+    assert_eq!(run.end(Ending::OutOfIdsWithAPath).broken(), [Promise::P9]);
+}
+
+#[test]
 fn p9_takes_a_path_to_have_answered_only_if_a_balancer_got_the_moves_packet() {
     let run_out = |balancer| {
         let mut run = Run::new();

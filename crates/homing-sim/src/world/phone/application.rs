@@ -198,6 +198,12 @@ impl Phone {
                     End::Drained => Ending::Drained,
                     End::Left => Ending::Left,
                 };
+                let ending = match ending {
+                    Ending::OutOfIds if self.is_answered(serial, stage) => {
+                        Ending::OutOfIdsWithAPath
+                    }
+                    other => other,
+                };
                 self.end_session(SessionNumber(serial), ending, stage);
             }
         }

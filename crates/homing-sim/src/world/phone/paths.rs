@@ -21,6 +21,9 @@ use crate::world::since_start;
 use crate::world::stage::{Packet, Stage, Task};
 use crate::world::trace::{Contents, trace};
 
+/// A port whose question has had no answer for this long is silent.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
 pub(super) struct Path {
     /// The client's name for it.
     pub name: u32,
@@ -40,6 +43,9 @@ struct Port {
     binding: Binding,
     /// When a packet from the phone last got through.
     last_used: Time,
+    /// The session that it last brought a packet to, and until when it counts as answering that one.
+    /// It stops when it loses a packet or its address, or leaves a question unanswered.
+    answers: Option<(u32, Time)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +60,7 @@ enum Binding {
 
 impl Port {
     fn release(&mut self, becomes: Binding, stage: &mut Stage) {
+        self.answers = None;
         if let Binding::Held(address) = std::mem::replace(&mut self.binding, becomes) {
             stage.addresses.release(address);
         }
@@ -107,6 +114,7 @@ impl Path {
                 name: holder.path,
                 binding: Binding::TimedOut,
                 last_used: stage.now,
+                answers: None,
             });
             self.ports.len() - 1
         });
@@ -122,7 +130,7 @@ impl Path {
             (port.binding, port.last_used) = (Binding::Held(address), stage.now);
             self.lapse = None;
         }
-        let arrivals = fate?;
+        let arrivals = fate.inspect_err(|_| port.answers = None)?;
         let Binding::Held(address) = port.binding else {
             return Err(Loss::PathGone);
         };
@@ -169,8 +177,12 @@ impl Phone {
             .ok_or(Loss::PathGone)
             .and_then(|path| {
                 let conditions = &stage.networks[path.network()].conditions;
-                path.down
-                    .carry(sent, len, path.rtt, conditions, &mut stage.dice)
+                let fate = (path.down).carry(sent, len, path.rtt, conditions, &mut stage.dice);
+                let mut ports = path.ports.iter_mut().filter(|_| fate.is_err());
+                if let Some(port) = ports.find(|port| port.name == packet.holder.path) {
+                    port.answers = None;
+                }
+                fate
             });
         match fate {
             Ok(arrivals) => launch(packet, &arrivals, Task::ToPhone, stage),
@@ -192,9 +204,19 @@ impl Phone {
         self.path_mut(packet.holder.path).is_some_and(|path| {
             path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
             let held = Binding::Held(packet.address);
-            path.ports
-                .iter()
-                .any(|port| port.name == packet.holder.path && port.binding == held)
+            let mut ports = path.ports.iter_mut();
+            let port = ports.find(|port| port.name == packet.holder.path && port.binding == held);
+            port.map(|port| port.answers = packet.note.session.map(|it| (it.serial, Time::NEVER)))
+                .is_some()
+        })
+    }
+
+    /// Whether some port that it still has was answering this session, as far as packets show.
+    pub(super) fn is_answered(&mut self, serial: u32, stage: &mut Stage) -> bool {
+        self.paths.iter_mut().any(|path| {
+            path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
+            let mut answers = path.ports.iter().filter_map(|port| port.answers);
+            answers.any(|(session, until)| session == serial && stage.now < until)
         })
     }
 
@@ -232,6 +254,7 @@ impl Phone {
                 name,
                 binding: Binding::Revoked,
                 last_used: stage.now,
+                answers: None,
             }],
             lapse: None,
             up: Link::default(),
@@ -277,6 +300,11 @@ impl Phone {
         path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
         let lapse = path.lapse;
         let mut fate = path.carry_up(holder, datagram.len(), stage);
+        let mut ports = path.ports.iter_mut().filter(|_| note.elicits);
+        let port = ports.find(|port| port.name == name);
+        if let Some((_, until)) = port.and_then(|port| port.answers.as_mut()) {
+            *until = (stage.now + ANSWER_WITHIN).min(*until);
+        }
         let rebound = lapse.is_some() && path.lapse.is_none();
         if self.expose_to_attacker(holder, note, datagram, stage) {
             fate = Err(Loss::Rewritten);
