@@ -1,7 +1,9 @@
 """A phone whose session is lost must be told so."""
 
+import contextlib
 import functools
 import os
+import select
 import signal
 import socket
 import time
@@ -330,3 +332,51 @@ def restart_without_a_drained_balancer(control: bool) -> None:
     wait_ready(*[it.start() for it in (kept, *fleet.backends)])
     time.sleep(20)
     expect_closes_of_the_first(fleet.backends, fleet)
+
+
+@case()
+def only_packet_draws_no_reset(control: bool) -> None:
+    """A phone sends a dead backend one packet, too long for ICMP to quote whole. In the control it sends it again."""
+    fleet = Fleet().start(1, 1)
+    phone = dial(fleet, 1, 1)[0]
+    wait_served([phone])
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as router:
+        router.bind(("127.0.9.9", 4433))
+        router.settimeout(10)
+        phone.address = router.getsockname()
+        packet = router.recv(2000).ljust(1200, b"\0")
+        fleet.backends[0].process.kill()
+        router.sendto(packet, public(1))
+        if control:
+            time.sleep(2)
+            router.sendto(packet, public(1))
+        end = time.monotonic() + 5
+        router.settimeout(0.1)
+        while time.monotonic() < end and not phone.ended:
+            with contextlib.suppress(TimeoutError):
+                reply, source = router.recvfrom(2000)
+                if source == public(1):
+                    router.sendto(reply, phone.socket.getsockname())
+    expect(phone.ended, "the phone gets no reset")
+
+
+@case(tries=12)
+def repeated_junk_delays_the_epoch_search(control: bool) -> None:
+    """Every node loses its disk. 400 new IDs come twice, just ahead of each of a phone's packets. In the control they come once."""
+    fleet, phones = lose_every_disk()
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as router:
+        router.bind(("127.0.9.9", 4433))
+        router.settimeout(20)
+        phones[0].address = router.getsockname()
+        packet = router.recv(2000)
+    drop(f"ip saddr {SOURCE}")
+    wait_ready(*[it.start() for it in fleet.nodes])
+    time.sleep(2)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        for _ in range(4):
+            junk = [b"\x40\x10" + os.urandom(59) for _ in range(400)]
+            for it in [*junk * (1 if control else 2), packet]:
+                sender.sendto(it, public(2))
+            time.sleep(0.5)
+        is_answered = select.select([sender], [], [], 1)[0]
+    expect(is_answered, "four packets of an old phone draw no reset")

@@ -205,7 +205,7 @@ def returning_nodes_are_outvoted(control: bool) -> None:
 
 @case()
 def first_packet_draws_no_reset(control: bool) -> None:
-    """A backend dies after a slow spell. In the control it was never slow."""
+    """A backend dies after a slow spell, while its last heartbeat is still on its way. In the control it was never slow."""
     expect_promises_at_any_seed("first-packet-draws-no-reset", *["degrade"] * control)
 
 

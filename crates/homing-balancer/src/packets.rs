@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use homing_fleet::{Action, Forwarder, Time};
+use homing_fleet::{Action, Forwarder, MAX_DATAGRAM, Time};
 use homing_route::tunnel::HEADER_LEN;
 use homing_udp::{Envelope, Framing, RecvBatch, Room, SendBatch, Sent, Shedding, Socket};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -133,7 +133,7 @@ impl PacketThread {
 
             let now = shared.now();
             if tunnel.contains(PollFlags::ERR) {
-                self.report_closed_ports();
+                self.report_closed_ports(now, &lane.tally);
             }
             let mut bytes = 0;
             if !tunnel.is_empty() {
@@ -350,9 +350,16 @@ impl PacketThread {
         tally.to_phone.add(self.public.flush());
     }
 
-    fn report_closed_ports(&mut self) {
-        let reports = std::iter::from_fn(|| self.tunnel.socket.take_closed_port());
+    fn report_closed_ports(&mut self, now: Time, tally: &Tally) {
+        let mut buffer = [0; MAX_DATAGRAM];
+        let reports = std::iter::from_fn(|| {
+            let (address, quote) = self.tunnel.socket.take_closed_port(&mut buffer)?;
+            self.forwarder.came_back(now, quote);
+            Some(address)
+        });
         let mut closed: Vec<_> = reports.take(MAX_BURST).collect();
+        // The verdict may have come first.
+        self.release_held(tally);
         closed.sort_unstable();
         closed.dedup();
         for address in closed {

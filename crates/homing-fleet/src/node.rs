@@ -82,9 +82,10 @@ impl Node {
             None => (Stored::default(), None),
         };
         let mut rng = ChaCha12Rng::from_seed(seed);
+        let uses_new = stored.later.in_use == Some(secrets.newest().fingerprint);
         let node = Self {
             address,
-            keys: Arc::new(Keys::new(secrets, false, stored.epoch)),
+            keys: Arc::new(Keys::new(secrets, uses_new, stored.epoch)),
             epoch: Epoch::new(now, stored.epoch, stored.epoch_age_secs),
             secret_holds: SecretHolds::default(),
             state: State::Starting,
@@ -332,7 +333,10 @@ impl Node {
             epoch: self.epoch.number(),
             epoch_age_secs: self.epoch.age_secs(now) / STORED_AGE_STEP_SECS * STORED_AGE_STEP_SECS,
             balancers,
-            later,
+            later: Later {
+                in_use: Some(self.keys.in_use().fingerprint),
+                ..later
+            },
         };
         if self.on_disk.as_ref() != Some(&stored) {
             self.to_store = Some(stored.to_file(&self.keys.secrets));

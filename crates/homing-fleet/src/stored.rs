@@ -33,6 +33,8 @@ pub(crate) struct Later {
     pub settled_on: Option<Fingerprint>,
     /// On a balancer, [`Neighbours::greatest_ever`](crate::Neighbours::greatest_ever).
     pub greatest_note: Option<Note>,
+    /// The secret that it was using. Beyond a cut, nothing else would say that the fleet has moved.
+    pub in_use: Option<Fingerprint>,
 }
 
 impl Stored {

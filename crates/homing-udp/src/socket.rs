@@ -163,15 +163,21 @@ impl Socket {
             .connect(&SocketAddr::new(self.local.ip(), DISCARD_PORT).into())
     }
 
-    /// The next destination that was reported closed by ICMP, if any. Other errors are skipped, and
-    /// so are refusals by a firewall on the way, which say nothing of the destination.
-    pub fn take_closed_port(&self) -> Option<SocketAddr> {
+    /// The next destination that was reported closed by ICMP, if any, and as much of the datagram as
+    /// the report quotes and `buffer` holds. Other errors are skipped, and so are refusals by a
+    /// firewall on the way, which say nothing of the destination.
+    pub fn take_closed_port<'a>(&self, buffer: &'a mut [u8]) -> Option<(SocketAddr, &'a [u8])> {
         loop {
             let (mut name, mut control) = (Name::EMPTY, Control::EMPTY);
-            let mut header = sys::message(&mut name, &mut [], &mut control.0).msg_hdr;
-            // SAFETY: the header points at `name` and `control`, which outlive the call.
-            check(unsafe { libc::recvmsg(self.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) })
-                .ok()?;
+            let mut parts = [libc::iovec {
+                iov_base: buffer.as_mut_ptr().cast(),
+                iov_len: buffer.len(),
+            }];
+            let mut header = sys::message(&mut name, &mut parts, &mut control.0).msg_hdr;
+            // SAFETY: the header points at `name`, `parts`, `buffer` and `control`, which outlive the call.
+            let len =
+                check(unsafe { libc::recvmsg(self.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) })
+                    .ok()?;
             let refused =
                 control
                     .messages(header.msg_controllen as _)
@@ -183,7 +189,7 @@ impl Socket {
                             && reporter(data) == Some(name.address().ip())
                     });
             if refused {
-                return Some(name.address());
+                return Some((name.address(), &buffer[..len.min(buffer.len())]));
             }
         }
     }

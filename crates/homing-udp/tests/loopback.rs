@@ -130,7 +130,12 @@ fn a_closed_port_is_reported_and_costs_other_destinations_nothing() {
     }
     assert_eq!(sender.send(&mut batch).failed, 0);
     assert_eq!(receive(&open, 10).len(), 10);
-    assert_eq!(soon(|| sender.take_closed_port()), closed);
+    let report = soon(|| {
+        let mut buffer = [1; 16];
+        let (address, quote) = sender.take_closed_port(&mut buffer)?;
+        Some((address, quote.to_vec()))
+    });
+    assert_eq!(report, (closed, vec![0]));
 }
 
 #[test]

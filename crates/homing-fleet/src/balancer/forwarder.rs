@@ -15,6 +15,7 @@ use super::guard::Guard;
 use super::held::{self, Held};
 use super::retired;
 use super::view::Reach;
+use super::way_out::{MAX_RELAYED, Public};
 use crate::Fingerprint;
 use crate::keys::Keys;
 use crate::probe::{Hop, Probe};
@@ -101,8 +102,7 @@ pub struct Sightings {
     pub(super) strangers: FxHashMap<Owner, u32>,
     /// Nodes that hold only a retired secret.
     pub(super) retired: FxHashMap<SocketAddr, Retired>,
-    /// Public addresses that phones sent to, and that were taken for other balancers' alone.
-    pub(super) publics: FxHashSet<SocketAddr>,
+    pub(super) publics: FxHashSet<Public>,
 }
 
 impl Sightings {
@@ -159,21 +159,49 @@ impl Forwarder {
     }
 
     pub fn set_view(&mut self, view: Arc<View>) {
-        self.found
-            .take_if(|_| !Arc::ptr_eq(&self.view.keys, &view.keys));
+        let looks_back = view.search.as_ref().is_some_and(|it| it.scope.behind);
+        self.found.take_if(|found| {
+            !Arc::ptr_eq(&self.view.keys, &view.keys) || found.epoch() < view.epoch() && !looks_back
+        });
         self.view = view;
     }
 
-    /// Call after `set_view`. It gives each held packet that the view has settled, and what to do with it.
+    /// Call after `set_view` and `came_back`. It gives each held packet that the view has settled, and what to do with it.
     pub fn release(&mut self, now: Time) -> Vec<(Action, Vec<u8>)> {
-        let settled = (self.held).release(now, |worker| self.view.closed.contains(&worker));
+        let settled = self.held.release(now, &self.view);
         let decide = |mut it: held::Packet| {
             let action = self.forward(now, it.header, false, &mut it.buffer);
             // Nothing may follow this packet, so its reset goes twice. P6 allows three.
-            let copies = 1 + usize::from(matches!(action, Action::ToPhone { .. }));
+            let copies = match action {
+                Action::ToPhone { .. } => 2,
+                _ => usize::from(!it.came_back),
+            };
             std::iter::repeat_n((action, it.buffer), copies)
         };
         settled.into_iter().flat_map(decide).collect()
+    }
+
+    /// Takes the start of a datagram that it had sent, as a report of a closed port quotes it. If that
+    /// is a phone's, [`Forwarder::release`] gives its reset once its owner is known to be dead.
+    pub fn came_back(&mut self, now: Time, quote: &[u8]) {
+        let packet = quote.get(HEADER_LEN..).unwrap_or_default();
+        if let Decision::Owner {
+            decoded,
+            wire_id,
+            long_header: false,
+        } = self.view.route(packet)
+            && let Some(header) = self.held.open_quote(now, &self.view.keys.tunnel, quote)
+            && header.kind == Kind::ToBackend
+        {
+            let packet = held::Packet {
+                came: now,
+                owner: decoded.id.owner,
+                came_back: true,
+                header,
+                buffer: quote.to_vec(),
+            };
+            self.held.hold(*wire_id, packet);
+        }
     }
 
     /// For [`Balancer::absorb`](super::Balancer::absorb). `None` if there is nothing to tell.
@@ -204,7 +232,7 @@ impl Forwarder {
         buffer: &mut [u8],
     ) -> Action {
         if self.view.elsewhere.contains_key(&public) {
-            self.sightings.publics.insert(public);
+            self.sightings.publics.insert(Public::Own(public));
         }
         let header = Header {
             kind: Kind::ToBackend,
@@ -232,6 +260,10 @@ impl Forwarder {
                 None => Action::Drop(Discard::Malformed),
             },
             Kind::Relayed => {
+                if self.sightings.publics.len() < MAX_RELAYED {
+                    let (public, by) = (header.public, from);
+                    (self.sightings.publics).insert(Public::Relayed { public, by });
+                }
                 let (kind, epoch) = (Kind::ToBackend, self.view.epoch());
                 self.forward(
                     now,
@@ -367,7 +399,8 @@ impl Forwarder {
                         }
                         let packet = || held::Packet {
                             came: now,
-                            worker,
+                            owner: decoded.id.owner,
+                            came_back: false,
                             header,
                             buffer: buffer.to_vec(),
                         };

@@ -13,7 +13,7 @@ use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, Tail};
 use crate::node::Contact;
-use crate::timing::{OVERDUE, UNANSWERED, before};
+use crate::timing::{NEXT_BEAT, OVERDUE, UNANSWERED, before};
 use crate::{Cause, Event, Report, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of more.
@@ -102,15 +102,7 @@ impl Balancer {
         if in_step {
             (self.heard_anyone, self.knows_epoch) = (self.heard_anyone.max(Some(seen)), true);
         }
-        let member = self.members.by_address.entry(worker).or_default();
-        // A worker's last packets are collected after its goodbye.
-        let has_left = member.report.is_none() && member.contact.heard >= Some(seen);
-        if !has_left
-            && !member.is_deaf(now)
-            && member.port_closed().is_none_or(|closed| closed < seen)
-        {
-            self.changed |= member.hear(seen);
-        }
+        self.take_sign_of_life(now, worker, seen);
     }
 
     fn hear_worker(&mut self, now: Time, sender: SocketAddr, message: &Message) {
@@ -160,6 +152,8 @@ impl Balancer {
             member.heard = member.heard.min(Some(before(now, OVERDUE - UNANSWERED)));
         } else {
             self.changed |= member.hear(now);
+            // No firewall is in the way any more, so a new report of a closed port counts as the first.
+            member.speaks_by = member.speaks_by.min(now + NEXT_BEAT);
         }
         match &message.body {
             Body::Beat(beat) => self.hear_worker_beat(now, worker, beat, stuck),

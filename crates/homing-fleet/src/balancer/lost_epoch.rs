@@ -3,6 +3,9 @@
 //! No sign tells such a fleet from a sound one, so every balancer searches for as long as a phone from
 //! before its start may last. A find only routes packets, so junk that passes for an ID does no harm.
 //! The fleet takes the epoch when the find is beyond chance.
+//!
+//! Nodes that have lost it beyond a cut mint under keys that the rest have dropped. So while a balancer
+//! may be running beyond one, the search goes back as well.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -10,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use homing_quic::Time;
 use homing_route::{BackendRange, ID_LEN, IdKey, LABELS, label_in, label_of};
+use siphasher::sip::SipHasher13;
 
 use super::Balancer;
 use crate::epoch::oldest_routable;
@@ -17,46 +21,83 @@ use crate::keys::Keys;
 use crate::timing::FRESH;
 
 /// Eleven years of daily rotations. A search tries one key in seven.
-const EPOCHS_AHEAD: u32 = 4096;
+const EPOCHS_SEARCHED: u32 = 4096;
 
 /// Junk must not keep a balancer busy.
-const SEARCHES_PER_TICK: u32 = 100;
+const SEARCHES_PER_TICK: u32 = 200;
+
+/// These are left for IDs that come again after they were turned away, as a phone's does.
+const KEPT_FOR_REPEATS: u32 = 100;
+
+/// How many unknown IDs are remembered. One that is forgotten only counts as new again.
+const REMEMBERED: usize = 1 << 16;
+
+/// The low bit of a remembered ID's tag: it was searched for, and is junk.
+const IS_JUNK: u32 = 1;
 
 /// While the searches made, times the addresses and ports of the range, are at most this, junk
 /// passes one of them once in 10^8 starts. That is 16 searches with a /16 and 256 ports.
 const BEYOND_CHANCE: u64 = 1 << 28;
 
+/// Which epochs are searched, besides those that a balancer holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Scope {
+    pub ahead: bool,
+    pub behind: bool,
+}
+
+impl Scope {
+    pub const AHEAD: Self = Self {
+        ahead: true,
+        behind: false,
+    };
+}
+
 /// The keys of the epochs beyond those that a balancer holds. Its packet threads share them.
 pub(super) struct Search {
+    pub scope: Scope,
     held: Arc<Keys>,
     /// Derived when they are first needed.
     by_label: [OnceLock<Vec<IdKey>>; LABELS as usize],
+    met: OnceLock<Box<[AtomicU32]>>,
     left: AtomicU32,
     made: AtomicU64,
 }
 
 impl Search {
-    pub fn new(held: Arc<Keys>, made: u64) -> Arc<Self> {
+    pub fn new(held: Arc<Keys>, scope: Scope, made: u64) -> Arc<Self> {
         Arc::new(Self {
+            scope,
             held,
             by_label: Default::default(),
+            met: OnceLock::new(),
             left: SEARCHES_PER_TICK.into(),
             made: made.into(),
         })
     }
 
-    /// The keys of the far later epoch that `id` is from, and whether that is beyond chance.
+    /// The keys of the distant epoch that `id` is from, and whether that is beyond chance.
     /// Packet threads search for themselves, so that not even that packet is lost.
     #[cold]
     pub fn find(&self, id: &[u8; ID_LEN], range: &BackendRange) -> Option<(Keys, bool)> {
         let (label, held) = (label_in(id), &self.held);
         let keys = self.by_label.get(usize::from(label))?;
-        let spend = |left: u32| left.checked_sub(1);
+        let (place, tag) = self.place_of(id);
+        let kept = match place.load(Relaxed) {
+            met if met == tag | IS_JUNK => return None,
+            met if met == tag => 0,
+            _ => KEPT_FOR_REPEATS,
+        };
+        place.store(tag, Relaxed);
+        let spend = |left: u32| (left > kept).then(|| left - 1);
         self.left.fetch_update(Relaxed, Relaxed, spend).ok()?;
         let made = self.made.fetch_add(1, Relaxed) + 1;
         let keys = keys.get_or_init(|| {
             let epoch = held.epoch();
-            (epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_AHEAD))
+            let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_SEARCHED);
+            let behind = epoch.saturating_sub(EPOCHS_SEARCHED)..oldest_routable(epoch);
+            (ahead.filter(|_| self.scope.ahead))
+                .chain(behind.filter(|_| self.scope.behind))
                 .filter(|epoch| label_of(*epoch) == label)
                 .flat_map(|epoch| held.secrets.iter().map(move |it| it.id_key(epoch)))
                 .collect()
@@ -65,20 +106,40 @@ impl Search {
             key.decode(id)
                 .is_some_and(|it| range.contains(it.owner.worker))
         };
-        let epoch = keys.iter().find(opens)?.epoch();
+        let Some(epoch) = keys.iter().find(opens).map(IdKey::epoch) else {
+            place.store(tag | IS_JUNK, Relaxed);
+            return None;
+        };
         let is_sure = made.saturating_mul(range.size()) <= BEYOND_CHANCE;
         Some((
             Keys::new(held.secrets.clone(), held.uses_new, epoch),
             is_sure,
         ))
     }
+
+    /// Where `id` is remembered, and by what tag. Outsiders can predict neither.
+    fn place_of(&self, id: &[u8; ID_LEN]) -> (&AtomicU32, u32) {
+        let met = (self.met).get_or_init(|| (0..REMEMBERED).map(|_| AtomicU32::new(0)).collect());
+        let hash = SipHasher13::new_with_key(&self.held.placement).hash(id);
+        (
+            &met[hash as usize % REMEMBERED],
+            (hash >> 32) as u32 & !IS_JUNK,
+        )
+    }
 }
 
 impl Balancer {
     /// Runs every tick.
     pub(super) fn ration_searches(&mut self, now: Time) {
-        if now - self.started >= self.config.phone_memory {
-            self.changed |= self.search.take().is_some();
+        let ahead = now - self.started < self.config.phone_memory;
+        // One that has just started cannot tell a silent balancer from one that it has lost.
+        let behind = self.peers.lost_for(now).is_some()
+            || ahead && !self.peers.are_all_accounted_for(now, |it| it.is_heard(now));
+        let scope = (ahead || behind).then_some(Scope { ahead, behind });
+        if scope != self.search.as_ref().map(|it| it.scope) {
+            let made = self.search.as_ref().map_or(0, |it| it.made.load(Relaxed));
+            self.search = scope.map(|scope| Search::new(self.node.keys.clone(), scope, made));
+            self.changed = true;
         }
         if let Some(search) = &self.search {
             search.left.store(SEARCHES_PER_TICK, Relaxed);
@@ -89,7 +150,8 @@ impl Balancer {
     pub(super) fn present_search(&mut self) -> Option<Arc<Search>> {
         let search = self.search.as_mut()?;
         if !Arc::ptr_eq(&search.held, &self.node.keys) {
-            *search = Search::new(self.node.keys.clone(), search.made.load(Relaxed));
+            let made = search.made.load(Relaxed);
+            *search = Search::new(self.node.keys.clone(), search.scope, made);
         }
         Some(search.clone())
     }

@@ -53,6 +53,9 @@ pub(super) struct Member {
     pub deaf: Option<Time>,
     /// When a heartbeat last showed that it had heard something new from this balancer.
     pub echo_moved: Time,
+    /// When a probe was last sent straight to it, and when the last was that came home.
+    pub probed: Option<Time>,
+    pub answered_probe: Option<Time>,
     /// When it was last asked for a heartbeat.
     pub prodded: Time,
     /// The run and serial of its process's latest message, whether or not that showed that it hears.

@@ -94,7 +94,7 @@ pub struct Balancer {
     heard_anyone: Option<Time>,
     /// It has had the epoch from a worker, or from a balancer that had caught up.
     knows_epoch: bool,
-    /// `None` once no phone from before its start can be left.
+    /// `None` while no phone can hold an ID of a lost epoch.
     search: Option<Arc<lost_epoch::Search>>,
     readiness: readiness::Readiness,
     last_tick: Time,
@@ -132,7 +132,11 @@ impl Balancer {
         for &address in &remembered.later.drained {
             peers.add_drained(now, address);
         }
-        let search = Some(lost_epoch::Search::new(node.keys.clone(), 0));
+        let search = Some(lost_epoch::Search::new(
+            node.keys.clone(),
+            lost_epoch::Scope::AHEAD,
+            0,
+        ));
         Ok(Self {
             view: Arc::new(View::new(
                 now,
@@ -366,6 +370,7 @@ impl Balancer {
             drained: self.peers.drained(now),
             settled_on: self.needs.settled_on,
             greatest_note: self.directory.greatest_ever.clone(),
+            ..Later::default()
         };
         self.node.store(now, self.peers.to_remember(now), later);
     }

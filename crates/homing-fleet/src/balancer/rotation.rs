@@ -10,7 +10,7 @@ use homing_quic::Time;
 use super::Balancer;
 use super::footing::PAUSE;
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::timing::{MISSING, UNHEARD};
+use crate::timing::{MAYBE_CONDEMNED, MISSING, UNHEARD};
 use crate::{Event, Report, Role, State, Wait};
 
 impl Balancer {
@@ -73,8 +73,15 @@ impl Balancer {
         if let Some((node, ..)) = user {
             return Some(Wait::InUse { epoch, node });
         }
-        let secs = whole_secs(self.node.epoch.held_for(now, epoch)?) + 1;
-        Some(Wait::Held { epoch, secs })
+        if let Some(held) = self.node.epoch.held_for(now, epoch) {
+            let secs = whole_secs(held) + 1;
+            return Some(Wait::Held { epoch, secs });
+        }
+        // A worker whose heartbeats are lost cannot say which keys it uses.
+        let mut members = self.members.by_address.iter();
+        let (mute, _) = members.find(|(_, it)| it.is_heard() && it.report.is_none())?;
+        let node = self.config.range.expand(*mute);
+        Some(Wait::InUse { epoch, node })
     }
 
     /// Each node's address, its last report, and when it was last heard.
@@ -127,6 +134,11 @@ impl Balancer {
                 .filter(|(.., heard)| now - *heard >= UNHEARD);
             for (_, report, heard) in lost.collect::<Vec<_>>() {
                 self.hold_key(report, heard);
+                // It may have started again beyond a cut, under either secret. Its verdict is near.
+                if matches!(report.role, Role::Worker { .. }) && now - heard >= MAYBE_CONDEMNED {
+                    let until = heard + self.config.phone_memory;
+                    self.node.hold_secrets([report.secrets.old], until);
+                }
             }
         }
     }

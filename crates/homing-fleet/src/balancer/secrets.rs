@@ -6,7 +6,7 @@ use homing_quic::Time;
 
 use super::Balancer;
 use super::members::Member;
-use crate::timing::UNHEARD;
+use crate::timing::{SILENT_VERDICT, UNHEARD};
 use crate::{Fingerprint, Report, SecretUse, State};
 
 /// As of the last tick.
@@ -27,6 +27,8 @@ pub(super) struct Needs {
     pub settled_on: Option<Fingerprint>,
     /// Workers must not move to the new secret, since another balancer may lack it.
     pub awaits_a_peer: bool,
+    /// Its newest secret, and since when it has held that one.
+    newest: Option<(Fingerprint, Time)>,
     /// When a worker whose heartbeats go unanswered last gave a sign of life under each secret.
     seen: BTreeMap<Fingerprint, Time>,
 }
@@ -65,9 +67,14 @@ impl Balancer {
         let mut moved = self.reports(|_| true).filter(|it| it.secrets.uses_new);
         let is_behind = missed.is_some() || moved.any(|it| !holds(it.secrets.newest()));
         drop(moved);
-        // A worker whose heartbeats are lost cannot say what it needs.
+        // A worker whose heartbeats are lost cannot say what it needs. A silent one may have started
+        // again beyond a cut, where nothing tells it that the fleet has moved to the new secret.
         let mut members = self.members.by_address.values();
-        let is_unsure = members.any(|it| it.report.is_none() && is_recent(it));
+        let may_go_back = |it: &Member, report: Report| {
+            it.is_only_silent() && report.secrets.holds(secrets.old.fingerprint)
+        };
+        let is_unsure =
+            members.any(|it| is_recent(it) && it.report.is_none_or(|last| may_go_back(it, last)));
         let unsure = is_unsure.then_some(secrets.old.fingerprint);
         let own = own.chain(held).chain(unsure).collect();
 
@@ -80,7 +87,14 @@ impl Balancer {
         needs.stands_aside =
             missed.is_some() || lacks_one && (a_peer_does_better || !serves_a_worker);
         (needs.missed, needs.is_behind) = (missed, is_behind);
-        needs.awaits_a_peer = secrets.new.is_some() && self.peers.may_lack(now, newest);
+        needs.newest.take_if(|(secret, _)| *secret != newest);
+        let (_, since) = *needs.newest.get_or_insert((newest, now));
+        // One that has stopped may be restarting, and may be back before its new file is there.
+        let mut stopped = self.peers.iter().filter(|(_, it)| !it.is_gone());
+        let may_return = now - since < SILENT_VERDICT
+            && stopped.any(|(_, it)| it.report.is_none_or(|it| !it.secrets.holds(newest)));
+        needs.awaits_a_peer =
+            secrets.new.is_some() && (may_return || self.peers.may_lack(now, newest));
         needs.seen.retain(|_, at| now - *at < UNHEARD);
     }
 

@@ -239,3 +239,58 @@ fn a_balancer_that_hears_nothing_of_a_rejecting_worker_from_the_first_condemns_n
         assert!(rig.deaths().is_empty(), "phase {phase}, new {is_new}");
     }
 }
+
+/// A fleet whose one phone has gone quiet, and its last packet grown to `len` bytes.
+fn quiet_phone(len: usize) -> (Rig, Vec<u8>) {
+    let mut rig = Rig::busy(1, 1, 1);
+    rig.phones[0].dark = true;
+    rig.run(ms(100));
+    let mut packet = rig.phones[0].last_sent.clone();
+    packet.resize(len, 0);
+    (rig, packet)
+}
+
+/// An address that no phone has, so that what it is sent is kept in `strays`.
+const ELSEWHERE: ([u8; 4], u16) = ([203, 0, 113, 9], 9);
+
+#[test]
+fn the_packet_that_finds_a_port_closed_draws_a_reset() {
+    for len in [38, 470, 471, 1200, 1452] {
+        let (mut rig, packet) = quiet_phone(len);
+        rig.workers[0].life = Life::Killed;
+        rig.arrive(0, ELSEWHERE.into(), &packet);
+        rig.run(ms(700) + RTT);
+        let sent: usize = rig.strays.iter().map(|it| it.bytes.len()).sum();
+        assert!((1..=3 * len).contains(&sent), "{sent} bytes for {len}");
+    }
+}
+
+#[test]
+fn a_report_with_a_forged_quote_draws_no_reset() {
+    let (mut rig, packet) = quiet_phone(100);
+    rig.tape = Some(Vec::new());
+    rig.arrive(0, ELSEWHERE.into(), &packet);
+    rig.run(ms(200));
+    let mut quote = rig.tape.take().unwrap().remove(0).bytes;
+    assert!(quote.ends_with(&packet));
+    // The client's port.
+    quote[7] ^= 1;
+    rig.strays.clear();
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[0].forwarder.came_back(rig.now, &quote);
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    rig.run(secs(1));
+    assert!(!rig.deaths().is_empty() && rig.strays.is_empty());
+}
+
+#[test]
+fn a_firewall_that_has_gone_does_not_slow_the_verdict() {
+    let mut rig = Rig::busy(1, 1, 1);
+    rig.refuse = Box::new(|sent| sent.to == worker(0));
+    rig.run(secs(3));
+    rig.heal();
+    rig.run(ms(150));
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    rig.until(ms(700), "the verdict", |rig| !rig.deaths().is_empty());
+}

@@ -354,3 +354,17 @@ fn a_balancer_that_finds_the_lost_epoch_tells_the_others_at_once() {
         assert_eq!(rig.balancers[1].core.report().epoch, 9);
     }
 }
+
+#[test]
+fn a_rotation_drops_no_key_while_a_worker_cannot_say_which_it_uses() {
+    let mut rig = Rig::new(1, 1);
+    (0..8).for_each(|_| rig.rotate(0));
+    rig.lose = Box::new(|sent| sent.is_control() && sent.from == worker(1));
+    rig.start_worker(1, Disk::Empty);
+    rig.balancers[0].core.heard_from(rig.now, worker(1));
+    rig.run(ms(100));
+    assert!(rig.balancers[0].core.rotate(rig.now).is_err());
+    rig.heal();
+    rig.run(secs(1));
+    assert!(rig.balancers[0].core.rotate(rig.now).is_ok());
+}

@@ -3,7 +3,8 @@
 use homing_fleet::Action;
 use homing_fleet::balancer::Discard;
 
-use crate::rig::{Disk, Life, Rig, ms, secs};
+use crate::epochs::routes;
+use crate::rig::{Disk, Life, Rig, balancer, ms, secs};
 
 /// Its one phone is dark.
 fn fleet_that_lost_its_disks() -> Rig {
@@ -65,6 +66,25 @@ fn junk_uses_up_no_search() {
 }
 
 #[test]
+fn junk_just_ahead_of_each_of_a_phones_packets_does_not_keep_it_waiting() {
+    for (is_replayed, rounds) in [(false, 2), (true, 5)] {
+        let mut rig = fleet_that_lost_its_disks();
+        rig.run(secs(2));
+        let (from, packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+        let mut last = Action::Held;
+        for _ in 0..rounds {
+            if is_replayed {
+                rig.rng.seed(7);
+            }
+            (0..400).for_each(|nth| send_junk(&mut rig, (nth % 7) as u8));
+            last = rig.arrive(0, from, &packet);
+            rig.run(ms(300));
+        }
+        assert!(!matches!(last, Action::Drop(_)), "{is_replayed}");
+    }
+}
+
+#[test]
 fn one_packet_that_may_be_junk_names_no_worker() {
     let mut rig = fleet_that_lost_its_disks();
     rig.workers[0].life = Life::Killed;
@@ -80,4 +100,20 @@ fn one_packet_that_may_be_junk_names_no_worker() {
         rig.run(secs(2));
         assert_eq!(rig.deaths().len(), dead);
     }
+}
+
+#[test]
+fn ids_of_a_dropped_epoch_route_only_while_a_balancer_may_be_beyond_a_cut() {
+    let mut rig = Rig::busy(3, 3, 1);
+    // What a backend would mint if it and a balancer had lost their disks there.
+    let packet = rig.phones[0].last_sent.clone();
+    (0..10).for_each(|_| rig.rotate(0));
+    rig.run(secs(200));
+    assert!(!routes(&mut rig, &packet));
+    rig.cut_off([balancer(2)]);
+    rig.run(secs(4));
+    assert!(routes(&mut rig, &packet));
+    rig.heal();
+    rig.run(secs(2));
+    assert!(!routes(&mut rig, &packet));
 }

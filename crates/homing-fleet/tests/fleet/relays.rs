@@ -6,7 +6,7 @@ use std::time::Duration;
 use homing_fleet::{Action, Forwarder};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 
-use crate::rig::{Life, PUBLIC, Rig, balancer, ms, own_public, secs, worker};
+use crate::rig::{Datagram, Disk, Life, PUBLIC, Rig, balancer, ms, own_public, secs, worker};
 
 /// Where balancer 0 would send a packet for the only worker.
 fn next_hop(rig: &Rig) -> SocketAddr {
@@ -160,4 +160,46 @@ fn a_reply_leaves_from_the_balancer_that_has_its_public_address() {
         worker(0),
         own_public(0)
     )));
+}
+
+#[test]
+fn a_relay_learns_whose_address_it_is_from_the_packets_that_it_relays() {
+    let mut rig = Rig::busy(2, 1, 2);
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&balancer(0)));
+    rig.start_balancer(1, Disk::Empty);
+    rig.run(secs(2));
+    let header = Header {
+        kind: Kind::Relayed,
+        client: rig.phones[0].address(0),
+        public: own_public(0),
+        ..Header::control(0)
+    };
+    let mut relayed = [&[0; HEADER_LEN], &rig.phones[0].last_sent[..]].concat();
+    let key = rig.balancers[0].core.view().tunnel_keys().current;
+    header.seal_in_place(&key, &mut relayed);
+    rig.send(balancer(0), balancer(1), relayed);
+    rig.run(ms(200));
+    assert_eq!(
+        way_of_reply(&mut rig, 1, worker(0), own_public(0)),
+        Action::ToFleet { to: balancer(0) }
+    );
+}
+
+#[test]
+fn signs_of_life_keep_no_balancer_ready_whose_packets_reach_no_worker() {
+    let mut rig = Rig::busy(2, 2, 4);
+    let is_mute = |sent: &Datagram| sent.is_control() && sent.to == balancer(0);
+    rig.lose = Box::new(is_mute);
+    rig.run(secs(10));
+    assert!(rig.balancers[0].core.is_ready());
+    rig.lose = Box::new(move |sent| is_mute(sent) || sent.from == balancer(0));
+    rig.until(secs(6), "it stands aside", |rig| {
+        !rig.balancers[0].core.is_ready()
+    });
+    rig.lose = Box::new(is_mute);
+    rig.until(secs(2), "it serves again", |rig| {
+        rig.balancers[0].core.is_ready()
+    });
+    assert!(rig.deaths().is_empty());
+    rig.assert_flowing();
 }

@@ -484,3 +484,47 @@ fn the_old_secret_stays_for_a_worker_whose_heartbeats_no_running_balancer_has_ha
     rig.heal();
     rig.assert_flowing();
 }
+
+#[test]
+fn workers_wait_for_a_balancer_that_is_restarting_without_the_new_secret() {
+    let mut rig = Rig::busy(2, 2, 4);
+    rig.balancers[1].life = Life::Killed;
+    rig.run(secs(2));
+    rig.balancers[0].core.set_secrets(rig.now, both());
+    (0..2).for_each(|index| rig.workers[index].core.set_secrets(rig.now, both()));
+    rig.run(secs(10));
+    assert_eq!(workers_use_new(&rig), [false, false]);
+    rig.run(secs(4));
+    assert_eq!(workers_use_new(&rig), [true, true]);
+}
+
+#[test]
+fn the_old_secret_stays_for_a_worker_that_may_have_restarted_beyond_a_cut() {
+    let mut rig = moved(3, 3);
+    rig.cut_off([balancer(1), worker(2)]);
+    rig.start_balancer(1, Disk::Empty);
+    rig.start_worker(2, Disk::Empty);
+    for _ in 0..20 {
+        rig.run(secs(2));
+        assert!(!takes(rig.balancers[0].core.report(), &only_new()));
+    }
+    assert_eq!(workers_use_new(&rig), [true, true, false]);
+    rig.heal();
+    rig.until(secs(200), "it can be retired", |rig| can_retire(rig, 0));
+}
+
+#[test]
+fn nodes_that_restart_beyond_a_cut_keep_to_the_new_secret() {
+    for [of_balancer, of_worker] in [[Disk::Kept, Disk::Empty], [Disk::Empty, Disk::Kept]] {
+        let mut rig = Rig::busy(3, 3, 8);
+        // The fleet cannot settle while a phone still holds IDs under the old secret.
+        rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+        set_secrets_everywhere(&mut rig, &both());
+        rig.run(secs(2));
+        rig.cut_off([balancer(1), worker(2)]);
+        rig.start_balancer(1, of_balancer);
+        rig.start_worker(2, of_worker);
+        rig.run(secs(3));
+        assert_eq!(workers_use_new(&rig), [true; 3]);
+    }
+}

@@ -22,6 +22,9 @@ use crate::scenario::Degradation;
 /// Datagrams that a frozen process's sockets hold.
 const SOCKET_BUFFER: usize = 4096;
 
+/// How much of a datagram Linux quotes in a report of a closed port.
+const QUOTED: usize = 520;
+
 /// What the fleet does that the rest of the simulation acts on.
 pub(super) enum Effect {
     ToPhone(SocketAddrV4, Vec<u8>),
@@ -208,7 +211,9 @@ impl Fleet {
             (Some(Arrival::FromNode(from, datagram)), _) => {
                 process.receive(now, from, datagram, &mut outputs)
             }
-            (Some(Arrival::PortClosed(address)), _) => process.port_closed(now, address),
+            (Some(Arrival::PortClosed(address, quote)), _) => {
+                process.port_closed(now, address, &quote, &mut outputs)
+            }
             (Some(Arrival::FromPhone(..)) | None, _) => {}
         }
         if is_mid_batch {
@@ -267,7 +272,8 @@ impl Fleet {
         }
         if machine.rejects() {
             if !machine.is_cut_from(from, &datagram) {
-                (self.network).hand_over(self.clock, sender, Arrival::PortClosed(to));
+                let report = Arrival::PortClosed(to, datagram[..datagram.len().min(QUOTED)].into());
+                (self.network).hand_over(self.clock, sender, report);
             }
             return;
         }

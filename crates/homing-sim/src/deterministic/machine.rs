@@ -61,7 +61,8 @@ pub(super) struct Machine {
 pub(super) enum Arrival {
     FromPhone(SocketAddr, Vec<u8>),
     FromNode(SocketAddr, Vec<u8>),
-    PortClosed(SocketAddr),
+    /// With as much of the datagram as the report quotes.
+    PortClosed(SocketAddr, Vec<u8>),
 }
 
 impl Machine {

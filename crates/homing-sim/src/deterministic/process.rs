@@ -70,10 +70,17 @@ impl Process {
         }
     }
 
-    pub fn port_closed(&mut self, now: Time, address: SocketAddr) {
-        match self {
-            Self::Balancer(balancer) => balancer.control.port_closed(now, address),
-            Self::Backend(_) => {}
+    pub fn port_closed(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        quote: &[u8],
+        out: &mut Vec<Output>,
+    ) {
+        if let Self::Balancer(balancer) = self {
+            balancer.forwarder.came_back(now, quote);
+            balancer.release(now, out);
+            balancer.control.port_closed(now, address);
         }
     }
 
@@ -135,6 +142,11 @@ pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
 }
 
 impl BalancerProcess {
+    fn release(&mut self, now: Time, out: &mut Vec<Output>) {
+        let released = self.forwarder.release(now).into_iter();
+        out.extend(released.filter_map(|(action, buffer)| carry_out(action, buffer)));
+    }
+
     fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
         let Self { control, forwarder } = self;
         if now >= control.next_timeout() {
@@ -145,9 +157,9 @@ impl BalancerProcess {
         }
         if !Arc::ptr_eq(control.view(), forwarder.view()) {
             forwarder.set_view(control.view().clone());
-            let released = forwarder.release(now).into_iter();
-            out.extend(released.filter_map(|(action, buffer)| carry_out(action, buffer)));
+            self.release(now, out);
         }
+        let control = &mut self.control;
         while let Some((to, datagram)) = control.poll_transmit() {
             out.push(Output::ToNode(to, datagram));
         }

@@ -189,7 +189,10 @@ impl Rig {
 
     pub(super) fn report_closed(&mut self, sent: &Datagram) {
         if let Some((true, index)) = self.find(sent.from) {
-            self.balancers[index].core.port_closed(self.now, sent.to);
+            let node = &mut self.balancers[index];
+            let quote = &sent.bytes[..sent.bytes.len().min(520)];
+            node.forwarder.came_back(self.now, quote);
+            node.core.port_closed(self.now, sent.to);
         }
     }
 
