@@ -211,6 +211,10 @@ impl Context<'_> {
 }
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would cost each of a server's packets a cache miss"
+)]
 pub(crate) enum Paths {
     Client(Box<ClientPaths>),
     #[cfg(feature = "server")]
