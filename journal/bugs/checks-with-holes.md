@@ -8,6 +8,7 @@ These are mended too.
 
 - The audit's `overload` story took the rate of 12 uploaders for the peak, though they fill about half of the link, so a halving of the work could pass.
   The work must now also be half of the link's rate, which no halved figure can reach. A short run did 1.30 of 2 MB/s.
+- The simulator excused `OutOfIds` even while an older or standby path answered. It now breaks P9 if any port that the phone still has was answering that session.
 - `crowd+direct` gave no verdict, because each move searched every phone's paths. With an index, a short record is judged in 22 s with its plants.
 - `scenarios/failures/run.py` printed violations and exited with 0. It now fails on them.
 - A socket test of the balancer failed once on a loaded machine. [A race for ports](two-balancers-take-one-port.md) makes it do that.
@@ -23,4 +24,3 @@ These holes are left. **No case shows them,** since they are faults of the check
 An independent reading of the latest changes to the checks found these too loose.
 
 - `rotates_by_itself` excused any number of early rotations while a balancer was missing. It now excuses one for each loss and one more every 100 s, which has not had a second reading.
-- The simulator excuses `OutOfIds` even while an older or standby path answers.
