@@ -1,6 +1,6 @@
 # A gateway closes sessions when uploads or many clients' requests fill its memory
 
-Status: fixed
+Status: partly fixed
 
 It was what remained of [an earlier bug](burst-of-downloads-closes-sessions.md). A worker of 32 MiB stood before a service that read nothing. It closed sessions when four clients each began 100 uploads,
 and when 60 clients each sent 100 requests with no body. Meanwhile it reported no load.
@@ -19,6 +19,10 @@ Refused packets also leave gaps, and one wanted packet could then have a whole w
 
 Sessions are still closed three sixteenths later, as when drivers need the memory or a client sends what cannot be refused.
 
+**What is left.** Four sessions with 20 forwarded uploads each filled a worker of 8 MiB whose service paused. On a loaded machine a session was still closed in about one run of ten, and never in 40 runs of that test alone.
+So something can still grow by three sixteenths of that budget after clients are held back. Three such causes were traced or guessed and mended, and this one was not found. It was not seen with 32 MiB, the least that a backend gives a worker.
+No case shows it, since a test that fails so seldom cannot be an expected failure.
+
 **Rejected.** Small first windows would cost every upload a round trip, and would only raise the number of streams that fill a worker. Setting a window aside for each stream would allow about a hundred idle connections.
 The worker stays ready, since a service that clogs one backend clogs all, and drivers are still served.
 
@@ -26,6 +30,5 @@ The worker stays ready, since a service that clogs one backend clogs all, and dr
 
 **Cost.** A worker can count 25 sixteenths of its budget, where it counted 22. A timer runs for each request and for each forwarded chunk that waits, and each stream takes the worker's lock once more.
 
-**Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses`,
-`a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room` and `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read`.
+**Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room` and `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read`.
 Also `faults/run unread-uploads-close-sessions` and `faults/run many-clients-requests-close-sessions`.
