@@ -28,4 +28,4 @@ of its nodes goes on only by an operator's word.
 **Formats.** The numbers travel in a part of the trailer that is parsed by itself, because release 0.2 would discard a changed `Extras` whole. In the state file they follow
 the old fields, where 0.2 reads nothing.
 
-**What cannot be known.** If every node on one side has lost its disk, and that side has every seed, it looks exactly like a new fleet.
+**What cannot be known.** If every node on one side has lost its disk, and that side has every seed, it looks exactly like a new fleet. It then [resets no phone of a silent stranger](bugs/wiped-side-takes-itself-for-new.md).

@@ -6,6 +6,7 @@ import signal
 import time
 from pathlib import Path
 
+from faults.cases.closes import expect_resets
 from faults.cases.simulated import ROOT
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
@@ -84,14 +85,45 @@ def narrow_network_drops_a_backend(control: bool) -> None:
     need_served(rest)
 
 
+def condemned(scenario: str) -> tuple[set[int], bool]:
+    """The backends that are declared dead for their silence, and whether every promise is kept."""
+    file = Path("scenario.toml")
+    file.write_text(scenario)
+    played = run(HOMING, "sim", "seeds", file, "--trace", "0", check=False)
+    need(played.returncode in (0, 1), played.stderr)
+    verdict = r"worker 10\.1\.0\.(\d):\d+ \(\w+\) is gone: no balancer hears it"
+    return set(map(int, re.findall(verdict, played.stderr))), not played.returncode
+
+
+@case()
+def wiped_side_restarts_late(control: bool) -> None:
+    """A side of a cut loses every disk, and its balancers restart after 240 s. In the control they do so after 50 s."""
+    scenario = (ROOT / "faults/scenarios/wiped-side-restarts-late.toml").read_text()
+    dead, _ = condemned(scenario.replace('"250s"', '"60s"') if control else scenario)
+    expect(dead <= {0}, "the smaller side condemns the larger side's backends")
+
+
 @case()
 def cut_shifts_after_ten_minutes(control: bool) -> None:
     """A backend crosses a cut, which leaves its old side the smaller. In the control it does so within a minute."""
     scenario = (ROOT / "faults/scenarios/cut-shifts-after-ten-minutes.toml").read_text()
-    file = Path("scenario.toml")
-    file.write_text(scenario.replace('"650s"', '"60s"') if control else scenario)
-    played = run(HOMING, "sim", "seeds", file, "--trace", "0", check=False)
-    dead = re.findall(r"worker 10\.1\.0\.(\d):\d+ \(\w+\) is gone", played.stderr)
-    need("2" in dead, "the first cut brings no verdict")
-    expect("1" not in dead, "the smaller side condemns the backend that left it")
-    expect(not played.returncode, played.stdout)
+    dead, kept = condemned(scenario.replace('"650s"', '"60s"') if control else scenario)
+    need(2 in dead, "the first cut brings no verdict")
+    expect(1 not in dead, "the smaller side condemns the backend that left it")
+    expect(kept, "a promise is broken")
+
+
+@case()
+def wiped_fleet_resets_no_stranger(control: bool) -> None:
+    """The only balancer loses its disk as the only backend's machine is replaced. In the control it keeps its disk."""
+    fleet = Fleet().start(1, 1)
+    (balancer, old), phones = fleet.nodes, dial(fleet, 1, 4, idle=180)
+    wait_served(phones)
+    time.sleep(2)
+    cut([old.ip], [balancer.ip])
+    for node in fleet.nodes:
+        node.process.kill()
+    if not control:
+        balancer.lose_state()
+    wait_ready(balancer.start(), fleet.backend().start())
+    expect_resets(phones, 25)

@@ -20,4 +20,7 @@ A balancer that restarted behind the cut knew no worker beyond it, and took the 
 the two get the same packets in both. Standing aside is right in the first, and in the second leaves no ready balancer beside a working backend. The larger side could send to the silent balancer's public
 address, but with a shared address that packet never leaves its own side, and a cut between zones usually stops it too. That was not built. The return after ten minutes has the same reason: the signal has to lapse.
 
+**When every balancer has lost the zone of some backend,** none can stand aside for a better one (`faults/run every-balancer-misses-a-zone`). Making one give way leaves the other ready, and it still misses a backend.
+Only relaying phones' packets through a worker of the third zone would mend that. It was not built, and that bug is open.
+
 **Test.** `a_balancer_stands_aside_whenever_a_backend_joined_it_beyond_the_cut`, and `faults/run partition-signal-missed`. `faults/run partition-signal-needs-a-move` shows what is left.

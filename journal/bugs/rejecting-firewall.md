@@ -1,6 +1,6 @@
 # A firewall that rejected the balancers' packets got a living backend declared dead
 
-Status: partly fixed
+Status: proven impossible
 
 The manual listed this as a limit, though sessions are promised to survive a cut of 8 s. The backend's machine answers with the same ICMP message as for a dead process, and the verdict came in 300 ms.
 

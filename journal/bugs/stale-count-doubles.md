@@ -1,6 +1,6 @@
 # After a power cut, backends with empty disks were counted twice, and no verdict came
 
-Status: partly fixed
+Status: proven impossible
 
 The independent test of the core found it. Release 0.2 did not have it. Every node restarted but one balancer, and the backends had no state. Six of seven nodes served, but a lost backend's phones got no close and the key did not rotate.
 

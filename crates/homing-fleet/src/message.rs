@@ -104,7 +104,7 @@ pub(crate) struct Tail {
     pub known: Known,
     /// From a balancer: no phone can hold an ID of a worker that died before it started.
     pub is_veteran: bool,
-    /// From a balancer: how many others it has seen drain, and not yet seen stay away.
+    /// From a balancer: how many others are draining, or have drained and not yet been seen to stay away.
     pub restarting: u32,
 }
 

@@ -14,14 +14,17 @@ use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    /// The balancers and backends that have a vote, heard or not.
+    /// The balancers and backends that have a vote, heard or not, but for balancers that are draining
+    /// or have never run.
     pub nodes: u32,
     /// How many of those have joined since a majority was last heard.
     pub newcomers: u32,
-    /// Every balancer that has run and has not drained, with a vote or without.
+    /// Every balancer that has run and has not begun to drain, with a vote or without.
     pub balancers: u32,
     /// Which those are.
     pub names: Names,
+    /// It was first taken, under 200 s ago, by nodes that had no memory of any fleet.
+    pub is_blank: bool,
 }
 
 /// A set of addresses in a fixed size. In a large one, others may seem to be included too.
@@ -38,6 +41,10 @@ impl Names {
         }
         let hash = SipHasher13::new().hash(&bytes).to_be_bytes();
         Self((hash[..4].iter()).fold(self.0, |bits, it| bits | 1 << (it % 128)))
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        other.0 & !self.0 == 0
     }
 
     pub fn contains(self, address: SocketAddr) -> bool {
@@ -97,6 +104,7 @@ impl Hearsay {
             newcomers: last.newcomers.max(roll.newcomers),
             balancers: last.balancers.max(roll.balancers),
             names: Names(last.names.0 | roll.names.0),
+            is_blank: last.is_blank || roll.is_blank,
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {
             (self.roll, self.confirmed) = (Some(roll), Some(now));

@@ -54,6 +54,8 @@ pub(super) struct Footing {
     /// Another size, and since when. It is agreed once a majority has been heard after that.
     proposed: Option<(u64, Time)>,
     pub absent: Absent,
+    /// The fleet that it joined had no memory, so it may be one side of a cut that has lost every disk.
+    is_blank: bool,
     /// When an operator last said that the absent nodes are gone.
     forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
@@ -101,12 +103,17 @@ impl Balancer {
         (self.footing.absent).tick(now, &self.members, known, may_lapse);
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
+        let witnessed = self.node.told.witnessed;
         let remembered = told.filter(|_| !knew_fleet);
         if let Some(roll) = remembered {
-            self.peers.take_count(roll.names);
+            let listed = if witnessed {
+                &[][..]
+            } else {
+                &self.config.seeds
+            };
+            self.peers.take_count(roll.names, listed);
         }
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
-        let witnessed = self.node.told.witnessed;
         let (heard, known) = self.votes(now, !knew_fleet && !witnessed, |it| it.is_heard(now));
         if knew_fleet {
             self.agree_on_size(now, known);
@@ -114,7 +121,7 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
-        let (balancers, _) = self.peers.count(now);
+        let (balancers, _) = self.peers.count();
         let floor = remembered.map_or(0, |it| self.floor.votes(it, balancers, &self.members));
         let all = known.max(floor);
         let is_sure =
@@ -126,7 +133,7 @@ impl Balancer {
             && unseen == 0
             && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
             && least.map_or(knew_fleet || hears_a_worker, |it| {
-                self.peers.make_up(now, it)
+                self.peers.make_up(now, it, witnessed || !hears_a_worker)
             });
         let half = informed && self.footing.weigh(heard, all).is_eq();
         let most = informed && self.is_majority(now, heard, all);
@@ -155,7 +162,7 @@ impl Balancer {
         let knows_fleet = knew_fleet
             || witnessed
                 && known + VOTE / 2 >= floor
-                && told.is_some_and(|told| balancers >= told.balancers)
+                && told.is_some_and(|it| self.peers.make_up(now, it, true))
             || (whole || most && self.config.new_fleet) && hears_a_worker && firsthand.is_none()
             || !footing.may_be_stale
                 && (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
@@ -167,9 +174,13 @@ impl Balancer {
             let (_, known) = self.votes(now, false, |_| true);
             (self.footing.absent).inherit(now, known, floor.min(size.unwrap_or(floor)));
         }
+        if !knew_fleet {
+            self.footing.is_blank = told.map_or(!is_sure, |it| it.is_blank);
+        }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
         let may_miss_newcomers = self.footing.may_miss_every_worker
+            || self.footing.is_blank
             || self.peers.any_lost(now)
                 && (self.is_veteran(now) || self.peers.hears_a_veteran(now));
         let footing = &mut self.footing;
@@ -242,7 +253,7 @@ impl Balancer {
         }
         self.peers.dismiss_unheard(now);
         self.footing.absent = Absent::default();
-        self.footing.forgot = Some(now);
+        (self.footing.forgot, self.footing.is_blank) = (Some(now), false);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
         self.footing.count = Some(self.count(now, known));
@@ -252,12 +263,15 @@ impl Balancer {
 
     fn count(&self, now: Time, known: u64) -> Roll {
         let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
-        let (balancers, names) = self.peers.count(now);
+        let (balancers, names) = self.peers.count();
         Roll {
-            nodes: nodes(known),
+            nodes: nodes(known).saturating_sub(self.peers.uncounted_votes(now)),
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
             balancers,
             names,
+            is_blank: self.footing.is_blank
+                && !self.is_veteran(now)
+                && !self.peers.hears_a_veteran(now),
         }
     }
 

@@ -235,7 +235,7 @@ impl Balancer {
             out_of_touch: self.footing.fit_since.is_none(),
             known: self.census.known,
             is_veteran: self.is_veteran(now),
-            restarting: self.peers.seen_restarting(now),
+            restarting: self.peers.seen_restarting(now) + self.peers.draining(now),
             misses_a_worker: self.readiness.misses_a_worker,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()

@@ -367,11 +367,11 @@ impl Balancer {
         let later = Later {
             roll: self.roll(now).map(|told| told.roll),
             counted: self.counted(),
-            drained: self.peers.drained(now),
+            drained: self.peers.drained(),
             settled_on: self.needs.settled_on,
             greatest_note: self.directory.greatest_ever.clone(),
             ..Later::default()
         };
-        self.node.store(now, self.peers.to_remember(now), later);
+        self.node.store(now, self.peers.to_remember(), later);
     }
 }

@@ -95,12 +95,17 @@ impl Peer {
     }
 
     fn may_be_running(&self, now: Time) -> bool {
-        self.is_counted(now) && !self.has_stopped(now)
+        self.is_counted() && !self.has_stopped(now)
     }
 
-    /// It has run, and is not known to have left for good.
-    fn is_counted(&self, now: Time) -> bool {
-        (self.was_heard || self.was_counted) && !self.has_drained(now) && !self.is_gone()
+    /// It has run, and is not known to be leaving or to have left.
+    fn is_counted(&self) -> bool {
+        (self.was_heard || self.was_counted) && !self.is_leaving() && !self.is_gone()
+    }
+
+    /// It is draining, or has drained. Whoever is told of it now may never see the end of that.
+    fn is_leaving(&self) -> bool {
+        (self.report).map_or(self.had_drained, |it| it.state.is_leaving())
     }
 
     fn last_heard(&self) -> Time {
@@ -138,9 +143,13 @@ impl Peers {
         is_new
     }
 
-    pub fn take_count(&mut self, names: Names) {
+    /// One that the count leaves out and nobody hears has no vote, unless it is among those that
+    /// `may_be_newer` than the count.
+    pub fn take_count(&mut self, names: Names, may_be_newer: &[SocketAddr]) {
         for (address, peer) in &mut self.peers {
             peer.was_counted = names.contains(*address);
+            peer.written_off |=
+                !(peer.is_counted() || peer.is_leaving() || may_be_newer.contains(address));
         }
     }
 
@@ -152,8 +161,8 @@ impl Peers {
     }
 
     /// Those that have drained, and may yet start again.
-    pub fn drained(&self, now: Time) -> Vec<SocketAddr> {
-        let drained = (self.iter()).filter(|(_, it)| it.has_drained(now) && !it.is_gone());
+    pub fn drained(&self) -> Vec<SocketAddr> {
+        let drained = (self.iter()).filter(|(_, it)| it.is_leaving() && !it.is_gone());
         drained.map(|(address, _)| address).collect()
     }
 
@@ -208,16 +217,19 @@ impl Peers {
     }
 
     /// How many belong in a count of the fleet, itself included, and which.
-    pub fn count(&self, now: Time) -> (u32, Names) {
-        let counted = (self.iter()).filter(|(_, it)| it.is_counted(now));
+    pub fn count(&self) -> (u32, Names) {
+        let counted = (self.iter()).filter(|(_, it)| it.is_counted());
         let own = (1, Names::default().with(self.own));
         counted.fold(own, |(count, names), (it, _)| (count + 1, names.with(it)))
     }
 
     /// Whether it knows as many as `roll` counts. One that is not running stands in for no other.
-    pub fn make_up(&self, now: Time, roll: Roll) -> bool {
+    /// If it must be `exact`, a new one does not either, since that other may run beyond a cut.
+    pub fn make_up(&self, now: Time, roll: Roll, exact: bool) -> bool {
+        let all =
+            (self.peers.keys()).fold(Names::default().with(self.own), |all, it| all.with(*it));
         let known = (self.iter()).filter(|(at, it)| it.is_heard(now) || roll.names.contains(*at));
-        known.count() + 1 >= roll.balancers as usize
+        known.count() + 1 >= roll.balancers as usize && (!exact || all.covers(roll.names))
     }
 
     /// Whether one that may be running is not known to hold `secret`. A silent one may be forwarding.
@@ -236,10 +248,22 @@ impl Peers {
         drained.filter(|it| !it.has_stopped(now)).count() as u32
     }
 
-    /// How many more of those another balancer knows, which drained before this one started.
+    /// How many have a vote here that a balancer which goes by this one's count would not give them.
+    pub fn uncounted_votes(&self, now: Time) -> u32 {
+        let uncounted = (self.peers.values()).filter(|it| it.has_vote(now) && !it.is_counted());
+        uncounted.count() as u32
+    }
+
+    /// How many are still draining.
+    pub fn draining(&self, now: Time) -> u32 {
+        let draining = (self.peers.values()).filter(|it| it.is_leaving() && it.is_heard(now));
+        draining.count() as u32
+    }
+
+    /// How many more of both sorts another balancer knows, which began to drain before this one started.
     pub fn unseen_restarting(&self, now: Time) -> u32 {
         let heard = self.peers.values().filter(|it| it.is_heard(now));
-        let known = self.peers.values().filter(|it| it.has_drained(now));
+        let known = self.peers.values().filter(|it| it.is_leaving());
         let most = heard.map(|it| it.restarting).max().unwrap_or(0);
         most.saturating_sub(known.count() as u32)
     }
@@ -265,8 +289,8 @@ impl Peers {
     }
 
     /// Those that have run, and have not drained. After a restart each has a vote.
-    pub fn to_remember(&self, now: Time) -> Vec<SocketAddr> {
-        let kept = (self.iter()).filter(|(_, it)| it.is_counted(now));
+    pub fn to_remember(&self) -> Vec<SocketAddr> {
+        let kept = (self.iter()).filter(|(_, it)| it.is_counted());
         kept.map(|(address, _)| address).collect()
     }
 

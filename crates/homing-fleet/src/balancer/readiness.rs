@@ -55,9 +55,11 @@ impl Balancer {
             && (self.members.deaths.is_empty() || members.any(Member::is_only_silent));
         let heard = self.peers.iter().filter(|(_, it)| it.is_heard(now));
         let mut reports = heard.filter_map(|(_, it)| it.report.map(|it| (it.state, it.role)));
-        // A silent worker may be running beside a balancer that is silent too.
-        let may_miss_them_all = self.footing.may_miss_every_worker
-            && self.members.by_address.values().any(Member::is_only_silent);
+        // A silent worker may be running beside a balancer that is silent too, and no verdict is coming.
+        let is_spared = |it: &&Member| !it.is_identified() || self.footing.judging_since.is_none();
+        let mut spared = self.members.by_address.values().filter(is_spared);
+        let may_miss_them_all =
+            self.footing.may_miss_every_worker && spared.any(Member::is_only_silent);
         is_cut_off
             || may_miss_them_all
             || reports.any(|it| matches!(it, (State::Ready, Role::Balancer { workers: 1.. })))

@@ -138,3 +138,16 @@ fn a_balancer_that_misses_a_worker_stays_while_no_other_does_better() {
     rig.balancers[1].life = Life::Vanished;
     rig.until(secs(3), "it returns", |rig| ready(rig)[0]);
 }
+
+#[test]
+fn a_majority_of_balancers_stays_through_a_pause_of_the_only_backend() {
+    let mut rig = Rig::new(3, 1);
+    rig.run(secs(3));
+    rig.balancers[1].core.drain(rig.now, secs(60));
+    rig.run(secs(1));
+    rig.balancers[1].life = Life::Vanished;
+    rig.run(secs(15));
+    rig.workers[0].life = Life::Paused;
+    rig.run(secs(7));
+    assert_eq!(ready(&rig), [true, false, true]);
+}

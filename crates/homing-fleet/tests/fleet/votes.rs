@@ -4,7 +4,7 @@ use homing_fleet::WorkerConfig;
 use homing_fleet::admin::{Request, Response};
 
 use crate::partitions::offer_ids;
-use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
+use crate::rig::{Disk, Life, OPERATOR, Rig, balancer, ms, range, secrets, secs, worker};
 
 #[test]
 fn no_number_of_newcomers_gives_the_small_side_of_a_cut_a_majority() {
@@ -421,4 +421,82 @@ fn balancers_that_are_replaced_in_quick_turn_pass_on_the_true_size() {
     rig.workers[0].life = Life::Vanished;
     rig.run(secs(13));
     assert_eq!(rig.deaths(), [worker(0)].into());
+}
+
+#[test]
+fn new_balancers_stand_in_for_none_that_was_lately_counted() {
+    let mut rig = Rig::new(3, 5);
+    rig.run(secs(3));
+    drain_and_switch_off(&mut rig, 0..2);
+    rig.run(secs(14));
+    // Balancer 2 is no seed, and is gone just long enough for the workers not to name it.
+    rig.balancers[2].life = Life::Vanished;
+    rig.run(secs(4));
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+    rig.run(secs(1));
+    rig.cut_off([balancer(0), balancer(1)]);
+    rig.start_balancer(2, Disk::Kept);
+    rig.run(secs(30));
+    assert!(rig.deaths().is_empty());
+}
+
+#[test]
+fn a_side_that_has_every_seed_and_loses_every_disk_resets_no_stranger() {
+    for restart_after in [None, Some(20)] {
+        let mut rig = Rig::busy(4, 5, 30);
+        rig.run(secs(2));
+        let phones = rig.phones_of(4);
+        rig.cut_off([balancer(0), balancer(1), worker(0), OPERATOR]);
+        (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+        rig.start_worker(0, Disk::Empty);
+        if let Some(seconds) = restart_after {
+            offer_ids(&mut rig, 0, &phones, seconds);
+            rig.start_balancer(0, Disk::Kept);
+        }
+        offer_ids(&mut rig, 0, &phones, 230);
+        assert!(!rig.deaths().contains(&worker(4)), "{restart_after:?}");
+
+        rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+        offer_ids(&mut rig, 0, &phones, 13);
+        assert!(rig.deaths().contains(&worker(4)), "{restart_after:?}");
+    }
+}
+
+#[test]
+fn a_balancer_that_was_restarting_follows_the_operators_word_to_another() {
+    let seeds: Vec<_> = (0..4).map(balancer).collect();
+    let mut rig = Rig::new(4, 6);
+    rig.run(secs(3));
+    (0..2).for_each(|index| rig.balancers[index].life = Life::Vanished);
+    (3..6).for_each(|index| rig.workers[index].life = Life::Vanished);
+    (2..4).for_each(|index| rig.start_balancer_with(index, Disk::Kept, seeds.clone()));
+    (0..3).for_each(|index| rig.start_worker(index, Disk::Kept));
+    rig.run(secs(5));
+    rig.balancers[3].life = Life::Killed;
+    rig.run(secs(1));
+    rig.ask(&secrets(), balancer(2), Request::ForgetAbsent);
+    // The absent ones are still listed when each starts.
+    for index in [3, 2, 3] {
+        rig.start_balancer_with(index, Disk::Kept, seeds.clone());
+        rig.run(secs(20));
+        (2..4).for_each(|index| rig.rotate(index));
+    }
+    rig.workers[0].life = Life::Vanished;
+    rig.run(secs(13));
+    assert!(rig.deaths().contains(&worker(0)));
+}
+
+#[test]
+fn a_fleet_that_began_with_no_memory_resets_strangers_once_it_has_one() {
+    let mut rig = Rig::new(2, 3);
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+    (0..3).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(205));
+    rig.events.clear();
+    rig.connect(18);
+    let phones = rig.phones_of(0);
+    rig.workers[0].life = Life::Vanished;
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    offer_ids(&mut rig, 0, &phones, 14);
+    assert_eq!(rig.deaths().first(), Some(&worker(0)));
 }
