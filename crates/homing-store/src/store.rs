@@ -94,6 +94,7 @@ impl PhotoStore {
     /// state of a store becomes a store in its own right. A bucket must exist already.
     pub async fn create(location: Location) -> io::Result<Self> {
         let store = Self::new(location.clone())?;
+        let former = store.run(async |it| it.0.shelf.identify().await).await;
         match store.0.shelf.folder.clone() {
             Some(folder) => blocking(move || folder.create()).await?,
             None => {
@@ -103,7 +104,13 @@ impl PhotoStore {
             }
         }
         store
-            .run(async |it| {
+            .run(async move |it| {
+                let identity = it.0.shelf.identify().await?;
+                // Running backends go on with their trails until they notice a new label.
+                let former = former.ok().and_then(Identity::origin);
+                if let Some((here, former)) = identity.origin().zip(former) {
+                    Acceptance::take_in(&it.0.shelf, here, former, u64::MAX).await?;
+                }
                 let now = Acceptance::date(&it.0.shelf, step::now()).await?;
                 Acceptance::give(&it.0.shelf, now).await
             })

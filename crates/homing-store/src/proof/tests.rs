@@ -193,6 +193,35 @@ async fn an_acceptance_that_arrives_with_a_copy_is_not_the_operators() {
     }
 }
 
+#[tokio::test]
+async fn steps_that_are_copied_in_after_an_acceptance_wait_for_the_next() {
+    for is_copied_first in [false, true] {
+        let (mut story, bucket) = (
+            Story::new(0, 3).await,
+            Bucket::default().create(now()).await,
+        );
+        let is_check = |key: &str| key.starts_with(crate::layout::CHECKS);
+        if is_copied_first {
+            story.store.copy_into(&bucket, is_check).await;
+            bucket.clone().create(now()).await;
+        }
+        story.age().await;
+        (0..3).for_each(|it| story.world.bury(it));
+        story.store.copy_into(&bucket, is_check).await;
+        story.world.start(0, 1, &bucket).await;
+        story.world.run(20 * SECOND).await;
+        assert_eq!(story.world.giving_receipts(), [0; 0]);
+
+        // The operator's clock is behind every step, and the backend does not see the acceptance appear.
+        story.world.bury(0);
+        story.world.accept(&bucket, 0).await;
+        for index in 0..3 {
+            story.world.start(index, 1, &bucket).await;
+        }
+        story.recover("the move").await;
+    }
+}
+
 /// `HOMING_SEEDS` sets how many stories are run.
 #[tokio::test]
 async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {

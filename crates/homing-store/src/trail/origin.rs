@@ -14,7 +14,7 @@ const DIGITS: usize = 7;
 /// The greatest prime that fits in those digits.
 const MODULUS: u64 = 0xfff_ffc7;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Origin(pub u64);
 
 impl Origin {

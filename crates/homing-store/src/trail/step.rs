@@ -3,6 +3,7 @@
 //!
 //! An operator's *acceptance* of a store excuses the steps that it lacked until then.
 
+use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -22,6 +23,8 @@ pub(crate) const OPERATOR: &str = "operator";
 const EXTENSION: &str = ".extended";
 /// Ends the name of an [`Origin`] that an operator has accepted.
 const ORIGIN: &str = ".origin";
+/// Ends the name `HERE.ORIGIN.NUMBER`: that origin's steps up to that number were here when this store was accepted.
+const TAKEN_IN: &str = ".taken-in";
 /// A live backend rewrites its marks, so one this old is a dead backend's.
 const MARKS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 const STEPS_LAST: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -80,9 +83,24 @@ impl Step {
         }
     }
 
-    /// What was copied into another store counts only once an operator has accepted that store.
+    /// A step that was copied from another store counts only if an operator has accepted this one since.
+    async fn counts_in(&self, shelf: &Shelf, identity: Identity) -> io::Result<bool> {
+        let start = match (Origin::of_trail(&self.trail), identity.origin()) {
+            (Some(its), Some(here)) if its != here => format!("{}.{}.", here.0, its.0),
+            _ => return Ok(true),
+        };
+        let names = shelf.objects.names(&format!("{CHECKS}/{OPERATOR}")).await?;
+        let bound = |name: &String| {
+            name.strip_prefix(&start)?
+                .strip_suffix(TAKEN_IN)?
+                .parse()
+                .ok()
+        };
+        Ok(names.iter().filter_map(bound).max() >= Some(self.number))
+    }
+
     pub async fn is_lacking(&self, shelf: &Shelf, identity: Identity) -> io::Result<bool> {
-        let is_held = !self.is_foreign(shelf, identity).await?
+        let is_held = self.counts_in(shelf, identity).await?
             && (shelf.objects.exists(&self.key()).await?
                 || self.fellows(&shelf.objects).await?.into_iter().max() >= Some(self.number));
         Ok(!is_held && self.number > Acceptance::of(shelf).await?.excuses)
@@ -124,13 +142,30 @@ impl Acceptance {
 
     /// Tells every backend that this is the fleet's store as of `now`, whatever it remembers.
     pub async fn give(shelf: &Shelf, now: u64) -> io::Result<()> {
-        if let Some(key) = shelf.identify().await?.origin().map(key_of)
-            && !shelf.objects.exists(&key).await?
-        {
-            shelf.write(&key, Bytes::new()).await?;
+        if let Some(here) = shelf.identify().await?.origin() {
+            for (origin, number) in latest_by_origin(&shelf.objects).await? {
+                if let Some(origin) = origin {
+                    Self::take_in(shelf, here, origin, number).await?;
+                }
+            }
+            write_once(shelf, key_of(here)).await?;
         }
         let number = now.max(Self::of(shelf).await?.number.saturating_add(1));
         (shelf.write(&format!("{CHECKS}/{OPERATOR}/{number}"), Bytes::new())).await
+    }
+
+    /// Makes the steps of another `origin` count `here`, up to `number`.
+    pub async fn take_in(
+        shelf: &Shelf,
+        here: Origin,
+        origin: Origin,
+        number: u64,
+    ) -> io::Result<()> {
+        if origin == here {
+            return Ok(());
+        }
+        let name = format!("{}.{}.{number}{TAKEN_IN}", here.0, origin.0);
+        write_once(shelf, format!("{CHECKS}/{OPERATOR}/{name}")).await
     }
 
     /// An acceptance also appears when it is copied from another store, but then names no origin of this one's.
@@ -145,6 +180,13 @@ impl Acceptance {
     pub async fn extend(shelf: &Shelf, number: u64) -> io::Result<()> {
         let key = format!("{CHECKS}/{OPERATOR}/{number}{EXTENSION}");
         shelf.write(&key, Bytes::new()).await
+    }
+}
+
+async fn write_once(shelf: &Shelf, key: String) -> io::Result<()> {
+    match shelf.objects.exists(&key).await? {
+        true => Ok(()),
+        false => shelf.write(&key, Bytes::new()).await,
     }
 }
 
@@ -169,10 +211,17 @@ fn time_of(number: u64) -> SystemTime {
 
 /// When a backend last left a step in the store.
 pub(crate) async fn latest(objects: &Objects) -> io::Result<Option<SystemTime>> {
-    let (mut listing, mut latest) = (objects.under(CHECKS), None);
+    let numbers = latest_by_origin(objects).await?.into_values();
+    Ok(numbers.max().map(time_of))
+}
+
+async fn latest_by_origin(objects: &Objects) -> io::Result<HashMap<Option<Origin>, u64>> {
+    let (mut listing, mut latest) = (objects.under(CHECKS), HashMap::new());
     while let Some(object) = listing.try_next().await? {
-        let step = parse_key(&object.key).filter(|it| it.trail != OPERATOR);
-        latest = latest.max(step.map(|it| it.time()));
+        if let Some(step) = parse_key(&object.key).filter(|it| it.trail != OPERATOR) {
+            let number = latest.entry(Origin::of_trail(&step.trail)).or_default();
+            *number = step.number.max(*number);
+        }
     }
     Ok(latest)
 }
