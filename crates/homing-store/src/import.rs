@@ -8,12 +8,12 @@ use futures_util::{Stream, StreamExt, stream};
 
 use crate::claims::Storage;
 use crate::folder::Folder;
-use crate::layout::{self, CONFLICTS, MARKS, PHOTOS};
-use crate::listing::Object;
+use crate::layout::{self, CONFLICTS, MARKS, PHOTOS, TWINS};
+use crate::listing::{Object, hidden};
 use crate::{Entry, PhotoStore, StoreError};
 
 /// The parts of a store that cannot be made again.
-const KEPT: [&str; 3] = [MARKS, CONFLICTS, PHOTOS];
+const KEPT: [&str; 4] = [MARKS, CONFLICTS, PHOTOS, TWINS];
 const AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,8 +61,11 @@ impl PhotoStore {
     }
 
     async fn copy(&self, source: &Self, object: Object) -> Result<Imported, StoreError> {
-        let outcome = match object.photo() {
-            Some(photo) => return self.import(source, &photo).await,
+        let outcome = match layout::names(&object.key).or(hidden::twin_names(&object.key)) {
+            Some((driver, delivery)) => {
+                let bytes = source.whole(object.key).await?;
+                return self.take(&driver, &delivery, bytes).await;
+            }
             None if object.key.starts_with(MARKS) => Imported::Mark,
             None if object.key.starts_with(CONFLICTS) => Imported::SetAside,
             None => {
@@ -79,6 +82,15 @@ impl PhotoStore {
     pub async fn import(&self, source: &Self, photo: &Entry) -> Result<Imported, StoreError> {
         let (driver, delivery) = (&photo.driver, &photo.delivery);
         let bytes = source.whole(layout::key(driver, delivery)).await?;
+        self.take(driver, delivery, bytes).await
+    }
+
+    async fn take(
+        &self,
+        driver: &str,
+        delivery: &str,
+        bytes: Bytes,
+    ) -> Result<Imported, StoreError> {
         let found = match self.read(driver, delivery).await? {
             Some(_) => Imported::Present,
             None => Imported::New,

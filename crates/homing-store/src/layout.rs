@@ -15,6 +15,8 @@ pub(crate) const CLAIMS: &str = "v1/claims";
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
 /// Holds pointers to the photos that a bucket's listing may hide.
 pub(crate) const HIDDEN: &str = "v1/hidden";
+/// Holds a second copy of each of those photos, since a tool that copies a bucket goes by its listing.
+pub(crate) const TWINS: &str = "v1/twins";
 /// Holds what backends write to test the store and to prove that they share it.
 pub(crate) const CHECKS: &str = "v1/checks";
 /// Holds the application's empty markers.

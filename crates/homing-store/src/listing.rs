@@ -1,5 +1,7 @@
 //! What a store holds. A listing is whole, or it says what it could not see.
 
+pub(crate) mod hidden;
+
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,15 +14,12 @@ use object_store::ObjectMeta;
 use walkdir::WalkDir;
 
 use crate::PhotoStore;
-use crate::layout::{self, HIDDEN, PHOTOS};
+use crate::layout::{self, PHOTOS};
 use crate::objects::Objects;
 use crate::threads::blocking;
 
 /// How many of a folder's entries are read on one trip to a blocking thread.
 const BATCH: usize = 1024;
-
-/// MinIO takes a name with this ending for a directory's, and lists it wrongly or not at all.
-const HIDING_SUFFIX: &str = "__XLDIR__";
 
 /// A photo in a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,33 +98,6 @@ impl Objects {
             }
         }
     }
-
-    /// Leaves a pointer to a bucket's photo that a listing may hide. Call it before the photo is
-    /// written. The photo keeps its key, so that every backend races for the same one.
-    pub async fn point_to(&self, (driver, delivery): &(String, String)) -> io::Result<()> {
-        if driver.ends_with(HIDING_SUFFIX) || delivery.ends_with(HIDING_SUFFIX) {
-            let (driver, delivery) = (layout::escape(driver), layout::escape(delivery));
-            let pointer = format!("{HIDDEN}/{driver}.d/{delivery}.p");
-            self.put_new(&pointer, Default::default()).await?;
-        }
-        Ok(())
-    }
-
-    /// The photos' keys that must be asked for one by one: those with pointers, and those that
-    /// they may be listed as.
-    async fn doubtful_keys(&self, driver: Option<&str>) -> io::Result<HashSet<String>> {
-        let parent = driver.map(|driver| format!("{}.d", layout::escape(driver)));
-        let mut pointers = self.under(&format!("{HIDDEN}/{}", parent.unwrap_or_default()));
-        let mut keys = HashSet::new();
-        while let Some(pointer) = pointers.try_next().await? {
-            let names = pointer.key[HIDDEN.len()..].replace(".d/", "/");
-            let key = format!("{PHOTOS}{}", names.trim_end_matches(".p"));
-            let mistaken = key.strip_suffix(HIDING_SUFFIX);
-            keys.extend(mistaken.filter(|it| !it.ends_with('/')).map(str::to_owned));
-            keys.insert(key);
-        }
-        Ok(keys)
-    }
 }
 
 /// The local store of `object_store` cannot do this, because it skips what it cannot stat.
@@ -160,34 +132,4 @@ fn file(root: &Path, entry: walkdir::Result<walkdir::DirEntry>) -> Option<io::Re
 /// A link that leads nowhere is not absent: its target may be on a disk that is not mounted.
 fn is_absent(path: &Path) -> bool {
     (path.symlink_metadata()).is_err_and(|error| error.kind() == ErrorKind::NotFound)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::shelf::{Location, Shelf};
-
-    #[tokio::test]
-    async fn names_that_minio_hides_are_asked_for_and_so_are_those_it_shows_instead() {
-        let root = tempfile::tempdir().unwrap();
-        let objects = Shelf::new(Location::Folder(root.path().into()))
-            .unwrap()
-            .objects;
-        for (driver, delivery) in [
-            ("ann", "a.d/__XLDIR__"),
-            ("b.p__XLDIR__", "2"),
-            ("cat", "3"),
-        ] {
-            let names = (driver.to_owned(), delivery.to_owned());
-            objects.point_to(&names).await.unwrap();
-        }
-        let anns = [
-            layout::key("ann", "a.d/__XLDIR__"),
-            layout::key("ann", "a.d/"),
-        ];
-        let doubtful = objects.doubtful_keys(Some("ann")).await.unwrap();
-        assert_eq!(doubtful, HashSet::from(anns.clone()));
-        let all = anns.into_iter().chain([layout::key("b.p__XLDIR__", "2")]);
-        assert_eq!(objects.doubtful_keys(None).await.unwrap(), all.collect());
-    }
 }

@@ -43,19 +43,18 @@ impl Inner {
     ) -> Result<(), StoreError> {
         let outcome = (self.shelf.commit(identity, names, draft, pieces.clone())).await;
         let is_answer = !matches!(outcome, Err(StoreError::Io(_)));
-        if !is_answer || self.shelf.folder.is_some() || !self.trail.has_begun() {
+        if !is_answer || self.shelf.folder.is_some() {
             return outcome;
         }
-        let key = layout::key(&names.0, &names.1);
-        match (
-            outcome,
-            self.trail.locate(&self.shelf.objects, &key, pieces).await,
-        ) {
-            (Err(StoreError::Conflict), Ok(())) => {
-                Err(io::Error::other("the store has given two photos for one delivery").into())
-            }
-            (_, located) => located,
+        let (objects, key) = (&self.shelf.objects, layout::key(&names.0, &names.1));
+        if self.trail.has_begun() {
+            self.trail.locate(objects, &key, pieces.clone()).await?;
+            let two = |_| io::Error::other("the store has given two photos for one delivery");
+            outcome.map_err(two)?;
+        } else {
+            outcome?;
         }
+        Ok(objects.keep_twin(names, pieces).await?)
     }
 
     /// Runs a write, and gives its receipt or conflict only if the store is still the fleet's.
@@ -111,6 +110,7 @@ impl PhotoStore {
                 if let Some((here, former)) = identity.origin().zip(former) {
                     Acceptance::take_in(&it.0.shelf, here, former, u64::MAX).await?;
                 }
+                it.0.shelf.restore_hidden(identity).await?;
                 let now = Acceptance::date(&it.0.shelf, step::now()).await?;
                 Acceptance::give(&it.0.shelf, now).await
             })
