@@ -60,13 +60,20 @@ impl Races {
         objects.delete(&key).await
     }
 
-    /// Tests what this way relies on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
+    /// Tests what this way and every step rely on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
     pub(crate) async fn check(self, objects: &Objects, is_thorough: bool) -> io::Result<()> {
         let parent = format!("{CHECKS}/{}", layout::fresh_name());
-        let key = format!("{parent}/race");
+        let (key, copy) = (format!("{parent}/race"), format!("{parent}/copy"));
         objects.put(&key, PutPayload::new()).await?;
         let outcome = async {
-            if objects.names(&parent).await?.is_empty() {
+            let (names, copied) = tokio::join!(objects.names(&parent), objects.copy(&key, &copy));
+            let names = names?;
+            copied.map_err(|error| {
+                io::Error::other(format!(
+                    "the service must allow CopyObject, and a copy failed: {error}"
+                ))
+            })?;
+            if names.is_empty() {
                 return Err(io::Error::other(
                     "the service does not list what was just written",
                 ));
@@ -78,7 +85,7 @@ impl Races {
         };
         let outcome = outcome.await;
         // What is left is swept away with the marks of dead backends.
-        _ = objects.delete(&key).await;
+        _ = tokio::join!(objects.delete(&key), objects.delete(&copy));
         outcome
     }
 }
@@ -171,6 +178,16 @@ mod tests {
         let (service, objects) = bucket();
         service.lists_nothing.store(true, Relaxed);
         Races::settle(&objects).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn a_bucket_that_refuses_copies_fails_the_trial_of_either_way() {
+        let (service, objects) = bucket();
+        service.refuses_copies.store(true, Relaxed);
+        for races in [Races::CreateIfAbsent, Races::Claims] {
+            let refusal = races.check(&objects, false).await.unwrap_err();
+            assert!(refusal.to_string().contains("CopyObject"), "{refusal}");
+        }
     }
 
     #[tokio::test]

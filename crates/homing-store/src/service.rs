@@ -14,6 +14,7 @@ pub struct Service {
     /// Like MinIO with two pools, it refuses a create only if it is not one of several at once.
     pub lets_racers_win: AtomicBool,
     pub lists_nothing: AtomicBool,
+    pub refuses_copies: AtomicBool,
 }
 
 impl fmt::Display for Service {
@@ -72,6 +73,10 @@ impl ObjectStore for Service {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        if self.refuses_copies.load(Relaxed) {
+            let (path, source) = (to.to_string(), "403 Forbidden".into());
+            return Err(Error::PermissionDenied { path, source });
+        }
         self.objects.copy_opts(from, to, options).await
     }
 }
