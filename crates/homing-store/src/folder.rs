@@ -52,6 +52,10 @@ impl Folder {
         let photos = self.root.join(PHOTOS);
         let missing = photos.ancestors().position(Path::exists).unwrap_or(0);
         private().recursive(true).create(&photos)?;
+        // A volume that was made ready for the backends is theirs, whoever makes the store in it.
+        if let Some(volume) = photos.ancestors().nth(missing) {
+            (photos.ancestors().take(missing)).try_for_each(|it| give(it, volume))?;
+        }
         self.expect_owner()?;
         self.settle_birth();
         self.make_incoming()?;
@@ -72,13 +76,7 @@ impl Folder {
 
     /// Gives the store's owner what root has made, here or in a run that was cut short.
     fn hand_over(&self, path: &Path) -> io::Result<()> {
-        if geteuid().is_root() {
-            let store = fs::metadata(self.root.join(PHOTOS))?;
-            if store.uid() != 0 && path.symlink_metadata()?.uid() == 0 {
-                lchown(path, Some(store.uid()), Some(store.gid()))?;
-            }
-        }
-        Ok(())
+        give(path, &self.root.join(PHOTOS))
     }
 
     /// Looks first, because making a directory locks its parent even if it is there already.
@@ -243,6 +241,17 @@ impl Folder {
         // Release 0.2.0 marks no doubt, and may have died before it synced a directory that it made.
         outcome.and_then(|value| top.sync().map(|()| value))
     }
+}
+
+/// Gives a path of root's to the owner of `model`.
+fn give(path: &Path, model: &Path) -> io::Result<()> {
+    if geteuid().is_root() {
+        let model = fs::metadata(model)?;
+        if model.uid() != 0 && path.symlink_metadata()?.uid() == 0 {
+            lchown(path, Some(model.uid()), Some(model.gid()))?;
+        }
+    }
+    Ok(())
 }
 
 fn sweep(directory: &Path) -> io::Result<()> {

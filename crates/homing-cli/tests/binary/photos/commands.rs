@@ -95,6 +95,26 @@ async fn what_an_import_or_a_create_makes_belongs_to_the_stores_owner() {
 }
 
 #[tokio::test]
+async fn a_store_that_is_created_in_a_users_empty_folder_is_that_users() {
+    let dir = TempDir::new().unwrap();
+    output(dir.path(), &["init"], 0).await;
+    for (volume, store) in [("a", "a"), ("b", "b/below")] {
+        let volume = dir.path().join(volume);
+        fs::create_dir(&volume).unwrap();
+        // Only root can give the folder away.
+        _ = std::os::unix::fs::chown(&volume, Some(4242), None);
+        let set = format!("--set=courier.photos={store}");
+        output(dir.path(), &["photos", &set, "create"], 0).await;
+        let owner = volume.metadata().unwrap().uid().to_string();
+        let others = Command::new("find")
+            .arg(&volume)
+            .args(["!", "-uid", &owner])
+            .output();
+        assert_eq!(String::from_utf8(others.unwrap().stdout).unwrap(), "");
+    }
+}
+
+#[tokio::test]
 async fn a_listing_since_a_time_applies_its_offset() {
     let dir = TempDir::new().unwrap();
     output(dir.path(), &["init"], 0).await;
