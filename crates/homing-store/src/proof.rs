@@ -28,6 +28,7 @@ use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use crate::trail::Trail;
 use crate::trail::memory::{HEARD_FILE, Memory, NOTE_FILE};
+use crate::trail::origin::Origin;
 use crate::trail::step::{Acceptance, Step};
 pub(crate) use doubt::Doubt;
 pub use note::Peers;
@@ -78,6 +79,8 @@ pub(crate) struct Proof {
     former: VecDeque<(Option<Instant>, Note)>,
     /// Its last step was taken at the location that it has now.
     is_at_home: bool,
+    /// A step that [may be from before a move](may_precede_a_move). Nobody is told of it until that is settled.
+    inherited: Option<Step>,
     /// Another backend's step: one that the store lacks, or else the latest that was heard of.
     heard: Option<Step>,
     memory: Memory,
@@ -120,10 +123,24 @@ impl Proof {
     pub async fn load(state_dir: Option<&Path>, shelf: &Shelf, trail: &Trail) -> io::Result<Self> {
         let (own_memory, own) = Memory::open(state_dir, NOTE_FILE).await?;
         let (memory, heard) = Memory::open(state_dir, HEARD_FILE).await?;
-        let (own, location) = own.unzip();
-        trail.recall(own_memory, own).await;
+        let (mut own, location) = own.unzip();
         let is_at_home = location == Some(shelf.location.to_string());
-        Ok(Self::new(trail, is_at_home, memory, heard.map(|it| it.0)))
+        let inherited = own.take_if(|it| may_precede_a_move(it, is_at_home));
+        trail.recall(own_memory, own).await;
+        Ok(Self {
+            inherited,
+            ..Self::new(trail, is_at_home, memory, heard.map(|it| it.0))
+        })
+    }
+
+    /// Call it once the store is found, before anything else is asked of it.
+    pub async fn settle_inheritance(&mut self, site: Site<'_>) -> io::Result<()> {
+        if let Some(step) = &self.inherited {
+            let has_moved = step.has_later_in(site.shelf).await?;
+            let kept = self.inherited.take().filter(|_| !has_moved);
+            site.trail.go_on_from(kept);
+        }
+        Ok(())
     }
 
     fn new(trail: &Trail, is_at_home: bool, memory: Memory, heard: Option<Step>) -> Self {
@@ -132,6 +149,7 @@ impl Proof {
             is_marked: false,
             former: VecDeque::new(),
             is_at_home,
+            inherited: None,
             heard,
             memory,
             lacking: None,
@@ -635,11 +653,17 @@ impl Proof {
     }
 }
 
+/// Release 0.2 let a fleet move with no acceptance, and left the notes of stopped backends behind.
+/// Such a note says nothing against a store that has been used since.
+fn may_precede_a_move(own: &Step, is_at_home: bool) -> bool {
+    !is_at_home && Origin::is_of_earlier_release(&own.trail)
+}
+
 /// Judges a store by what a backend remembers, as that backend would, and writes nothing.
 pub(crate) async fn check_memory(shelf: &Shelf, state_dir: &Path) -> io::Result<()> {
     let identity = shelf.identify().await?;
     for file in [NOTE_FILE, HEARD_FILE] {
-        let Some((step, _)) = Memory::open(Some(state_dir), file).await?.1 else {
+        let Some((step, location)) = Memory::open(Some(state_dir), file).await?.1 else {
             continue;
         };
         // The backend may be running, and a listing can miss the step that moves.
@@ -647,9 +671,11 @@ pub(crate) async fn check_memory(shelf: &Shelf, state_dir: &Path) -> io::Result<
         for _ in 0..3 {
             is_lacking = is_lacking && step.is_lacking(shelf, identity).await?;
         }
+        let may_have_moved =
+            file == NOTE_FILE && may_precede_a_move(&step, location == shelf.location.to_string());
         let is_spared = is_lacking
-            && step.may_be_swept()
-            && crate::trail::step::latest(&shelf.objects).await? > Some(step.time());
+            && (step.may_be_swept() || may_have_moved)
+            && step.has_later_in(shelf).await?;
         if is_lacking && !is_spared {
             return Err(io::Error::other(Doubt::Lacks(step)));
         }

@@ -93,6 +93,11 @@ impl Trail {
     /// Takes up what the backend remembers.
     pub async fn recall(&self, memory: Memory, last: Option<Step>) {
         *self.turn.lock().await = memory;
+        self.go_on_from(last);
+    }
+
+    /// Only for a trail that has not begun.
+    pub fn go_on_from(&self, last: Option<Step>) {
         self.stay_above(last.as_ref().map_or(0, |it| it.number));
         self.state.lock().last = last;
     }
@@ -144,7 +149,7 @@ impl Trail {
     pub async fn prepare(&self, shelf: &Shelf, identity: Identity) -> io::Result<Step> {
         let first = Step {
             number: self.next_number(),
-            trail: (identity.origin()).map_or_else(layout::fresh_name, Origin::fresh_trail),
+            trail: Origin::fresh_trail(identity.origin()),
         };
         shelf.write(&first.key(), Bytes::new()).await?;
         Ok(first)

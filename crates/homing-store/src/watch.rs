@@ -187,6 +187,7 @@ impl Checker {
             }
         };
         let (site, peers) = (self.site(store, identity), fleet.peers());
+        self.proof.settle_inheritance(site).await?;
         let shunned = self.proof.shuns(site, peers.as_ref(), began).await?;
         self.is_shunned = shunned.is_some();
         if let Some(doubt) = shunned {

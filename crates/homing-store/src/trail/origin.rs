@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use crate::layout;
 
-/// Begins the name of a trail. Those of release 0.2, and of a folder with no origin, are wholly random.
+/// Begins the name of a trail. Those of release 0.2 are wholly random.
 const PREFIX: &str = "b0c4e";
 const DIGITS: usize = 7;
 /// The greatest prime that fits in those digits.
@@ -24,11 +24,16 @@ impl Origin {
 
     pub fn of_trail(name: &str) -> Option<Self> {
         let digits = name.strip_prefix(PREFIX)?.get(..DIGITS)?;
-        u64::from_str_radix(digits, 16).ok().map(Self)
+        let number = u64::from_str_radix(digits, 16).ok()?;
+        (number < MODULUS).then_some(Self(number))
     }
 
-    pub fn fresh_trail(self) -> String {
-        let start = format!("{PREFIX}{:0DIGITS$x}", self.0);
+    pub fn is_of_earlier_release(trail: &str) -> bool {
+        !trail.starts_with(PREFIX)
+    }
+
+    pub fn fresh_trail(origin: Option<Self>) -> String {
+        let start = format!("{PREFIX}{:0DIGITS$x}", origin.map_or(MODULUS, |it| it.0));
         format!("{start}{}", &layout::fresh_name()[start.len()..])
     }
 }

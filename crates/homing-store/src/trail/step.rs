@@ -56,6 +56,11 @@ impl Step {
         self.time().elapsed().is_ok_and(|age| age > MARKS_LAST)
     }
 
+    /// Whether any backend has used that store since.
+    pub async fn has_later_in(&self, shelf: &Shelf) -> io::Result<bool> {
+        Ok(latest(&shelf.objects).await? > Some(self.time()))
+    }
+
     /// The steps of its trail that the store has.
     async fn fellows(&self, objects: &Objects) -> io::Result<Vec<u64>> {
         let names = objects.names(&format!("{CHECKS}/{}", self.trail)).await?;

@@ -212,6 +212,32 @@ async fn a_backend_knows_its_store_by_what_it_holds_and_not_by_its_path() {
     backend.becomes(None).await;
 }
 
+#[tokio::test]
+async fn a_note_of_release_0_2_about_another_place_counts_unless_the_store_was_used_since() {
+    for (is_old_release, is_used_since) in [(true, true), (true, false), (false, true)] {
+        let ((root, _), state) = (new_store(), tempfile::tempdir().unwrap());
+        let trail = if is_old_release {
+            "0123456789ab"
+        } else {
+            "b0c4efffffc7"
+        }
+        .repeat(2);
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
+        let note = format!("{trail} {} /elsewhere", now + 1);
+        fs::write(state.path().join("photo-store"), note).unwrap();
+        if is_used_since {
+            Backend::start_with(root.path(), None).becomes(None).await;
+        }
+        let store = PhotoStore::connect(Location::Folder(root.path().into()));
+        let checked = store.await.unwrap().check_memory(state.path().into()).await;
+        assert_eq!(checked.is_ok(), is_old_release && is_used_since);
+        let backend = Backend::start_with(root.path(), Some(state.path()));
+        backend
+            .becomes(checked.err().map(|_| Cause::Unproven))
+            .await;
+    }
+}
+
 async fn create(root: &Path) {
     PhotoStore::create(Location::Folder(root.into()))
         .await
