@@ -11,4 +11,4 @@ only the twin has come, and `import` takes twins as photos. Refusing such names 
 
 **Cost.** Such a photo is stored twice, with two more requests. No other photo pays. One that 0.2.0 stored has no twin until it is sent again, and S3 has no call that finds it.
 
-**Test.** `a_copy_that_has_only_the_twin_gives_the_photo_to_an_import_and_to_create`.
+**Tests.** `only_the_photo_that_gets_the_receipt_gets_a_twin` and `a_copy_that_has_only_the_twin_gives_the_photo_to_an_import_and_to_create`.

@@ -95,8 +95,11 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
-    use crate::{Imported, Location, PhotoStore};
+    use crate::service::Service;
+    use crate::{Imported, Location, PhotoStore, Races};
 
     #[tokio::test]
     async fn names_that_minio_hides_are_asked_for_and_so_are_those_it_shows_instead() {
@@ -148,5 +151,26 @@ mod tests {
                 photo
             );
         }
+    }
+
+    #[tokio::test]
+    async fn only_the_photo_that_gets_the_receipt_gets_a_twin() {
+        let mut store = PhotoStore::new(Location::Folder("/bucket".into())).unwrap();
+        let (inner, service) = (
+            Arc::get_mut(&mut store.0).unwrap(),
+            Arc::new(Service::default()),
+        );
+        (inner.shelf.folder, inner.shelf.objects) = (None, Objects(service.clone(), service, None));
+        Races::settle(&inner.shelf.objects).await.unwrap();
+        let identity = inner.shelf.identify().await.unwrap();
+        let names = ("bob__XLDIR__".into(), "1".into());
+        let commit = |photo: &'static str| inner.commit(identity, &names, None, vec![photo.into()]);
+        commit("a porch").await.unwrap();
+        commit("a shed").await.unwrap_err();
+        let twin = listed_key(TWINS, &names).unwrap();
+        assert_eq!(
+            inner.shelf.objects.get(&twin).await.unwrap().unwrap(),
+            "a porch"
+        );
     }
 }
