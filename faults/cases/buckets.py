@@ -62,6 +62,29 @@ def dead_claimants_block_a_delivery(control: bool) -> None:
 
 
 @case()
+def error_page_gives_false_receipts(control: bool) -> None:
+    """Just before a claim is copied into place, a front answers 200 with a page for 4 s. In the control it says 502."""
+    service, is_away = Service(refuses_overwrites=False), threading.Event()
+    fleet = running_fleet()
+
+    def hold(method: str, key: str) -> None:
+        if method == "GET" and key == PHOTO and not is_away.is_set():
+            service.page = 502 if control else 200
+            is_away.set()
+
+    service.hold = hold
+    apps = [upload(fleet, "ann", "parcel", 5000)]
+    need(is_away.wait(30), "the photo is never looked for")
+    apps.append(upload(fleet, "bob", "parcel", 5000))
+    time.sleep(4)
+    answered = [it.child.poll() for it in apps]
+    expect(answered == [None, None], "a front's page gives a receipt or a conflict")
+    service.page = None
+    expect(have_receipts(apps, 60), "photos do not go on after the page has gone")
+    expect(PHOTO in service.objects, "a receipt has no photo")
+
+
+@case()
 def slow_store_takes_few_photos(control: bool) -> None:
     """A slow photo sets off a trial write, which the store is slower still to answer. In the control it is prompt."""
     service, is_tried = Service(), threading.Event()

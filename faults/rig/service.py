@@ -27,6 +27,8 @@ class Service(ThreadingHTTPServer):
         self.route: Callable[[str], Objects] = lambda _: self.objects
         # Runs between a request's effect and its answer, and gets its method and key.
         self.hold: Callable[[str, str], object] = lambda *_: None
+        # While this is set, a front gives a page with this status in place of every answer.
+        self.page: int | None = None
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -56,6 +58,8 @@ class Request(BaseHTTPRequestHandler):
         prefix = parse_qs(url.query).get("prefix", [""])[0]
         if len(body := self.rfile.read(size)) < size:
             return
+        if page := self.server.page:
+            return self.answer(page, b"<html>Back soon</html>", 0.0, '"5f3a-16"')
         with self.server.lock:
             objects = self.server.route(key or prefix)
             status, body = (
@@ -63,10 +67,13 @@ class Request(BaseHTTPRequestHandler):
             )
             written = objects.get(key, (b"", 0.0))[1]
         self.server.hold(self.command, key)
+        self.answer(status, body, written, f'"{1:032}"')
+
+    def answer(self, status: int, body: bytes, written: float, tag: str) -> None:
         self.send_response_only(status)
         self.send_header("content-length", str(len(body)))
         self.send_header("last-modified", formatdate(written, usegmt=True))
-        self.send_header("etag", '"1"')
+        self.send_header("etag", tag)
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else body)
 

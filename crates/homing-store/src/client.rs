@@ -16,6 +16,8 @@ use reqwest::{Body, Client, ClientBuilder, redirect};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::answer::Asked;
+
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
 /// A larger request may need longer than `STALL` just to be sent.
@@ -102,10 +104,12 @@ impl HttpConnector for Clients {
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asked = Asked::by(&request);
         let response = match request.body().content_length() {
             ..=SMALL_BYTES => self.small.call(request).await?,
             _ => self.send_large(request).await?,
         };
+        let response = asked.vet(response).await?;
         let status = response.status();
         if !status.is_server_error() && status != http::StatusCode::TOO_MANY_REQUESTS {
             _ = PROGRESS.try_with(|it| it.notify_one());

@@ -4,6 +4,7 @@
 //! threads of this crate's own, away from those that carry packets. `docs/photo-store.md` is the
 //! manual.
 
+mod answer;
 mod bucket;
 mod budget;
 mod claims;

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::{GetResult, ObjectStore, ObjectStoreExt, PutPayload};
+use futures_util::{TryStreamExt, future};
+use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
 
+use crate::answer::{Doubtful, not_the_services};
 use crate::claims::Storage;
 use crate::layout;
 use crate::listing::Object;
@@ -36,8 +37,33 @@ impl Objects {
             {
                 Ok(None)
             }
+            Ok(object) if object.extensions.get::<Doubtful>().is_some() => {
+                match self.lists(key, &object.meta).await? {
+                    true => Ok(Some(object)),
+                    false => Err(io::Error::other(not_the_services(http::StatusCode::OK))),
+                }
+            }
             opened => Ok(Some(opened?)),
         }
+    }
+
+    /// Whether the service lists `key` with the size and tag of what was read.
+    async fn lists(&self, key: &str, read: &ObjectMeta) -> io::Result<bool> {
+        let parent = layout::path(key.rsplit_once('/').map_or("", |it| it.0))?;
+        let mut before = key.to_owned();
+        before.pop();
+        let listing = match layout::path(&before) {
+            Ok(before) => self.0.list_with_offset(Some(&parent), &before),
+            Err(_) => self.0.list(Some(&parent)),
+        };
+        let mut found = listing.try_filter(|it| future::ready(it.location.as_ref() == key));
+        let tag = |it: &ObjectMeta| {
+            let tag = it.e_tag.as_deref()?.trim_start_matches("W/");
+            Some(tag.trim_matches('"').to_owned())
+        };
+        Ok(found.try_next().await?.is_some_and(|listed| {
+            listed.size == read.size && tag(&listed).zip(tag(read)).is_none_or(|(a, b)| a == b)
+        }))
     }
 
     pub async fn head(&self, key: &str) -> io::Result<Option<Object>> {
@@ -131,6 +157,8 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
 
+    use futures_util::TryFutureExt;
+
     use super::*;
     use crate::{Bucket, Credentials, Races, StoreError};
 
@@ -164,7 +192,7 @@ mod tests {
     }
 
     fn reply(status: u16, length: usize, body: &str) -> String {
-        let date = "last-modified: Thu, 07 Jan 2027 00:00:00 GMT\r\netag: \"1\"";
+        let date = "last-modified: Thu, 07 Jan 2027 00:00:00 GMT\r\nx-amz-id-2: 1\r\netag: \"1\"";
         format!(
             "HTTP/1.1 {status} X\r\n{date}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
         )
@@ -207,7 +235,7 @@ mod tests {
         });
         for (status, is_progress) in [
             ("200", true),
-            ("404", true),
+            ("403", true),
             ("412", true),
             ("429", false),
             ("503", false),
@@ -230,6 +258,62 @@ mod tests {
             .put(&objects, &names, "x".into())
             .await;
         assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
+    }
+
+    const PAGE: &str = "<html><body>Back soon</body></html>";
+
+    fn page(status: u16, body: &str) -> String {
+        reply(status, body.len(), body).replace("x-amz-id-2", "server")
+    }
+
+    #[tokio::test]
+    async fn a_fronts_page_answers_no_kind_of_request() {
+        let fronts: [fn(&str) -> String; 5] = [
+            |_| page(200, PAGE),
+            |_| page(200, ""),
+            |_| page(304, ""),
+            |_| page(404, PAGE),
+            // This one comes from another bucket.
+            |_| reply(200, PAGE.len(), PAGE).replace("etag", "content-type: text/html\r\netag"),
+        ];
+        let ask = async |objects: Objects| {
+            let photo = PutPayload::from("x");
+            let outcomes = tokio::join!(
+                objects.copy("a/1", "a/2").map_ok(drop),
+                objects.put("a/1", photo.clone()).map_ok(drop),
+                objects.create("a/1", photo.clone()).map_ok(drop),
+                objects.holds("a/1", &photo).map_ok(drop),
+                objects.exists("a/1").map_ok(drop),
+                objects.names("a").map_ok(drop),
+                objects.delete("a/1").map_ok(drop),
+            );
+            for outcome in <[_; 7]>::from(outcomes) {
+                let error = outcome.unwrap_err();
+                assert_ne!(error.kind(), io::ErrorKind::NotFound, "{error}");
+            }
+        };
+        future::join_all(fronts.map(service).map(ask)).await;
+    }
+
+    #[tokio::test]
+    async fn an_object_that_looks_like_a_page_counts_only_if_it_is_listed_as_it_was_read() {
+        let objects = service(|request| match request.contains("list-type") {
+            true => {
+                let entries = [("same", 4, 1), ("longer", 5, 1), ("other", 4, 2)].map(|(key, size, tag)| {
+                    let date = "<LastModified>2027-01-07T00:00:00Z</LastModified>";
+                    format!("<Contents><Key>a/{key}</Key><Size>{size}</Size><ETag>{tag}</ETag>{date}</Contents>")
+                });
+                page(
+                    200,
+                    &format!("<ListBucketResult>{}</ListBucketResult>", entries.concat()),
+                )
+            }
+            false => page(200, "soon"),
+        });
+        assert_eq!(objects.get("a/same").await.unwrap().unwrap(), "soon");
+        for key in ["a/longer", "a/other", "a/absent"] {
+            objects.get(key).await.unwrap_err();
+        }
     }
 
     #[tokio::test]

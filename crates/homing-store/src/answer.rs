@@ -1,0 +1,89 @@
+//! No answer counts as the service's unless it shows that it is.
+//!
+//! A front that has lost its service may give a page of its own, with any status. That would pass
+//! for a finished write, a stored photo, an empty listing or a missing key.
+
+use http::header::{CONTENT_TYPE, ETAG};
+use http::{HeaderMap, Method, StatusCode};
+use object_store::client::{HttpError, HttpRequest, HttpResponse};
+
+/// Is put on an object that may be a front's page. Any bytes can be a photo, so only a listing can tell.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Doubtful;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Asked {
+    Read,
+    List,
+    Copy,
+    Write,
+    Delete,
+}
+
+impl Asked {
+    pub fn by(request: &HttpRequest) -> Self {
+        let query = request.uri().query().unwrap_or_default();
+        match *request.method() {
+            Method::PUT if request.headers().contains_key("x-amz-copy-source") => Self::Copy,
+            Method::PUT => Self::Write,
+            Method::DELETE => Self::Delete,
+            _ if query.contains("list-type=") => Self::List,
+            _ => Self::Read,
+        }
+    }
+
+    /// Turns an answer that is not the service's into the 502 that its front should have given.
+    /// Other failures pass, since none settles anything. Nor does a 412, which only leads to a read.
+    pub async fn vet(self, mut response: HttpResponse) -> Result<HttpResponse, HttpError> {
+        let status = response.status();
+        if !status.is_success() && !matches!(status.as_u16(), 304 | 404) {
+            return Ok(response);
+        }
+        if status.is_success() && matches!(self, Self::Read) {
+            if !has_s3_marks(response.headers()) || is_typed_as_a_page(response.headers()) {
+                response.extensions_mut().insert(Doubtful);
+            }
+            return Ok(response);
+        }
+        let (mut head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let text = String::from_utf8_lossy(&body);
+        let is_bare = text.trim().is_empty();
+        let is_the_services = match self {
+            _ if status == StatusCode::NOT_FOUND => text.contains("<Code>"),
+            Self::List => text.contains("<ListBucketResult") || text.contains("<IsTruncated>"),
+            // A copy that fails late has sent its status already.
+            Self::Copy => text.contains("<CopyObjectResult") || text.contains("<Error><Code>"),
+            Self::Delete if status == StatusCode::NO_CONTENT => true,
+            Self::Read | Self::Write | Self::Delete => is_bare && has_s3_marks(&head.headers),
+        };
+        if is_the_services {
+            return Ok(HttpResponse::from_parts(head, body.into()));
+        }
+        head.status = StatusCode::BAD_GATEWAY;
+        Ok(HttpResponse::from_parts(
+            head,
+            not_the_services(status).into(),
+        ))
+    }
+}
+
+pub(crate) fn not_the_services(status: StatusCode) -> String {
+    format!(
+        "the answer ({status}) is not an S3 service's: see that the endpoint, and any proxy there, leads to the service"
+    )
+}
+
+/// A web server tags a file with its size and time, where S3 gives a digest. Garage sends no header of S3's with a read.
+fn has_s3_marks(headers: &HeaderMap) -> bool {
+    let tag = headers.get(ETAG).and_then(|it| it.to_str().ok());
+    let digest = tag.and_then(|it| it.trim_matches('"').split('-').next());
+    digest.is_some_and(|it| it.len() == 32 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+        || headers.keys().any(|it| it.as_str().starts_with("x-amz-"))
+}
+
+/// A front may take its page from another bucket. Homing gives its own objects no type.
+fn is_typed_as_a_page(headers: &HeaderMap) -> bool {
+    let kind = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    kind.is_some_and(|kind| ["text/", "xml", "json"].iter().any(|it| kind.contains(it)))
+}
