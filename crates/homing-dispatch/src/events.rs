@@ -68,6 +68,10 @@ impl Record {
         Self(record.expect("a Vec takes any write").as_slice().into())
     }
 
+    pub fn is_ping(&self) -> bool {
+        matches!(self.event().kind, Kind::Ping { .. })
+    }
+
     fn event(&self) -> Event<'_> {
         postcard::from_bytes(&self.0).expect("it was encoded here")
     }

@@ -18,6 +18,7 @@ mod publisher;
 mod request;
 mod service;
 mod stranded;
+mod streams;
 mod subject;
 mod switchboard;
 

@@ -1,6 +1,7 @@
 //! Writes to NATS: letters at once, events in batches that it sees arrive, and who is online.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_nats::{Client, PublishError, Subscriber};
@@ -15,6 +16,7 @@ use crate::allowance::Allowance;
 use crate::events::session;
 use crate::outbox::Weigh;
 use crate::service::Shared;
+use crate::streams::{Fate, Streams};
 
 /// Batches begin at least this far apart, which bounds what their echoes cost NATS.
 const PACE: Duration = Duration::from_millis(10);
@@ -34,12 +36,14 @@ pub async fn letters(client: Client, shared: Arc<Shared>) {
     }
 }
 
-/// An event is kept until a message that followed it on the same connection has come back.
+/// An event is kept until a message that followed it on the same connection has come back,
+/// and any stream that is set to keep it has it.
 ///
 /// `has_spare` says that the settings name more than one server.
 pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
     let events = &shared.events;
     let mut echo = Echo::new(client.clone(), Arc::clone(&shared)).await;
+    let mut streams = Streams::new(&client, Arc::clone(&shared)).await;
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     loop {
         while events.kept.lock().len() == 0 {
@@ -58,25 +62,45 @@ pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
             }
             continue;
         }
+        if std::mem::replace(&mut measured_on, connection) != connection {
+            allowance = Allowance::default();
+            streams.wait_anew();
+        }
+        if !streams.are_ready_on(connection).await {
+            continue;
+        }
         // What must not be sent twice is written only to a connection that has just proved to work.
         let has_events = events.kept.lock().events.len() > 0;
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
-        if std::mem::replace(&mut measured_on, connection) != connection {
-            allowance = Allowance::default();
-        }
-        let mut batch = events.kept.lock().lend(has_events, allowance.bytes);
+        let batch = events.kept.lock().lend(has_events, allowance.bytes);
         let lent = Instant::now();
         for record in &batch {
             let (subject, headers, body) = events.message(record);
-            report(client.publish_with_headers(subject, headers, body).await);
+            report(match streams.add(&subject) {
+                Some(reply) => {
+                    (client.publish_with_reply_and_headers(subject, reply, headers, body)).await
+                }
+                None => client.publish_with_headers(subject, headers, body).await,
+            });
         }
-        if echo.returns_on(connection).await {
-            let bytes = batch.drain(..).map(|it| it.weight()).sum();
-            allowance.carried(bytes, lent.elapsed());
+        let has_arrived = echo.returns_on(connection).await;
+        if has_arrived {
+            allowance.carried(batch.iter().map(Weigh::weight).sum(), lent.elapsed());
         }
-        events.kept.lock().settle(batch);
+        let fates = streams.settle(has_arrived).await;
+        let (mut doubtful, mut has_gap) = (Vec::new(), false);
+        for (record, fate) in batch.into_iter().zip(fates) {
+            // Pings come last, and leave in order: phones are told how many have left.
+            if fate == Fate::Doubtful || has_gap {
+                has_gap = record.is_ping();
+                doubtful.push(record);
+            } else if fate == Fate::Unkept {
+                shared.unkept.fetch_add(1, Relaxed);
+            }
+        }
+        events.kept.lock().settle(doubtful);
         sleep_until(began + PACE).await;
     }
 }

@@ -1,8 +1,8 @@
 //! The thread that runs a backend's agent, so that nothing else in the backend waits for NATS.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::message::{BackendId, Verdict};
 use crate::outbox::Outbox;
 use crate::publisher::{self, Census};
 use crate::switchboard::Switchboard;
-use crate::{Ledger, Prefix};
+use crate::{Ledger, Prefix, streams};
 
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
@@ -53,6 +53,10 @@ pub(crate) struct Shared {
     /// It is asked for its state, since it drops the events that it has no room for.
     client: OnceLock<Client>,
     pub overruns: AtomicU64,
+    /// Events that a stream should have kept, and has not acknowledged.
+    pub unkept: AtomicU64,
+    /// NATS has refused the latest request for JetStream's streams.
+    pub may_not_list: AtomicBool,
 }
 
 #[derive(Clone, Debug)]
@@ -97,6 +101,8 @@ impl Dispatch {
             stopped: watch::Sender::new(false),
             client: OnceLock::new(),
             overruns: 0.into(),
+            unkept: 0.into(),
+            may_not_list: false.into(),
         });
 
         courier.serve_until(Some(Instant::now()));
@@ -208,6 +214,7 @@ impl Dispatch {
                 ("request", letters.dropped),
                 ("event", kept.events.dropped),
                 ("ping", kept.pings.dropped),
+                ("stream", shared.unkept.load(Relaxed)),
                 ("incoming", shared.overruns.load(Relaxed)),
             ],
         }
@@ -238,6 +245,11 @@ impl Shared {
             }
             Event::Disconnected => tracing::warn!("lost NATS; dialling again"),
             Event::SlowConsumer(_) => _ = self.overruns.fetch_add(1, Relaxed),
+            Event::ServerError(error)
+                if error.to_string().to_uppercase().contains(streams::LIST) =>
+            {
+                self.may_not_list.store(true, Relaxed);
+            }
             Event::Closed | Event::Draining => {}
             other => tracing::warn!(cause = other.to_string(), "trouble with NATS"),
         }

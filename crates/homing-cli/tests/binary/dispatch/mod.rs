@@ -5,6 +5,7 @@ mod faults;
 mod revocations;
 pub mod rig;
 mod sessions;
+mod streams;
 
 use std::collections::BTreeSet;
 use std::fs;

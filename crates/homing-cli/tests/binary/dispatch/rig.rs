@@ -27,6 +27,7 @@ pub struct Nats {
 }
 
 impl Nats {
+    /// In an option, `{server}` stands for the server's number.
     pub async fn start(count: usize, options: &[&str]) -> Self {
         // These never listen. A listener would live on in any child that another test is
         // starting, where it keeps the server from its port and answers in its place.
@@ -75,7 +76,11 @@ impl Nats {
                 "-c",
                 concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
             ])
-            .args(&self.options)
+            .args(
+                self.options
+                    .iter()
+                    .map(|it| it.replace("{server}", &server.to_string())),
+            )
             .stderr(Stdio::null())
             .kill_on_drop(true)
             .spawn();
