@@ -5,6 +5,7 @@ import com.sun.jna.Native
 import homing.*
 import java.io.File
 import java.net.InetAddress
+import java.util.concurrent.locks.LockSupport
 import kotlinx.coroutines.*
 
 interface Libc : Library {
@@ -35,10 +36,34 @@ fun CoroutineScope.untilShutdown(step: suspend () -> Unit) = launch {
     } catch (_: HomingException.ShutDown) {}
 }
 
+/** Cancels each read a little later than the last, so that some are cancelled as they take a byte. */
+suspend fun checkCancelledReads(stream: ByteStream) = coroutineScope {
+    check(withTimeoutOrNull(10) { stream.readable() } == null)
+    for (byte in 0 until 50) {
+        stream.write(byteArrayOf(byte.toByte()))
+        var back: ByteArray? = null
+        var nanos = 10_000L
+        while (back == null) {
+            checkNotNull(withTimeoutOrNull(60_000) { stream.readable() }) { "a cancelled read lost a byte" }
+            val reader = launch { back = stream.read() }
+            LockSupport.parkNanos(nanos)
+            reader.cancelAndJoin()
+            nanos += nanos / 4
+        }
+        check(back.contentEquals(byteArrayOf(byte.toByte())))
+    }
+    stream.write(ByteArray(1))
+    var hasRead = false
+    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; awaitCancellation() }
+    stream.write(ByteArray(1))
+    check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
+}
+
 /** Sends `data` to an echo service on a plain stream, and says what came back. */
 suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): String = coroutineScope {
     val client = StreamClient(settings, "homing/tcp", networks)
     try {
+        client.openStream().use { checkCancelledReads(it) }
         client.openStream().use { stream ->
             val writer = launch { stream.write(data); stream.finish() }
             var back = ByteArray(0)

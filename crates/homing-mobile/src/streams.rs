@@ -126,7 +126,15 @@ impl ByteStream {
         self.link.run(self.send.in_turn(finish)).await
     }
 
+    /// Returns once `read` would not wait. It takes nothing, so a timeout belongs around this call.
+    pub async fn readable(&self) -> Result<(), HomingError> {
+        let wait = poll_fn(|cx| self.recv.stream.lock().poll_read_with(cx, |_| 0));
+        self.link.run(self.recv.in_turn(wait)).await.map(drop)
+    }
+
     /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end.
+    /// A call that is cancelled takes nothing. If a Kotlin timeout runs out after this call has
+    /// returned inside it, the bytes may be dropped, and later calls throw `InvalidInput`.
     pub async fn read(&self) -> Result<Option<Vec<u8>>, HomingError> {
         let mut data = Vec::new();
         let mut take = |piece: &[u8]| {
