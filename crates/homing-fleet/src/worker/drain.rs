@@ -121,7 +121,7 @@ impl Worker {
             self.node.set_state(State::Stopped);
             self.beat_all(now);
             drain.next_step = Time::NEVER;
-        } else if now >= drain.deadline || self.is_empty() {
+        } else if now >= drain.deadline || self.is_empty(now) {
             self.listener.set_accepting(false);
             // A phone without coverage misses its close, and needs its key kept for a reset.
             if let Some(oldest) = self.report().oldest_epoch {
@@ -188,8 +188,9 @@ impl Worker {
     }
 
     /// A closed session counts until it is released, since its acknowledged bytes may be unread.
-    fn is_empty(&self) -> bool {
+    fn is_empty(&self, now: Time) -> bool {
         self.listener.stats().handshakes_in_progress == 0
+            && !self.listener.awaits_retried(now)
             && self.listener.sessions().next().is_none()
     }
 

@@ -233,3 +233,26 @@ fn a_late_answer_to_the_last_close_draws_no_reset() {
     rig.run(ms(200));
     assert_eq!(rig.workers[0].core.state(), State::Stopped);
 }
+
+#[test]
+fn an_empty_backend_waits_for_the_phones_that_it_has_sent_a_retry() {
+    let mut rig = Rig::new(1, 1);
+    let mut server = rig.tls.server.clone();
+    server.retry_above = 0;
+    rig.workers[0].core.listener_mut().set_config(server);
+    rig.dial(1);
+    rig.until(secs(1), "a Retry is sent", |rig| {
+        rig.workers[0].core.listener().stats().retries_sent > 0
+    });
+    rig.workers[0].core.drain(rig.now, secs(30));
+    rig.lose = Box::new(|sent| !sent.is_control());
+    rig.run(secs(1));
+    rig.heal();
+    rig.until(secs(5), "the phone is asked to move", |rig| {
+        rig.phones[0].asked_to_move.is_some()
+    });
+    rig.phones[0].session.close(rig.now, 0, "moved");
+    rig.until(secs(11), "the backend stops", |rig| {
+        rig.workers[0].core.state() == State::Stopped
+    });
+}

@@ -108,7 +108,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
                     return Err(DropReason::Overloaded);
                 }
-                return self.send_retry(now, route, header).map(|()| None);
+                self.send_retry(now, route, header)?;
+                // A client that asks for a Retry is Homing's, and dials again if nothing follows.
+                if !wants_retry {
+                    self.retries_expire = now.after(super::stateless::TOKEN_LIFETIME);
+                }
+                return Ok(None);
             }
             _ if !self.has_place_for(origin, proven) => return Err(DropReason::Overloaded),
             _ => None,

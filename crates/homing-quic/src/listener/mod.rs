@@ -166,6 +166,7 @@ pub struct Listener<I: ?Sized> {
     renewal: Renewal,
     retry_key: RetryKey,
     next_retry_id: Option<Serial>,
+    retries_expire: Time,
     rng: ChaCha12Rng,
     observers: Option<Observers>,
     stats: ListenerStats,
@@ -202,6 +203,7 @@ impl<I: IdIssuer> Listener<I> {
             renewal: Renewal::default(),
             retry_key,
             next_retry_id: None,
+            retries_expire: Time::ZERO,
             rng,
             observers: None,
             stats: ListenerStats::default(),
@@ -336,6 +338,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// elsewhere. A client that has had a Retry from here can go nowhere else, and is exempt.
     pub fn ignore_newcomers(&mut self) {
         self.ignores_newcomers = true;
+    }
+
+    /// Whether a client that can go nowhere else may yet return with the token of a Retry.
+    pub fn awaits_retried(&self, now: Time) -> bool {
+        now < self.retries_expire
     }
 
     /// Lets a driver ask the system for huge pages.

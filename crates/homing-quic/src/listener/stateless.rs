@@ -18,7 +18,7 @@ use crate::wire::varint::{Reader, Writer};
 use crate::{ConnectionId, ErrorCode, ResetToken, Space, Time};
 
 const TOKEN_MARK: &[u8] = b"homing";
-const TOKEN_LIFETIME: u64 = 10_000_000;
+pub(super) const TOKEN_LIFETIME: u64 = 10_000_000;
 
 /// Writes a stateless reset, shorter than its trigger (RFC 9000 §10.3), and returns its length:
 /// at most 43. `None` if the trigger is too short to answer. `noise` must look random.
