@@ -29,7 +29,7 @@ Times are p99 / p99.9 in ms, for those that met the fault. Each row changes one 
 One port a round misses the goals of 500 and 700 ms. Three meet them with more room, but every false alarm costs half as much
 again, and false alarms are what a full fleet produces. The least wait costs a little here and is kept for the same reason.
 
-Ports may not take the 18 IDs that P9 keeps for moves. A pool of 24 left five, and one phone in 1,000 needs a sixth when a
+Ports may not take the 18 IDs that P9 keeps for moves, except one that [another session has found to work](bugs/dead-zone-then-move-strands-session.md). A pool of 24 left five, and one phone in 1,000 needs a sixth when a
 quarter of the balancers are dead. 28 leaves nine, and they still fit one packet.
 
 A phone with nothing to send cannot see that its downlink is lossy. Homing's server sends a bare PING only after two failed tries, so

@@ -53,6 +53,19 @@ impl Connection {
         paths.is_some_and(|paths| paths.has_validated(name))
     }
 
+    /// Client: whether it has the IDs to search a path's further ports.
+    pub(crate) fn can_try_ports(&mut self, now: Time) -> bool {
+        self.with_client_paths(now, |_, context| ClientPaths::can_try_ports(context))
+            .unwrap_or(false)
+    }
+
+    /// Client: whether no datagram has left by the path of this name.
+    pub(crate) fn set_unsent(&mut self, name: u32, is_unsent: bool) {
+        if let Some(paths) = self.paths.client() {
+            paths.set_unsent(name, is_unsent);
+        }
+    }
+
     /// Client: whether this port's socket is still needed.
     pub fn uses_path(&self, local: u32) -> bool {
         let paths = self.paths.as_client();

@@ -58,7 +58,7 @@ pub struct Dialer {
     /// others have failed too.
     false_winners: Vec<u32>,
     goal: Goal,
-    /// When the current session went silent, if that is why another is wanted.
+    /// Since when the current session has been silent, if that is why another is wanted.
     silent_since: Option<Time>,
     false_alarms: FalseAlarms,
     next_number: u32,
@@ -169,6 +169,14 @@ impl Dialer {
         }
         if was_dialed || is_chosen {
             self.dial_afresh(now);
+        }
+    }
+
+    /// Says that no datagram has left by the path of this name, as when it has no route. Nobody has
+    /// seen its IDs then, so they serve again. Say false before the first datagram does leave.
+    pub fn set_unsent(&mut self, name: u32, is_unsent: bool) {
+        for slot in &mut self.slots {
+            slot.connection.set_unsent(name, is_unsent);
         }
     }
 

@@ -114,7 +114,15 @@ impl Dialer {
             Goal::Racing(_) | Goal::Restart => now,
         };
         self.end_race(now, None);
+        let current = self.current().and_then(|number| self.session_mut(number));
+        let can_search = current.is_some_and(|session| session.can_try_ports(now));
         self.goal = Goal::DialAt(match self.silent_since {
+            // It has IDs for one port only. If that is dead, a handshake must find it another.
+            Some(_) if !can_search => {
+                self.backoff.forgive();
+                self.silent_since = Some(now);
+                now + FIRST_CLAIM
+            }
             // The silent session tries the new path for itself, so the back-off goes on.
             Some(_) => planned.max(now + FIRST_CLAIM),
             None => {

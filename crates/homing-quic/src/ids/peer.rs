@@ -119,6 +119,13 @@ impl PeerIds {
         Some(spare.sequence)
     }
 
+    /// Makes an ID a spare again, which no datagram has left with.
+    pub fn put_back(&mut self, sequence: u64) {
+        if let Some(held) = self.held.iter_mut().find(|held| held.sequence == sequence) {
+            held.used = false;
+        }
+    }
+
     /// Retires the ID of a path that a client has left.
     pub fn leave(&mut self, sequence: u64) {
         self.retire(sequence);

@@ -278,6 +278,22 @@ fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
 }
 
 #[test]
+fn a_session_that_a_dead_zone_left_without_further_ports_gets_round_a_dead_first_port() {
+    for (dead_zone_ms, is_hard) in [(6000, true), (6000, false), (70_000, true), (120_000, true)] {
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|port, _| path_of(port) == WIFI || port == CELL);
+        let finished = fleet.write(200);
+        fleet.run(dead_zone_ms);
+        if is_hard {
+            fleet.dialer.path_lost(fleet.now, WIFI);
+        }
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        let took = fleet.await_event(2000, finished);
+        assert!(took.is_some(), "{dead_zone_ms} ms, {is_hard}");
+    }
+}
+
+#[test]
 fn a_phone_that_knows_the_fleet_is_full_sends_little_into_a_silence() {
     let sent_in_three_seconds = |load| {
         let mut fleet = Fleet::connect();

@@ -135,11 +135,12 @@ impl Driver {
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
         let mut next = |at: usize| {
             let space = &mut buffer[at..at + MAX_DATAGRAM];
-            let (_, transmit) = state.core.dialer.poll_transmit(now, space)?;
+            let Phone { dialer, paths, .. } = &mut state.core;
+            let (_, transmit) = dialer.poll_transmit(now, space)?;
             let local = transmit.route.local;
             let mut known = self.ports.iter().map(|port| &port.local).chain(&self.dead);
             if !known.any(|known| *known == local)
-                && let Some(port) = state.core.paths.open(local)
+                && let Some(port) = paths.open(dialer, local)
             {
                 self.ports.push(port);
                 *unread = true;

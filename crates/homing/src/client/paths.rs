@@ -8,7 +8,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use homing_quic::{Dialer, PathEvent, Time, path_of};
+use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 
 use super::PathId;
 use super::addresses::{Addresses, look_up};
@@ -41,6 +41,8 @@ struct Attachment {
     name: u32,
     network: Arc<dyn Network>,
     source: Source,
+    /// The latest of its names under which a port has had a socket.
+    sent_as: Option<u32>,
     /// Its network can make sockets.
     has_ports: bool,
     addresses: Addresses,
@@ -109,6 +111,7 @@ impl PathSockets {
             has_ports,
             id,
             name,
+            sent_as: None,
             network,
             source,
             addresses: self.latest.clone(),
@@ -193,10 +196,14 @@ impl PathSockets {
     }
 
     /// Makes the socket for a port that the dialer has just sent from.
-    pub fn open(&mut self, local: u32) -> Option<Port> {
+    pub fn open(&mut self, dialer: &mut Dialer, local: u32) -> Option<Port> {
         let index = self.index_of_port(local)?;
         let path = &mut self.paths[index];
         let (port, is_routed) = path.open(local);
+        if port.is_ok() {
+            path.sent_as = Some(path.name);
+        }
+        dialer.set_unsent(path.name, path.sent_as != Some(path.name));
         path.is_stranded = !is_routed || port.is_err();
         path.unanswered = path.unanswered.saturating_add(1);
         if path.unanswered.is_power_of_two() && (path.is_stranded || path.unanswered > 1) {
@@ -234,8 +241,11 @@ impl PathSockets {
         }
     }
 
-    pub fn dial_failed(&mut self, dialer: &Dialer) {
-        self.latest.doubt();
+    pub fn dial_failed(&mut self, dialer: &Dialer, reason: &CloseReason) {
+        // One network's silence is no reason for the next to begin with another address.
+        if *reason != CloseReason::HandshakeTimeout {
+            self.latest.doubt();
+        }
         for path in self.paths.iter_mut().filter(|it| dialer.uses_path(it.name)) {
             path.addresses.doubt();
             path.want_lookup();

@@ -143,7 +143,7 @@ pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Wake
             }
             DialerEvent::Session(number, event) => (number.0, event),
             DialerEvent::DialFailed(reason) => {
-                state.core.paths.dial_failed(&state.core.dialer);
+                state.core.paths.dial_failed(&state.core.dialer, &reason);
                 state.core.announce(ClientEvent::DialFailed(reason));
                 continue;
             }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use homing::{Client, ClientEvent, Destination, Network, PathEvent, Server};
 use socket2::SockRef;
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, mpsc};
 
 use crate::rig::*;
 
@@ -57,6 +57,20 @@ impl Network for Lan {
     fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
         assert_eq!(host, "localhost");
         Ok(self.answer.lock().unwrap().clone())
+    }
+}
+
+/// A network that makes no socket, and says when it is asked for one.
+struct NoRoute(mpsc::UnboundedSender<()>);
+
+impl Network for NoRoute {
+    fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
+        _ = self.0.send(());
+        Err(io::ErrorKind::NetworkUnreachable.into())
+    }
+
+    fn resolve(&self, _: &str) -> io::Result<Vec<IpAddr>> {
+        Err(io::ErrorKind::NetworkUnreachable.into())
     }
 }
 
@@ -340,4 +354,31 @@ async fn a_stream_survives_any_order_of_reports_dead_sockets_and_networks_that_l
             bounded(assert_echoes(&mut stream, 5000)).await;
         }
     }
+}
+
+#[tokio::test]
+async fn paths_that_no_packet_could_leave_by_cost_no_ids() {
+    bounded(async {
+        let server = echo_server();
+        let lan = Lan::new(V4, &[V4]);
+        let client = named_client(server.local_addr().port(), &lan);
+        let session = client.session().await.unwrap();
+        let mut stream = session.open_bi().await.unwrap();
+        assert_echoes(&mut stream, 100).await;
+        let mut last = homing::PathId(0);
+        for _ in 0..40 {
+            let (asked, mut is_asked) = mpsc::unbounded_channel();
+            let next = client.add_network(NoRoute(asked));
+            client.path_lost(std::mem::replace(&mut last, next));
+            client.switch_to(next);
+            tokio::select! {
+                _ = is_asked.recv() => {}
+                reason = session.closed() => panic!("{reason}"),
+            }
+        }
+        client.path_lost(last);
+        client.switch_to(client.add_network(lan));
+        assert_echoes(&mut stream, 100).await;
+    })
+    .await;
 }

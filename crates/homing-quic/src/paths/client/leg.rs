@@ -51,6 +51,8 @@ pub(super) struct Leg {
     pub answered_for: Time,
     /// It is a further port that is no longer needed, so its answer counts for nothing.
     pub is_called_off: bool,
+    /// The driver has said that nothing has left by its path, so nobody has seen its ID.
+    pub is_unsent: bool,
     /// Challenges sent since the last answer.
     tries: u8,
     reported_unresponsive: bool,
@@ -83,6 +85,7 @@ impl Leg {
             open_challenge: None,
             answered_for: Time::ZERO,
             is_called_off: false,
+            is_unsent: false,
             tries: 0,
             reported_unresponsive: false,
         }
@@ -114,6 +117,7 @@ impl Leg {
     pub fn restart(&mut self, now: Time, first_challenge: Time) {
         *self = Self {
             id: self.id,
+            is_unsent: self.is_unsent,
             former_rtt: self.former_rtt,
             width: self.width,
             challenge_at: first_challenge,
@@ -234,8 +238,10 @@ impl Leg {
     }
 
     pub fn abandon(self, context: &mut Context<'_>) {
-        if let Some(id) = self.id {
-            context.ids.leave(id);
+        match self.id {
+            Some(id) if self.is_unsent => context.ids.put_back(id),
+            Some(id) => context.ids.leave(id),
+            None => {}
         }
     }
 

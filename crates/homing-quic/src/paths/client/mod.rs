@@ -201,6 +201,14 @@ impl ClientPaths {
         (self.legs()).any(|leg| leg.path.name == name && leg.rtt.is_some())
     }
 
+    pub fn set_unsent(&mut self, name: u32, is_unsent: bool) {
+        let named = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
+        let legs = named.flatten().chain(&mut self.trials);
+        for leg in legs.filter(|leg| leg.path.name == name) {
+            leg.is_unsent = is_unsent;
+        }
+    }
+
     /// The active path, and its port in use.
     pub fn active_port(&self) -> Option<(Path, u32)> {
         self.active.as_ref().map(|leg| (leg.path, leg.local))

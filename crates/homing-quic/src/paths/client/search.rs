@@ -224,8 +224,8 @@ impl ClientPaths {
             leg.is_called_off = false;
             return leg.id.is_some();
         }
-        // This port is worth more than those that have failed, so it may take one more ID.
-        let affordable = self.may_move && context.ids.spare() >= IDS_KEPT_FOR_MOVES;
+        // The IDs that other ports must leave are kept for finding a way that works, and this is one.
+        let affordable = self.may_move && context.ids.spare() > 0;
         if affordable {
             if self.trials.len() >= MAX_TRIALS {
                 self.trials.remove(0).abandon(context);
@@ -233,6 +233,11 @@ impl ClientPaths {
             self.open_trial(Leg::new(context.now, path, local), context);
         }
         affordable
+    }
+
+    /// Whether it has the IDs to search a new path for itself.
+    pub fn can_try_ports(context: &Context<'_>) -> bool {
+        context.ids.spare() > IDS_KEPT_FOR_MOVES
     }
 
     /// Whether further ports are being tried in place of sending again from the active one.
@@ -444,7 +449,7 @@ impl ClientPaths {
         let can_divert = context.homing && !context.busy && self.may_move;
         if let Some(active) = self.active.as_mut().filter(|_| can_divert)
             && active.path.has_ports
-            && context.ids.spare() > IDS_KEPT_FOR_MOVES
+            && Self::can_try_ports(context)
             && active.give_up_last_chance(context.now)
         {
             let overdue = active.overdue();
@@ -461,7 +466,7 @@ impl ClientPaths {
             // A port that was called off is as good as a new one, and has its ID already.
             let is_fresh = |trial: &Leg| trial.path == path && trial.is_called_off;
             if !self.trials.iter().any(is_fresh)
-                && context.ids.spare() > IDS_KEPT_FOR_MOVES
+                && Self::can_try_ports(context)
                 && self.trials.len() < MAX_TRIALS
             {
                 self.open_spare_trial(path, context);
@@ -479,7 +484,7 @@ impl ClientPaths {
 
     /// If no ID can be spared, gives up a port that has failed for a new one on this path.
     fn replace_oldest_trial(&mut self, path: Path, context: &mut Context<'_>) {
-        let is_full = context.ids.spare() <= IDS_KEPT_FOR_MOVES || self.trials.len() >= MAX_TRIALS;
+        let is_full = !Self::can_try_ports(context) || self.trials.len() >= MAX_TRIALS;
         if is_full && path.has_ports && !self.trials.is_empty() && self.may_swap_id(context) {
             self.trials.remove(0).abandon(context);
             self.open_spare_trial(path, context);
