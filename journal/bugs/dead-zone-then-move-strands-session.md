@@ -8,8 +8,10 @@ The independent test of the clients found it, with a name whose IPv6 address led
 The second session found a port that worked, but the first would not spend a kept ID on it.
 
 **Fix.** A port on which another session is answered may take any spare ID, since its answer refills the pool. A silent session that cannot search a new path has
-its second session dialled 350 ms after the move, where the pause had grown to 30 s. A handshake that times out no longer makes the next network begin with another of the name's addresses.
+its second session dialled 350 ms after the move, where the pause had grown to 30 s. That race tries eight ports in a second, as a very first one does. A handshake that times out no longer makes the next network begin with another of the name's addresses.
 
-**Cost.** Each move within a long silence starts the back-off of handshakes again. While a backend is paused, each port that the second session takes costs the first an ID.
+**Cost.** Each move within a long silence starts the back-off of handshakes again, and sends up to nine first packets. While a backend is paused, each port that the second session takes costs the first an ID.
 
-**Test.** `a_session_that_a_dead_zone_left_without_further_ports_gets_round_a_dead_first_port` in `homing-quic`.
+**What failed.** With races at their usual pace, 1 of 48 connections still had no port after 25 s, when half of the balancers were paused.
+
+**Test.** `a_session_that_a_dead_zone_left_without_further_ports_gets_round_dead_ones` in `homing-quic`.

@@ -60,6 +60,8 @@ pub struct Dialer {
     goal: Goal,
     /// Since when the current session has been silent, if that is why another is wanted.
     silent_since: Option<Time>,
+    /// In that silence it has moved, without the IDs to try further ports.
+    seeks_port: bool,
     false_alarms: FalseAlarms,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
@@ -100,6 +102,7 @@ impl Dialer {
             false_winners: Vec::new(),
             goal: Goal::Satisfied,
             silent_since: None,
+            seeks_port: false,
             false_alarms: FalseAlarms::default(),
             next_number: 0,
             failure: None,
@@ -393,6 +396,7 @@ impl Dialer {
                     self.backoff.forgive();
                 }
                 (self.goal, self.silent_since) = (Goal::DialAt(due), Some(now));
+                self.seeks_port = false;
             }
             (false, Some(_), _) => {
                 self.false_alarms.record(now);

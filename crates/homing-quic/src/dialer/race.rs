@@ -120,7 +120,7 @@ impl Dialer {
             // It has IDs for one port only. If that is dead, a handshake must find it another.
             Some(_) if !can_search => {
                 self.backoff.forgive();
-                self.silent_since = Some(now);
+                (self.silent_since, self.seeks_port) = (Some(now), true);
                 now + FIRST_CLAIM
             }
             // The silent session tries the new path for itself, so the back-off goes on.
@@ -239,7 +239,7 @@ impl Dialer {
         if self.is_first_redial() {
             return self.backoff.stagger().filter(|_| racers == 1);
         }
-        let is_quick = self.backoff.is_blind() && !self.backoff.has_failed();
+        let is_quick = self.is_quick();
         // One handshake that is repeated gets through a flood or a crowd sooner than several that
         // are not. So later races have more only to give each path its turn.
         if !is_quick && self.choice.for_dials().count() == 1 {
@@ -253,6 +253,12 @@ impl Dialer {
         Some(self.backoff.answer_wait(least))
     }
 
+    /// Whether this is the client's very first race, or the first in place of a session's search.
+    fn is_quick(&self) -> bool {
+        let seeks_port = self.seeks_port && self.silent_since.is_some();
+        (self.backoff.is_blind() || seeks_port) && !self.backoff.has_failed()
+    }
+
     /// Whether this is the first race after a session that ended or is draining.
     fn is_first_redial(&self) -> bool {
         !(self.backoff.is_blind() || self.backoff.has_failed()) && self.silent_since.is_none()
@@ -261,7 +267,8 @@ impl Dialer {
     /// A session that worked has gone silent, so a dead node is likely. Its successors race at this
     /// pace, and each sends once, since the silence has cost the phone many packets already.
     fn silent_stagger(&self, now: Time) -> Option<Duration> {
-        let is_likely = self.silent_since.is_some() && !self.false_alarms.any(now);
+        let is_likely =
+            self.silent_since.is_some() && !self.false_alarms.any(now) && !self.is_quick();
         (self.backoff.stagger()).filter(|_| is_likely && !self.is_crowded(now))
     }
 

@@ -278,10 +278,17 @@ fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
 }
 
 #[test]
-fn a_session_that_a_dead_zone_left_without_further_ports_gets_round_a_dead_first_port() {
+fn a_session_that_a_dead_zone_left_without_further_ports_gets_round_dead_ones() {
     for (dead_zone_ms, is_hard) in [(6000, true), (6000, false), (70_000, true), (120_000, true)] {
         let mut fleet = Fleet::connect();
-        fleet.loses = Box::new(|port, _| path_of(port) == WIFI || port == CELL);
+        let seen = RefCell::new(Vec::new());
+        fleet.loses = Box::new(move |port, _| {
+            let mut dead = seen.borrow_mut();
+            if path_of(port) == CELL && dead.len() < 5 && !dead.contains(&port) {
+                dead.push(port);
+            }
+            path_of(port) == WIFI || dead.contains(&port)
+        });
         let finished = fleet.write(200);
         fleet.run(dead_zone_ms);
         if is_hard {
