@@ -8,11 +8,12 @@ import time
 from collections.abc import Callable
 
 from faults.rig import lone
-from faults.rig.case import case, expect, need, until
+from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import PUBLIC, Fleet, addresses, drain, wait_ready
 from faults.rig.lone import CELL, WIFI
 from faults.rig.network import Device, cut, drop
 from faults.rig.process import HOMING, UPLOAD, Probe, Process, run, sh
+from faults.rig.slow_link import SlowLink
 from faults.rig.stock import dial, need_served, public, served_since, wait_served
 
 FAR_IP = "192.0.2.1"
@@ -89,6 +90,25 @@ def soft_move_onto_a_narrow_path(control: bool) -> None:
     time.sleep(1)
     phone.do("switch_to wifi")
     expect_progress(phone, 30)
+
+
+@case(tries=3)
+def padded_challenges_flood_slow_links(control: bool) -> None:
+    """The app switches to a network of 32 kbit/s. In the control it has 10 Mbit/s."""
+    phone = Probe("phone", "fleet.test:4433", lone.server("127.0.0.1:4433"))
+    SlowLink(("127.0.0.9", 4433), ("127.0.0.1", 4433), 10_000 if control else 32)
+    phone.do(f"network wifi {WIFI} 127.0.0.1", f"network cell {CELL} 127.0.0.9")
+    phone.do("switch_to wifi", "session", "echo 10")
+    time.sleep(1)
+    phone.do("switch_to cell")
+    longest, end = 0.0, time.monotonic() + 5
+    while (began := time.monotonic()) < end:
+        phone.do("echo 10")
+        longest = max(longest, time.monotonic() - began)
+        time.sleep(0.1)
+    need("Moved" in phone.log(), "the session did not move")
+    say(f"the longest echo took {longest:.2f} s")
+    expect(longest < 0.5, "an echo is held up behind padding")
 
 
 @case(tries=3)

@@ -13,7 +13,7 @@ has been answered, which shows that the last was lost, and after 32 failures onl
 
 **Cost.** A lost padded challenge costs one more round trip. A path that was narrow for over half a minute is taken up to 17 s after it mends.
 
-**What is left.** The first three padded challenges still queue. The longest echo is 0.6 s at 64 kbit/s, 1.3 s at 32 and 2.4 s at 16, where release 0.2.0 takes 0.15, 0.2 and 1.3 s.
+**What is left.** Three padded challenges still queue: the first, its copy and one from a further port. `faults/run padded-challenges-flood-slow-links` shows it. The longest echo is 0.6 s at 64 kbit/s, 1.3 s at 32 and 2.4 s at 16, where release 0.2.0 takes 0.15, 0.2 and 1.3 s.
 A standby whose downlink is dead costs 45 B/s up and 95 down, and such a chosen network 205 and 253. A narrow one costs up to 1 kB/s for about its first minute.
 
 **What failed.** Withholding data while the active path was silent, or after one or two lost challenges, broke P8 (seeds 6794, 77 and dense 3751). With no padded challenge from a further port, a move round a dead balancer was a round trip late. With a back-off that doubled from the start, the return to a path that had been narrow for 13 s was late.
