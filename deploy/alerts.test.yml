@@ -45,6 +45,7 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="b",reason="overloaded"}', values: 0+120x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="tunnel_queue_full"}', values: 0+9000x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="wrong_mac"}', values: 0+1x1700}
+      - {series: 'homing_dropped_packets_total{instance="b",reason="send_to_phone_failed"}', values: 0+9000x1700}
       - {series: 'homing_load{instance="b"}', values: 1x1700}
       - {series: 'homing_photo_store_ready{instance="b"}', values: 0x1700}
       - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
@@ -66,6 +67,7 @@ tests:
           - {labels: '{alertname="HomingOverloaded"}', value: 1}
           - {labels: '{alertname="HomingHandoversSlow"}', value: 1}
           - {labels: '{alertname="HomingKernelDrops"}', value: 1}
+          - {labels: '{alertname="HomingRepliesRefused"}', value: 1}
           - {labels: '{alertname="HomingWrongSecret"}', value: 1}
           - {labels: '{alertname="HomingRetiredSecret"}', value: 1}
           - {labels: '{alertname="HomingEpochBehind"}', value: 1}

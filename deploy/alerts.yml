@@ -79,6 +79,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot keep up with its packets"}
 
+      - alert: HomingRepliesRefused
+        expr: rate(homing_dropped_packets_total{reason="send_to_phone_failed"}[2m]) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The kernel of {{ $labels.instance }} refuses replies to phones"}
+
       - alert: HomingWrongSecret
         expr: rate(homing_dropped_packets_total{reason="wrong_mac"}[5m]) > 0
         for: 10m

@@ -3,10 +3,18 @@
 import time
 
 from faults.rig.case import case, expect, need, say, until
-from faults.rig.fleet import Fleet, Node, addresses, setting, wait_ready
-from faults.rig.network import cut
+from faults.rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
+from faults.rig.network import Device, cut
 from faults.rig.process import sh
-from faults.rig.stock import Stock, dial, need_served, public, served_since, wait_served
+from faults.rig.stock import (
+    SOURCE,
+    Stock,
+    dial,
+    need_served,
+    public,
+    served_since,
+    wait_served,
+)
 
 
 def watch(balancers: list[Node], seconds: int) -> list[bool]:
@@ -53,6 +61,72 @@ def mute_balancer_stays_ready(control: bool) -> None:
     others = addresses(it for it in fleet.nodes if it is not victim)
     cut([victim.ip], others, both_ways=control)
     expect_to_stand_aside([victim], phones, rest)
+
+
+def refuse_routes(match: str) -> str:
+    """Has the kernel find no route for some sends, even on loopback. Gives the command that mends it."""
+    sh(f"ip rule add pref 10 {match} unreachable")
+    return "ip rule del pref 10"
+
+
+@case()
+def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
+    """One balancer has no route to a phone. Another loses its default route, and restarts without it. In the control it only restarts."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    fleet = Fleet(seeds=2).start(2, 1)
+    other, victim = fleet.balancers
+    mend = refuse_routes(f"from {public(1)[0]} to {SOURCE}")
+    rest, phones = dial(fleet, 1, 3), dial(fleet, 2, 3)
+    expect(all(watch([other], 10)), "a balancer stands aside for one phone's route")
+    failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
+    need(other.metric(failed), "no reply was refused")
+    sh(mend)
+    wait_served(phones + rest)
+    mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
+    for restarts in (False, True):
+        if restarts:
+            victim.process.kill()
+            victim.start()
+            time.sleep(2)
+        phones += dial(fleet, 2, 3)
+        until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
+        expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
+        expect(other.is_ready(), "no balancer is left")
+    sh(mend)
+    expect(until(victim.is_ready, 10), "not ready with its route back")
+
+
+@case()
+def direct_backend_cannot_reply(control: bool) -> None:
+    """A backend with direct return loses its default route, and gets it back. In the control it keeps it."""
+    machine, fleet, address = Device("eth"), Fleet(), "192.0.2.1"
+    loose = (
+        "sysctl -qw net.ipv4.conf.all.route_localnet=1 net.ipv4.conf.all.accept_local=1"
+    )
+    sh(f"{loose}; ip address add {address} dev lo")
+    machine.sh(f"""{loose}; ip address del 127.0.0.1/8 dev lo; ip address add {address} dev lo
+        ip route add 127.0.0.1 via 10.1.0.1""")
+    inside = setting("fleet.backend_network=10.1.0.0/24")
+    balancer = fleet.balancer(*inside, listen=f"{address}:4433").start()
+    direct = setting(f'backend.direct_return=["{address}:4433"]')
+    argv = *machine.enter, ECHO, "backend", *inside, *direct
+    backend = Node(fleet.home, "backend", "10.1.0.2:5000", *argv)
+    backend.argv[-1] = "10.1.0.2:9464"
+    backend.start()
+    wait_ready(balancer)
+    phones = [Stock(fleet, (address, 4433)) for _ in range(3)]
+    wait_served(phones)
+    if not control:
+        machine.sh("ip route del default")
+    began = time.monotonic()
+    is_served = until(lambda: served_since(began + 1, phones) == len(phones), 15)
+    expect(is_served, "the backend's phones get no reply")
+    if not control:
+        machine.sh("ip route add default via 10.1.0.1")
+        is_direct = until(lambda: "directly again" in backend.process.log(), 10)
+        expect(is_direct, "it does not go back to direct return")
+    need_served(phones)
 
 
 def cut_off_with_a_backend(in_two_steps: bool, phones_move: bool) -> None:

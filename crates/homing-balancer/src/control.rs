@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use homing_fleet::{Event, Secrets, Shed, Sightings};
-use homing_udp::{Class, Envelope, SendBatch, Socket};
+use homing_fleet::{Event, Secrets, Shed, Sightings, Time};
+use homing_udp::{Class, DefaultRoutes, Envelope, SendBatch, Socket};
 
 use crate::pinning::{self, Pinning};
 use crate::shared::Shared;
@@ -42,6 +42,8 @@ pub(crate) struct Control {
     tunnel: Arc<Socket>,
     outgoing: SendBatch,
     pinning: Option<Pinning>,
+    routes: DefaultRoutes,
+    next_look_at_routes: Time,
 }
 
 impl Control {
@@ -52,7 +54,10 @@ impl Control {
         pinning: Option<Pinning>,
     ) -> Self {
         let tunnel = shared.sockets.lock().tunnel.sockets[0].clone();
+        let routes = DefaultRoutes::from(shared.sockets.lock().public_addr().ip());
         Self {
+            routes,
+            next_look_at_routes: Time::ZERO,
             core,
             shared,
             state_file,
@@ -97,11 +102,32 @@ impl Control {
                     self.core.heard_from(self.shared.now(), worker);
                 }
             }
+            self.review_routes();
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
             self.flush();
             self.review_pinning();
+        }
+    }
+
+    fn review_routes(&mut self) {
+        let (now, was_lost) = (self.shared.now(), self.routes.is_lost());
+        if now < self.next_look_at_routes {
+            return;
+        }
+        self.next_look_at_routes = now + DefaultRoutes::LOOK_EVERY;
+        let tallies = || self.shared.lanes.iter().map(|lane| &lane.tally.to_phone);
+        let unrouted = [0, 1].map(|family| tallies().map(|it| it.unrouted(family)).sum());
+        self.routes.look(unrouted, self.core.routes_of_peers());
+        let is_lost = self.routes.is_lost();
+        self.core.set_routes(now, self.routes.present(), is_lost);
+        match (was_lost, is_lost) {
+            (false, true) => tracing::error!(
+                "replies to phones are refused: put this machine's default route back"
+            ),
+            (true, false) => tracing::info!("replies to phones have a route again"),
+            _ => {}
         }
     }
 

@@ -160,6 +160,7 @@ pub(crate) struct Direction {
     packets: Counter,
     bytes: Counter,
     failed: Counter,
+    unrouted: [Counter; 2],
 }
 
 impl Direction {
@@ -167,6 +168,13 @@ impl Direction {
         self.packets.add(sent.datagrams);
         self.bytes.add(sent.bytes);
         self.failed.add(sent.failed);
+        if sent.failed > 0 {
+            (self.unrouted.iter().zip(sent.unrouted)).for_each(|(sum, count)| sum.add(count));
+        }
+    }
+
+    pub fn unrouted(&self, family: usize) -> u64 {
+        self.unrouted[family].0.load(Relaxed)
     }
 }
 

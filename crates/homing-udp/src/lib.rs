@@ -7,6 +7,7 @@
 
 mod hogs;
 mod recv;
+mod routes;
 mod send;
 mod shedding;
 mod sieve;
@@ -14,6 +15,7 @@ mod socket;
 mod sys;
 
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
+pub use routes::{ByFamily, DefaultRoutes};
 pub use send::{Envelope, Room, SendBatch, Sent};
 pub use shedding::Shedding;
 pub use sieve::{Class, Framing, Sender, Sieve};

@@ -7,8 +7,8 @@ use std::{io, ptr};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
-use crate::Socket;
 use crate::sys::{self, Control, Name, check, in_addr};
+use crate::{ByFamily, Socket};
 
 /// What every kernel with GSO accepts in one run.
 const MAX_RUN_DATAGRAMS: usize = 64;
@@ -50,6 +50,8 @@ pub struct Sent {
     pub bytes: u64,
     /// Datagrams that the kernel refused: too large, no route, or no room.
     pub failed: u64,
+    /// How many of those had no route.
+    pub unrouted: ByFamily<u64>,
 }
 
 impl AddAssign for Sent {
@@ -57,6 +59,7 @@ impl AddAssign for Sent {
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
         self.failed += other.failed;
+        self.unrouted = [0, 1].map(|family| self.unrouted[family] + other.unrouted[family]);
     }
 }
 
@@ -287,7 +290,12 @@ impl SendBatch {
                         run if run.count > 1 && error.kind() != io::ErrorKind::WouldBlock => {
                             refused.push(run)
                         }
-                        run => sent.failed += run.count as u64,
+                        run => {
+                            sent.failed += run.count as u64;
+                            if error.kind() == io::ErrorKind::NetworkUnreachable {
+                                sent.unrouted[usize::from(run.envelope.to.is_ipv6())] += 1;
+                            }
+                        }
                     }
                     done += 1;
                 }

@@ -237,6 +237,8 @@ impl Balancer {
             is_veteran: self.is_veteran(now),
             restarting: self.peers.seen_restarting(now) + self.peers.draining(now),
             misses_a_worker: self.readiness.misses_a_worker,
+            cannot_reply: self.readiness.cannot_reply.is_some(),
+            default_routes: self.readiness.default_routes,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()
         });
@@ -270,6 +272,9 @@ impl Balancer {
         }
         match &message.body {
             Body::Beat(beat) => {
+                let routes = beat.tail.iter().flat_map(|it| it.default_routes);
+                (self.readiness.routes_of_peers.iter_mut().zip(routes))
+                    .for_each(|(had, has)| *had |= has);
                 if let Some(peer) = self.peers.get_mut(sender) {
                     peer.report = Some(beat.report);
                     peer.publics = beat.extras.publics.clone().unwrap_or_default();

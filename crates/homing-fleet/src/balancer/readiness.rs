@@ -1,4 +1,4 @@
-//! Whether a balancer can route. Hearing some node is not enough: it must reach the workers.
+//! Whether a balancer can route. Hearing some node is not enough: it must reach the workers, and the phones.
 //!
 //! It stands aside only where another may do better. When the workers are simply dead, it stays to
 //! reset their phones.
@@ -14,13 +14,31 @@ use crate::{Role, State};
 pub(super) struct Readiness {
     /// When it last had no reason to stand aside.
     able: Option<Time>,
-    /// When a worker last told of a ready balancer that misses no worker.
+    /// When a worker last told of a ready balancer that misses no worker, and can reply.
     pub better_known: Option<Time>,
     /// As of the last tick, some worker is known to live, and phones' packets have no way to it.
     pub misses_a_worker: bool,
+    /// Since when it has had no route to phones.
+    pub cannot_reply: Option<Time>,
+    /// Whether it has a default route for IPv4, and for IPv6.
+    pub default_routes: [bool; 2],
+    /// Which of those another balancer has had.
+    pub routes_of_peers: [bool; 2],
 }
 
 impl Balancer {
+    /// Says which default routes the machine has, for IPv4 and IPv6, and whether replies fail for want of one.
+    pub fn set_routes(&mut self, now: Time, default_routes: [bool; 2], is_lost: bool) {
+        let readiness = &mut self.readiness;
+        readiness.default_routes = default_routes;
+        readiness.cannot_reply = is_lost.then(|| readiness.cannot_reply.unwrap_or(now));
+    }
+
+    /// The default routes that another balancer has had. One that starts without them cannot tell otherwise that it should have them.
+    pub fn routes_of_peers(&self) -> [bool; 2] {
+        self.readiness.routes_of_peers
+    }
+
     /// A short fault is waited out, since the router is slower to bring a balancer back.
     pub(super) fn cannot_route(&mut self, now: Time) -> bool {
         let members = self.members.by_address.values();
@@ -28,6 +46,7 @@ impl Balancer {
         let astray = doubts.filter_map(|it| it.astray_since(now));
         let astray = astray.chain(self.members.outsiders.since(now)).min();
         self.readiness.misses_a_worker = astray.is_some();
+        let flawed = astray.into_iter().chain(self.readiness.cannot_reply).min();
         if !self.is_blind(now) {
             let is_running = self.state() != State::Starting || self.has_caught_up(now);
             self.readiness.able = is_running.then_some(now);
@@ -36,7 +55,7 @@ impl Balancer {
             able, better_known, ..
         } = self.readiness;
         able.is_none_or(|at| now - at >= MISSING)
-            || astray.is_some_and(|since| now - since >= MISSING)
+            || flawed.is_some_and(|since| now - since >= MISSING)
                 && better_known.is_some_and(|at| now - at < UNHEARD)
     }
 

@@ -247,6 +247,11 @@ impl Worker {
         }
     }
 
+    /// Replies from a public address that is left out go through a balancer.
+    pub fn set_direct_return(&mut self, publics: Vec<SocketAddr>) {
+        self.config.direct_return = publics;
+    }
+
     /// `buffer` holds at least [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         if let Some(transmit) = self.poll_fleet_transmit(buffer) {

@@ -119,6 +119,23 @@ fn a_balancer_that_has_lost_the_zone_of_a_worker_and_its_relay_stands_aside() {
 }
 
 #[test]
+fn a_balancer_that_cannot_reply_stands_aside_only_while_another_can() {
+    let mut rig = Rig::busy(2, 3, 18);
+    for lost in [
+        [true, false],
+        [true, true],
+        [false, true],
+        [false, false],
+        [true, true],
+    ] {
+        for (node, is_lost) in rig.balancers.iter_mut().zip(lost) {
+            node.core.set_routes(rig.now, [!is_lost, false], is_lost);
+        }
+        assert_settles(&mut rig, &[!lost[0] || lost[1], !lost[1] || lost[0]]);
+    }
+}
+
+#[test]
 fn a_balancer_that_misses_a_worker_stays_while_no_other_does_better() {
     let mut rig = Rig::busy(2, 3, 18);
     let zone = |index| [balancer(index), worker(index)];

@@ -74,6 +74,14 @@ impl Engine {
         true
     }
 
+    pub fn review_routes(&mut self, now: Time, sockets: &mut Sockets) {
+        if let Self::Member(worker) = self
+            && let Some(publics) = sockets.review_routes(now)
+        {
+            worker.set_direct_return(publics);
+        }
+    }
+
     /// Queues the heartbeats and signs of life that are due, and nothing for a phone.
     pub fn keep_in_touch(&mut self, now: Time, sockets: &mut Sockets) {
         let Self::Member(worker) = self else { return };

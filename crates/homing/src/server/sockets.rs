@@ -4,16 +4,26 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use homing_fleet::{MAX_DATAGRAM, can_send_from};
-use homing_udp::{Envelope, Options, SendBatch, Socket};
+use homing_quic::Time;
+use homing_udp::{DefaultRoutes, Envelope, Options, SendBatch, Sent, Socket};
 
 use super::StartError;
 
 pub(super) struct Sockets {
     main: Arc<Socket>,
     batch: SendBatch,
-    /// For direct return. These take nothing in.
-    direct: Vec<(Socket, SendBatch)>,
+    direct: Vec<Direct>,
+    next_look_at_routes: Time,
     unsendable: u64,
+}
+
+/// For direct return. It takes nothing in.
+struct Direct {
+    public: SocketAddr,
+    socket: Socket,
+    batch: SendBatch,
+    sent: Sent,
+    routes: DefaultRoutes,
 }
 
 impl Sockets {
@@ -41,12 +51,19 @@ impl Sockets {
         let direct = direct_return.iter().map(|&public| {
             let socket = Socket::bind_to_send(public, Options::default());
             let socket = socket.map_err(|error| StartError::Bind(public, error))?;
-            Ok((socket, SendBatch::new()))
+            Ok(Direct {
+                public,
+                socket,
+                batch: SendBatch::new(),
+                sent: Sent::default(),
+                routes: DefaultRoutes::from(public.ip()),
+            })
         });
         Ok(Self {
             main: Arc::new(main),
             batch: SendBatch::new(),
             direct: direct.collect::<Result<_, StartError>>()?,
+            next_look_at_routes: Time::ZERO,
             unsendable: 0,
         })
     }
@@ -73,7 +90,7 @@ impl Sockets {
     pub fn commit_direct(&mut self, source: SocketAddr, to: SocketAddr, len: usize) {
         let serves = |bound| can_send_from(bound, source);
         let mut direct = self.direct.iter_mut();
-        let Some((_, batch)) = direct.find(|(socket, _)| serves(socket.local_addr())) else {
+        let Some(Direct { batch, .. }) = direct.find(|it| serves(it.socket.local_addr())) else {
             return self.unsendable += 1;
         };
         let envelope = Envelope {
@@ -83,11 +100,43 @@ impl Sockets {
         batch.push(envelope, &[self.batch.space(len)]);
     }
 
+    /// Gives the public addresses that have a route for direct return, if those have changed.
+    pub fn review_routes(&mut self, now: Time) -> Option<Vec<SocketAddr>> {
+        if now < self.next_look_at_routes {
+            return None;
+        }
+        self.next_look_at_routes = now + DefaultRoutes::LOOK_EVERY;
+        let mut has_changed = false;
+        for Direct {
+            public,
+            sent,
+            routes,
+            ..
+        } in &mut self.direct
+        {
+            let was_lost = routes.is_lost();
+            // A false alarm costs only a detour, so a route need not have been seen.
+            routes.look(sent.unrouted, [true; 2]);
+            match (was_lost, routes.is_lost()) {
+                (false, true) => {
+                    tracing::warn!(%public, "replying through the balancers, until this machine has a default route")
+                }
+                (true, false) => tracing::info!(%public, "replying directly again"),
+                _ => continue,
+            }
+            has_changed = true;
+        }
+        let routed = self.direct.iter().filter(|it| !it.routes.is_lost());
+        has_changed.then(|| routed.map(|it| it.public).collect())
+    }
+
     /// Sends what is queued, and returns how many datagrams could not be sent.
     pub fn flush(&mut self) -> u64 {
         let mut failed = std::mem::take(&mut self.unsendable);
-        for (socket, batch) in &mut self.direct {
-            failed += socket.send(batch).failed;
+        for direct in &mut self.direct {
+            let sent = direct.socket.send(&mut direct.batch);
+            direct.sent += sent;
+            failed += sent.failed;
         }
         failed + self.main.send(&mut self.batch).failed
     }

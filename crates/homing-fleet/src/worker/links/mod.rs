@@ -35,7 +35,7 @@ pub(super) struct Link {
     pub report: Option<Report>,
     /// It knows of another balancer that may lack the new secret.
     pub awaits_a_peer: bool,
-    /// It is ready, in touch with the fleet, and knows of no living worker that it has no way to.
+    /// It is ready, in touch with the fleet and with phones, and knows of no living worker that it has no way to.
     pub is_sound: bool,
     /// It is of release 0.2 or earlier.
     pub is_older: bool,
@@ -223,13 +223,16 @@ impl Links {
             .for_each(|it| link.publics.insert(*it));
         (link.report, link.asked, link.declared) = (Some(report), None, declared);
         link.is_older = beat.tail.is_none();
+        let can_reply = !beat.tail.as_ref().is_some_and(|it| it.cannot_reply);
         link.is_sound = report.state == State::Ready
+            && can_reply
             && (beat.tail.as_ref()).is_some_and(|it| !it.misses_a_worker && !it.out_of_touch);
         link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
-        let usable = !matches!(
-            report.state,
-            State::Draining | State::Stopped | State::LacksSecret
-        );
+        let usable = can_reply
+            && !matches!(
+                report.state,
+                State::Draining | State::Stopped | State::LacksSecret
+            );
         let is_first = usable && self.usable.is_empty();
         self.set_usable(index, usable);
         if !is_first {
