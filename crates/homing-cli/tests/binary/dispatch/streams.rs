@@ -40,12 +40,15 @@ async fn api(client: &Client, call: &str, body: Value) -> Value {
 }
 
 impl Rig {
-    async fn start(servers: usize, mut stream: Value) -> Self {
+    /// Only a single server takes `settings`.
+    async fn start(servers: usize, settings: &str, mut stream: Value) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let store = format!("{}/{{server}}", folder.path().display());
+        let file = folder.path().join("nats.conf");
+        std::fs::write(&file, settings).unwrap();
         let mut options = vec!["-js", "-sd", &store, "-n", "n{server}"];
         if servers == 1 {
-            options.extend(["-c", "/dev/null"]);
+            options.extend(["-c", file.to_str().unwrap()]);
         }
         let nats = Nats::start(servers, &options).await;
         let dispatcher = Dispatcher::connect(&nats).await;
@@ -91,7 +94,7 @@ fn of_pings_and_photos() -> Value {
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn what_is_kept_through_an_outage_waits_for_the_streams_leader() {
-    let mut rig = Rig::start(3, of_pings_and_photos()).await;
+    let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
     rig.send(0..1).await;
     rig.expect(1).await;
     for server in 0..3 {
@@ -113,7 +116,7 @@ async fn what_is_kept_through_an_outage_waits_for_the_streams_leader() {
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn what_comes_while_a_stream_elects_a_leader_goes_again() {
-    let mut rig = Rig::start(3, of_pings_and_photos()).await;
+    let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
     rig.send(0..1).await;
     rig.expect(1).await;
     let info = api(&rig.dispatcher.0, "STREAM.INFO.E", json!({})).await;
@@ -127,7 +130,7 @@ async fn what_comes_while_a_stream_elects_a_leader_goes_again() {
 #[ignore = "needs nats-server"]
 async fn a_full_stream_is_counted_and_holds_no_subscriber_up() {
     let stream = json!({"subjects": ["homing.ping.ann"], "max_msgs": 2, "discard": "new"});
-    let rig = Rig::start(1, stream).await;
+    let rig = Rig::start(1, "", stream).await;
     let mut pings = rig.dispatcher.follow("homing.ping.*").await;
     rig.send(0..5).await;
     let mut seen = BTreeSet::new();
@@ -135,4 +138,33 @@ async fn a_full_stream_is_counted_and_holds_no_subscriber_up() {
         seen.insert(next(&mut pings).await.payload);
     }
     until("the count", async || rig.unkept().await >= 3.0).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_user_that_may_not_list_streams_still_publishes_and_is_told_the_remedy() {
+    let settings = r#"no_auth_user: ann
+        authorization { users: [{user: ann, password: any, permissions: {publish: {deny: "$JS.API.STREAM.LIST"}}}] }"#;
+    let rig = Rig::start(1, settings, of_pings_and_photos()).await;
+    rig.send(0..2).await;
+    rig.expect(2).await;
+    assert!(rig.fleet.log().contains("let this NATS user publish to"));
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn subscribers_do_not_wait_for_good_with_a_stream_that_has_no_quorum() {
+    let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
+    rig.send(0..1).await;
+    rig.expect(1).await;
+    for server in 0..3 {
+        rig.nats.kill(server).await;
+    }
+    rig.nats.start_again(0).await;
+    let dispatcher = Dispatcher::connect(&rig.nats).await;
+    let mut pings = dispatcher.follow("homing.ping.*").await;
+    rig.send(1..2).await;
+    tokio::time::sleep(Duration::from_secs(55)).await;
+    while next(&mut pings).await.payload != "1" {}
+    until("the count", async || rig.unkept().await >= 2.0).await;
 }
