@@ -110,8 +110,16 @@ def direct_backend_cannot_reply(control: bool) -> None:
     inside = setting("fleet.backend_network=10.1.0.0/24")
     balancer = fleet.balancer(*inside, listen=f"{address}:4433").start()
     direct = setting(f'backend.direct_return=["{address}:4433"]')
-    argv = *machine.enter, ECHO, "backend", *inside, *direct
-    backend = Node(fleet.home, "backend", "10.1.0.2:5000", *argv)
+    backend = Node(
+        fleet.home,
+        "backend",
+        "10.1.0.2:5000",
+        *machine.enter,
+        ECHO,
+        "backend",
+        *inside,
+        *direct,
+    )
     backend.argv[-1] = "10.1.0.2:9464"
     backend.start()
     wait_ready(balancer)
