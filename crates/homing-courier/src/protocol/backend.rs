@@ -363,9 +363,18 @@ impl BackendSession {
     /// Tells the phone that the pings below this number have been passed on, and to keep the others
     /// for its next session. It returns false, and sends nothing, if the phone is not reading.
     pub fn release_pings(&mut self, session: &mut Connection, below: u64, now_us: u64) -> bool {
+        self.tell(session, kind::PINGS_PASSED, &below.to_be_bytes(), now_us)
+    }
+
+    /// Like [`Self::release_pings`], but it asks the phone to send again all the pings that it keeps.
+    pub fn ask_for_pings(&mut self, session: &mut Connection, now_us: u64) -> bool {
+        self.tell(session, kind::PINGS_WANTED, &[], now_us)
+    }
+
+    fn tell(&mut self, session: &mut Connection, kind: u8, body: &[u8], now_us: u64) -> bool {
         let has_room = self.outbox.is_empty();
         if has_room {
-            (self.outbox).push_message(kind::PINGS_PASSED, &below.to_be_bytes());
+            self.outbox.push_message(kind, body);
             self.write_control(session, now_us);
         }
         has_room

@@ -49,6 +49,7 @@ pub(super) mod kind {
     pub const TOKEN_WANTED: u8 = 0x09;
     pub const TOKEN: u8 = 0x0a;
     pub const PINGS_PASSED: u8 = 0x0b;
+    pub const PINGS_WANTED: u8 = 0x0c;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
     pub const STAMP: u8 = 0x12;
@@ -282,7 +283,7 @@ impl Deframer {
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
             let streamed =
-                !matches!(kind, kind::HELLO..=kind::PINGS_PASSED | kind::STAMP..=kind::WRONG_BYTE);
+                !matches!(kind, kind::HELLO..=kind::PINGS_WANTED | kind::STAMP..=kind::WRONG_BYTE);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

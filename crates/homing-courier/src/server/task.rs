@@ -10,7 +10,7 @@ use homing::quic::Event;
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
-use super::relay::Kept;
+use super::relay::{Kept, Word};
 use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
@@ -191,10 +191,12 @@ impl SessionTask {
     fn take_ping(&mut self, ping: Arc<[u8]>, mark: Option<Mark>) {
         self.release_pings(Kept::is_due);
         let bytes = ping.len();
+        let after = self.shared.relay.get().map_or(0, |relay| relay.taken());
         self.announce(ActivityKind::Ping { ping, mark });
         if let (true, Some(relay), Some(mark)) = (self.keeps_pings, self.shared.relay.get(), mark) {
-            let begin = || Box::new(Kept::new(self.line.clock.now_us()));
-            (self.kept.get_or_insert_with(begin)).add(relay, mark.sequence, bytes);
+            self.kept.take_if(|kept| !kept.is_next(mark.sequence));
+            let begin = || Box::new(Kept::new(after, self.line.clock.now_us()));
+            (self.kept.get_or_insert_with(begin)).add(relay, after, mark.sequence, bytes);
         }
     }
 
@@ -203,7 +205,12 @@ impl SessionTask {
             return;
         };
         let (line, now_us) = (&self.line, self.line.clock.now_us());
-        let tell = |below| line.act(|it, session, now_us| it.release_pings(session, below, now_us));
+        let tell = |word| {
+            line.act(|it, session, now_us| match word {
+                Word::Passed(below) => it.release_pings(session, below, now_us),
+                Word::Repeat => it.ask_for_pings(session, now_us),
+            })
+        };
         if is_due(kept, now_us) && kept.release(relay, now_us, tell) {
             self.kept = None;
         }

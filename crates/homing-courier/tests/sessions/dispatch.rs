@@ -248,3 +248,29 @@ async fn a_confirmed_ping_goes_again_on_the_next_session_unless_it_has_been_pass
         assert_eq!(again, expected);
     }
 }
+
+#[tokio::test]
+async fn a_confirmed_ping_that_the_backend_drops_goes_again_on_the_same_session() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (relay, (sender, mut heard)) = (depot.courier.relay(), mpsc::unbounded_channel());
+    let is_first = std::sync::atomic::AtomicBool::new(true);
+    depot.courier.set_observer(move |activity| {
+        if let ActivityKind::Ping { mark, .. } = activity.kind {
+            relay.take();
+            match is_first.swap(false, std::sync::atomic::Ordering::Relaxed) {
+                true => relay.drop_before(0),
+                false => _ = sender.send(mark.unwrap().sequence),
+            }
+            relay.pass_all_but(0);
+        }
+    });
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    // The first is so large that the second draws the backend's word.
+    soon(courier.ping_confirmed(&[0; 40_000])).await.unwrap();
+    soon(courier.ping_confirmed(b"b")).await.unwrap();
+    for sequence in [1, 0, 1] {
+        assert_eq!(soon(heard.recv()).await, Some(sequence));
+    }
+    soon(courier.ping_confirmed(b"c")).await.unwrap();
+    assert_eq!(soon(heard.recv()).await, Some(2));
+}

@@ -294,6 +294,7 @@ impl Phone {
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::Picked => return self.inbox.get_or_insert_default().mark_picked(),
+            Event::PingsWanted => return self.pings.repeat(session),
             Event::PingsPassed(below) => {
                 link.relays_pings = true;
                 return self.pings.release(below);

@@ -56,6 +56,11 @@ impl Pings {
         }
     }
 
+    /// Has all the pings written again, unless they have moved to another session already.
+    pub fn repeat(&mut self, session: u32) {
+        self.carrier.take_if(|it| *it == session);
+    }
+
     /// Writes on the newest session every ping that it has not had, and confirms those delivered.
     pub fn advance(
         &mut self,
