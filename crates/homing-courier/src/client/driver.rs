@@ -209,7 +209,7 @@ impl Driver {
                 && let Some((id, update)) = self.phone.next_update(&mut self.links)
             {
                 let update = update.to_vec();
-                (self.updates).offer((id, self.phone.is_next_update_picked(), update));
+                (self.updates).offer((id, self.phone.next_update_chooser(), update));
             }
             let now_us = self.now_us();
             let events = self.phone.advance(&mut self.links, now_us);

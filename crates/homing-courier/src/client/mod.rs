@@ -246,9 +246,7 @@ impl CourierClient {
                     true => phone.doubt_update(update.id),
                     false => phone.remember_update(update.id),
                 }
-                if update.is_picked {
-                    phone.mark_update_picked();
-                }
+                phone.mark_update(update.chooser);
             }
             let sender = folder.queue.clone().send_all(commands.clone());
             tasks.push(tokio::spawn(sender).abort_handle());

@@ -14,13 +14,14 @@ use super::folder::Folder;
 use super::gate::Gate;
 use super::update_log::UpdateLog;
 use crate::UpdateId;
+use crate::protocol::Chooser;
 
 /// An application may die between taking an update and seeing it. It has surely seen it once it asks
 /// for the next. One that is busy with it instead is believed when it has lived this long.
 const HAND_OVER: Duration = Duration::from_millis(200);
 
-/// An update's ID, whether a backend picked it, and its bytes.
-type Offer = (Option<UpdateId>, bool, Vec<u8>);
+/// An update's ID, who chose its sequence, and its bytes.
+type Offer = (Option<UpdateId>, Option<Chooser>, Vec<u8>);
 
 /// The time that the application spends with an update.
 #[derive(Debug)]
@@ -140,8 +141,8 @@ impl Updates {
         Some(())
     }
 
-    fn record(&mut self, (id, is_picked, update): Offer) -> Option<()> {
-        self.log(|log| id.into_iter().for_each(|id| log.begin(id, is_picked)))?;
+    fn record(&mut self, (id, chooser, update): Offer) -> Option<()> {
+        self.log(|log| id.into_iter().for_each(|id| log.begin(id, chooser)))?;
         self.next = Some(Next {
             update,
             ..Next::default()

@@ -17,7 +17,9 @@ use super::upload::{Sender, Upload};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
-use super::{Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
+use super::{
+    Chooser, Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateAnswer, UpdateId,
+};
 use crate::token::KeyId;
 use crate::{Name, TokenError, TokenKey, token};
 
@@ -318,14 +320,14 @@ impl BackendSession {
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
-        self.send_marked_update(session, (id, false), update, now_us)
+        self.send_marked_update(session, (id, None), update, now_us)
     }
 
-    /// Like [`Self::send_update`], but it also tells the phone whether a backend picked the sequence.
+    /// Like [`Self::send_update`], but it also tells the phone who chose the sequence.
     pub fn send_marked_update(
         &mut self,
         session: &mut Connection,
-        (id, is_picked): (UpdateId, bool),
+        (id, chooser): (UpdateId, Option<Chooser>),
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
@@ -345,7 +347,7 @@ impl BackendSession {
         }
         let answers = self.origin.is_some();
         if answers {
-            let body = [&id.encode(), is_picked.then_some(wire::PICKED).as_slice()].concat();
+            let body = [&id.encode(), chooser.map(|it| it as u8).as_slice()].concat();
             self.outbox.push_message(kind::UPDATE_ID, &body);
         }
         self.outbox.push_message(kind::UPDATE, update);

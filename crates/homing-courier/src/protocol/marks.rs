@@ -51,6 +51,23 @@ pub struct UpdateAnswer {
     pub highest: Option<u64>,
 }
 
+/// Who chose an update's sequence. A backend of release 0.2 does not say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chooser {
+    /// A backend picked it, since the sender gave none.
+    Backend = 1,
+    /// The sender gave it. In a retry, it may be one that a backend once picked.
+    Sender = 2,
+}
+
+impl Chooser {
+    pub(crate) fn decode(byte: u8) -> Option<Self> {
+        [Self::Backend, Self::Sender]
+            .into_iter()
+            .find(|&it| it as u8 == byte)
+    }
+}
+
 impl Origin {
     pub(super) const BYTES: usize = 12;
 

@@ -19,7 +19,7 @@ mod wire;
 
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
-pub use marks::{Mark, Origin, UpdateAnswer, UpdateId, UpdateOutcome};
+pub use marks::{Chooser, Mark, Origin, UpdateAnswer, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
     End, Memory, Persistence, Phone, PhoneEvent, Photo, REMEMBERED_SENDERS, REMEMBERED_UPDATES,

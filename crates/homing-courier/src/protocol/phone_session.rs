@@ -8,7 +8,7 @@ use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
 };
-use super::{Fault, LoadPlan, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
+use super::{Chooser, Fault, LoadPlan, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
 use crate::{Name, token};
 
 /// The bytes of a ping or a photo.
@@ -41,8 +41,8 @@ pub enum Event {
     Welcomed(Option<Owner>),
     /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order.
     Update(Option<UpdateId>, Vec<u8>),
-    /// A backend picked the sequence of the update just given, since its sender gave none.
-    Picked,
+    /// Who chose the sequence of the update just given.
+    ChosenBy(Chooser),
     /// The backend has passed on the pings below this number. From its first such word, it wants the
     /// others kept, even once they are confirmed.
     PingsPassed(u64),
@@ -89,7 +89,7 @@ pub struct PhoneSession {
     next_ping: u64,
     /// The ID of the update that comes next.
     update_id: Option<UpdateId>,
-    is_update_picked: bool,
+    chooser: Option<Chooser>,
     probes: Probes,
     photos: Vec<Photo>,
 }
@@ -131,7 +131,7 @@ impl PhoneSession {
             stamp_us: 0,
             next_ping: 0,
             update_id: None,
-            is_update_picked: false,
+            chooser: None,
             probes: Probes {
                 outbox: Outbox::default(),
                 to_send: pattern(Flow::Probe),
@@ -334,12 +334,15 @@ impl PhoneSession {
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
                     kind::UPDATE_ID => {
                         self.update_id = Some(UpdateId::decode(bytes)?);
-                        self.is_update_picked = bytes.get(UpdateId::BYTES) == Some(&wire::PICKED);
+                        self.chooser = bytes
+                            .get(UpdateId::BYTES)
+                            .copied()
+                            .and_then(Chooser::decode);
                     }
                     kind::UPDATE => {
                         emit(Event::Update(self.update_id.take(), bytes.to_vec()));
-                        if std::mem::take(&mut self.is_update_picked) {
-                            emit(Event::Picked);
+                        if let Some(chooser) = self.chooser.take() {
+                            emit(Event::ChosenBy(chooser));
                         }
                     }
                     kind::PINGS_PASSED => emit(Event::PingsPassed(bytes.try_get_u64()?)),

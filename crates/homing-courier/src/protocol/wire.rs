@@ -30,9 +30,6 @@ pub(super) mod priority {
 pub const PROBE_BYTES: usize = 32;
 pub(super) const RECEIPT_BYTES: usize = 32;
 
-/// Follows an update's ID if a backend picked its sequence.
-pub(super) const PICKED: u8 = 1;
-
 /// Follows an origin if the phone can keep its confirmed pings.
 pub(super) const KEEPS_PINGS: u8 = 1;
 

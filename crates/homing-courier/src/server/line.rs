@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::{Courier, Departure};
-use crate::protocol::BackendSession;
+use crate::protocol::{BackendSession, Chooser};
 use crate::{Fault, UpdateAnswer, UpdateError, UpdateId, UpdateOutcome};
 
 pub(super) struct Line {
@@ -98,7 +98,7 @@ impl Line {
     pub fn send_update(
         &self,
         id: impl FnOnce() -> UpdateId,
-        is_picked: bool,
+        chooser: Option<Chooser>,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
@@ -107,7 +107,7 @@ impl Line {
         let answers = (self.session).with_connection(|session| {
             state
                 .protocol
-                .send_marked_update(session, (id, is_picked), update, now_us)
+                .send_marked_update(session, (id, chooser), update, now_us)
         })?;
         if state.unheard.as_ref().is_none_or(|it| it.1 != heard) {
             state.unheard = Some(Box::new((now_us, heard)));

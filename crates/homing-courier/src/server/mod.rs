@@ -26,6 +26,7 @@ pub use self::relay::Relay;
 use self::roster::Roster;
 use self::task::SessionTask;
 use self::vetting::Vetting;
+use crate::protocol::Chooser;
 use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
@@ -125,7 +126,7 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.line(driver)?.send_update(id, false, update)
+        self.line(driver)?.send_update(id, None, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -135,7 +136,8 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, false, update)
+        self.line(driver)?
+            .send_update(|| id, Some(Chooser::Sender), update)
     }
 
     /// Like [`Self::send_numbered_update`], for a sequence that was picked in the sender's place.
@@ -146,7 +148,8 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, true, update)
+        self.line(driver)?
+            .send_update(|| id, Some(Chooser::Backend), update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::Sessions;
 use super::link::Link;
 use super::memory::Memory;
-use crate::protocol::{UpdateAnswer, UpdateId, UpdateOutcome};
+use crate::protocol::{Chooser, UpdateAnswer, UpdateId, UpdateOutcome};
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
@@ -31,7 +31,7 @@ struct Update {
     session: Option<u32>,
     /// A backend that gives no ID wants no answer.
     id: Option<UpdateId>,
-    is_picked: bool,
+    chooser: Option<Chooser>,
     bytes: Vec<u8>,
 }
 
@@ -40,20 +40,20 @@ impl Inbox {
         self.unread.push_back(Update {
             session: Some(session),
             id,
-            is_picked: false,
+            chooser: None,
             bytes,
         });
     }
 
-    /// Notes that a backend picked the sequence of the update that came last.
-    pub fn mark_picked(&mut self) {
+    /// Notes who chose the sequence of the update that came last.
+    pub fn mark(&mut self, chooser: Chooser) {
         if let Some(last) = self.unread.back_mut() {
-            last.is_picked = true;
+            last.chooser = Some(chooser);
         }
     }
 
-    pub fn is_next_picked(&self) -> bool {
-        self.unread.front().is_some_and(|it| it.is_picked)
+    pub fn next_chooser(&self) -> Option<Chooser> {
+        self.unread.front()?.chooser
     }
 
     pub fn is_full(&self, session: u32) -> bool {
@@ -99,9 +99,7 @@ impl Inbox {
         }
         if let Some(id) = self.unread.front().and_then(|update| update.id) {
             self.read.remember(id);
-            if self.is_next_picked() {
-                self.read.mark_picked();
-            }
+            self.read.mark(self.next_chooser());
         }
         self.answer(sessions, links, UpdateOutcome::Read.into());
     }
@@ -109,8 +107,7 @@ impl Inbox {
     fn recall(&self, id: UpdateId) -> Option<UpdateAnswer> {
         let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
         let outcome = doubt.or_else(|| self.read.recall(id))?;
-        let highest =
-            (self.read.highest_to_pass(id.sender)).filter(|_| outcome != UpdateOutcome::Read);
+        let highest = (self.read.highest_to_pass(id)).filter(|_| outcome != UpdateOutcome::Read);
         Some(UpdateAnswer { outcome, highest })
     }
 

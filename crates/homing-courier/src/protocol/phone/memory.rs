@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 
-use crate::protocol::{UpdateId, UpdateOutcome};
+use crate::protocol::{Chooser, UpdateId, UpdateOutcome};
 
 /// How many of the latest updates a phone can recognise when they come again.
 pub const REMEMBERED_UPDATES: usize = 1024;
 /// For this many senders, it also knows how far their older updates went.
 pub const REMEMBERED_SENDERS: usize = 4096;
+/// So many of a sender's latest updates show whether it numbers its own.
+const HABIT: usize = 8;
 
 /// Remembering the IDs that it holds again, in their first order, rebuilds it.
 #[derive(Debug, Default)]
@@ -21,7 +23,7 @@ pub struct Memory {
 #[derive(Clone, Copy, Debug)]
 struct Read {
     id: UpdateId,
-    is_picked: bool,
+    chooser: Option<Chooser>,
 }
 
 impl Memory {
@@ -29,8 +31,7 @@ impl Memory {
     pub fn remember(&mut self, id: UpdateId) -> Option<UpdateId> {
         let is_full = self.latest.len() == REMEMBERED_UPDATES;
         let aged = self.latest.pop_front_if(|_| is_full);
-        let is_picked = false;
-        self.latest.push_back(Read { id, is_picked });
+        self.latest.push_back(Read { id, chooser: None });
         let aged = aged?;
         let replaced = (self.older.iter()).rposition(|it| it.id.sender == aged.id.sender);
         let needless = replaced.or((self.older.len() == REMEMBERED_SENDERS).then_some(0));
@@ -39,28 +40,36 @@ impl Memory {
         forgotten.map(|it| it.id)
     }
 
-    /// Notes that a backend picked the sequence of the update that was remembered last.
-    pub fn mark_picked(&mut self) {
+    /// Notes who chose the sequence of the update that was remembered last.
+    pub fn mark(&mut self, chooser: Option<Chooser>) {
         if let Some(last) = self.latest.back_mut() {
-            last.is_picked = true;
+            last.chooser = chooser;
         }
     }
 
-    /// The sender's highest sequence, if a backend may pick one above it. That would overtake the
-    /// next updates of a sender that numbers its own, so backends must have picked at least half.
-    /// The rest are then retries whose first try never came, or strays.
-    pub fn highest_to_pass(&self, sender: u64) -> Option<u64> {
-        let reads = self.older.iter().chain(&self.latest);
-        let mut reads = reads.filter(|it| it.id.sender == sender);
-        let picked = reads.clone().filter(|it| it.is_picked).count();
-        let is_left_to_backends = 2 * picked >= reads.clone().count();
-        Some(
-            reads
-                .next_back()
-                .filter(|_| is_left_to_backends)?
-                .id
-                .sequence,
-        )
+    /// The sender's highest sequence, if a backend may pick one above it in place of `refused`.
+    ///
+    /// That would overtake the next updates of a sender that numbers its own, so backends must have
+    /// picked at least half of its latest. The rest are then retries whose first try never came, or
+    /// strays. If a picked one is itself ahead of `refused`, a backend's clock was ahead, and half of
+    /// all will do. Updates whose backend did not say who chose count for neither side.
+    pub fn highest_to_pass(&self, refused: UpdateId) -> Option<u64> {
+        let reads = self.older.iter().chain(&self.latest).rev();
+        let mut reads = reads.filter(|it| it.id.sender == refused.sender);
+        let is_half_picked = |count| {
+            let choosers = reads.clone().filter_map(|it| it.chooser).take(count);
+            2 * choosers
+                .clone()
+                .filter(|&it| it == Chooser::Backend)
+                .count()
+                >= choosers.count()
+        };
+        let mut ahead = reads
+            .clone()
+            .take_while(|it| it.id.sequence > refused.sequence);
+        let had_lead = ahead.any(|it| it.chooser == Some(Chooser::Backend));
+        let may_pass = is_half_picked(HABIT) || had_lead && is_half_picked(usize::MAX);
+        Some(reads.next().filter(|_| may_pass)?.id.sequence)
     }
 
     /// The outcome of an update that the application must not be shown.

@@ -17,7 +17,8 @@ use self::photos::Photos;
 pub use self::photos::{Persistence, Photo};
 use self::pings::Pings;
 use super::{
-    CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, Refusal, UpdateId,
+    CONTROL_STREAM, Chooser, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, Refusal,
+    UpdateId,
 };
 use crate::Name;
 
@@ -222,9 +223,9 @@ impl Phone {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
-    /// Whether a backend picked the next update's sequence. Keep this with its ID for later runs.
-    pub fn is_next_update_picked(&self) -> bool {
-        self.inbox.as_deref().is_some_and(Inbox::is_next_picked)
+    /// Who chose the next update's sequence. Keep this with its ID for later runs.
+    pub fn next_update_chooser(&self) -> Option<Chooser> {
+        self.inbox.as_deref()?.next_chooser()
     }
 
     /// The application has read the next update, or has thrown it away.
@@ -246,9 +247,9 @@ impl Phone {
         self.inbox.get_or_insert_default().doubted.push(id);
     }
 
-    /// Says that a backend picked the sequence of the update that was last remembered or doubted.
-    pub fn mark_update_picked(&mut self) {
-        self.inbox.get_or_insert_default().read.mark_picked();
+    /// Says who chose the sequence of the update that was last remembered or doubted.
+    pub fn mark_update(&mut self, chooser: Option<Chooser>) {
+        self.inbox.get_or_insert_default().read.mark(chooser);
     }
 
     /// Whether a probe waits for its echo, or a photo for its receipt.
@@ -293,7 +294,7 @@ impl Phone {
                 self.inbox.get_or_insert_default().push(session, id, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
-            Event::Picked => return self.inbox.get_or_insert_default().mark_picked(),
+            Event::ChosenBy(chooser) => return self.inbox.get_or_insert_default().mark(chooser),
             Event::PingsWanted => return self.pings.repeat(session),
             Event::PingsPassed(below) => {
                 link.relays_pings = true;

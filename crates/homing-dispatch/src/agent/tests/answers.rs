@@ -1,7 +1,7 @@
 //! Every answer to an update, against what the phones saw, while backends hang, are cut off and
 //! restart, and drivers move and change phones.
 
-use homing_courier::protocol::Memory;
+use homing_courier::protocol::{Chooser, Memory};
 use homing_courier::{UpdateId, UpdateOutcome};
 
 use super::*;
@@ -161,7 +161,8 @@ impl World {
         let request = &self.tries[push.reply.as_ref().unwrap().parse::<usize>().unwrap()];
         let phone = &mut self.phones[request.driver][phone];
         let (sender, sequence) = (push.sender, push.sequence);
-        push.highest = (phone.memory.highest_to_pass(sender)).filter(|_| self.phones_say_highest);
+        push.highest = (phone.memory.highest_to_pass(UpdateId { sender, sequence }))
+            .filter(|_| self.phones_say_highest);
         match phone.memory.recall(UpdateId { sender, sequence }) {
             Some(UpdateOutcome::Read) => push.highest = None,
             Some(UpdateOutcome::Overtaken) => return Verdict::Superseded,
@@ -170,9 +171,10 @@ impl World {
                 assert!(phone.shown.last() < Some(&request.update), "shown late");
                 push.highest = None;
                 phone.memory.remember(UpdateId { sender, sequence });
-                if push.picked {
-                    phone.memory.mark_picked();
-                }
+                phone.memory.mark(Some(match push.picked {
+                    true => Chooser::Backend,
+                    false => Chooser::Sender,
+                }));
                 phone.shown.push(request.update);
             }
         }

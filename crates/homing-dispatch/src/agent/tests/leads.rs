@@ -1,7 +1,7 @@
 //! The sequences that backends pick while, and after, some clock is ahead.
 
 use homing_courier::UpdateId;
-use homing_courier::protocol::Memory;
+use homing_courier::protocol::{Chooser, Memory};
 
 use super::*;
 
@@ -101,9 +101,17 @@ fn updates_pass_a_lead_that_only_the_phone_remembers_and_it_fades() {
     assert!(last <= fleet.wall_us());
 }
 
+const PICKED: Option<Chooser> = Some(Chooser::Backend);
+const GIVEN: Option<Chooser> = Some(Chooser::Sender);
+
 /// Says whether an update without a sequence is numbered again, after a phone has read these with
-/// this lead. Each is `true` if it came as picked. The last then comes again, as a retry does.
-fn passes(lead_us: u64, reads: &[bool]) -> bool {
+/// this lead. The last then comes again, as a retry does.
+fn passes(lead_us: u64, reads: &[Option<Chooser>]) -> bool {
+    passes_after(0, lead_us, reads)
+}
+
+/// The same, where the phone has first read so many that were picked by a sound clock.
+fn passes_after(earlier: u64, lead_us: u64, reads: &[Option<Chooser>]) -> bool {
     let mut fleet = Fleet::new(5, 1);
     fleet.run_clocks(2, None);
     let (picked, mut memory) = (fleet.pick(0), Memory::default());
@@ -113,19 +121,25 @@ fn passes(lead_us: u64, reads: &[bool]) -> bool {
         reply: Some("reply".into()),
         ..Push::default()
     };
-    for &is_picked in reads {
-        last.sequence += 1;
-        let (sender, sequence) = (last.sender, last.sequence);
+    let sender = last.sender;
+    for sequence in picked - earlier..picked {
         memory.remember(UpdateId { sender, sequence });
-        if is_picked {
-            memory.mark_picked();
-        }
+        memory.mark(PICKED);
+    }
+    for &chooser in reads {
+        last.sequence += 1;
+        let sequence = last.sequence;
+        memory.remember(UpdateId { sender, sequence });
+        memory.mark(chooser);
     }
     let refused = Push {
         sequence: picked,
         came_us: fleet.wall_us(),
         picked: true,
-        highest: memory.highest_to_pass(last.sender),
+        highest: memory.highest_to_pass(UpdateId {
+            sender,
+            sequence: picked,
+        }),
         ..last.clone()
     };
     let agent = &mut fleet.agents[0];
@@ -139,15 +153,41 @@ fn passes(lead_us: u64, reads: &[bool]) -> bool {
 #[test]
 fn an_update_without_a_sequence_does_not_pass_a_dispatchers_own() {
     for lead_us in [200_000, LEAD_US, 10 * EPOCH_US] {
-        for reads in [&[false][..], &[false, true, false]] {
+        for reads in [&[GIVEN][..], &[GIVEN, PICKED, GIVEN]] {
             assert!(!passes(lead_us, reads), "a lead of {lead_us}, {reads:?}");
         }
     }
+    assert!(
+        !passes(10 * EPOCH_US, &[PICKED]),
+        "no clock is that far ahead"
+    );
 }
 
 #[test]
 fn an_update_without_a_sequence_passes_the_retry_of_a_picked_one() {
-    for reads in [&[true][..], &[true, false], &[true, true, false, false]] {
+    for reads in [
+        &[PICKED][..],
+        &[PICKED, GIVEN],
+        &[PICKED, PICKED, GIVEN, GIVEN],
+    ] {
         assert!(passes(LEAD_US, reads), "{reads:?}");
     }
+}
+
+#[test]
+fn updates_from_a_backend_of_release_0_2_count_for_neither_side() {
+    assert!(passes(LEAD_US, &[None; 20]));
+    assert!(!passes(LEAD_US, &[None, None, None, GIVEN]));
+}
+
+#[test]
+fn a_sender_that_has_begun_to_number_its_own_is_not_passed() {
+    assert!(!passes_after(20, LEAD_US, &[GIVEN; 5]));
+    assert!(passes_after(20, LEAD_US, &[GIVEN; 4]));
+}
+
+#[test]
+fn a_run_of_retries_is_passed_if_picked_ones_are_ahead_too() {
+    let reads = [&[PICKED][..], &[GIVEN; 10]].concat();
+    assert!(passes_after(20, LEAD_US, &reads));
 }
