@@ -1,18 +1,24 @@
 //! Revocations for a backend that has no NATS, and so only the ledger to learn them from.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use homing_courier::Courier;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::agent::{REREAD, RETRY, Revocations};
 use crate::{Ledger, ledger};
+
+/// A store that takes longer than this over the first reading is in trouble.
+const LONGEST_TRY: Duration = Duration::from_secs(5);
 
 /// What sessions wait for when a backend starts. Photos always wait for the first reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     /// The first reading, since the backend's own code acts on what drivers send.
     UntilRead,
-    /// The first try at one. The backend does nothing for a driver but store photos, and trouble
-    /// with the store must hold up nothing else.
+    /// The first try at one, for up to 5 s. The backend does nothing for a driver but store photos,
+    /// and trouble with the store must hold up nothing else.
     UntilTried,
     /// Nothing, as in a load test that may have no store.
     Never,
@@ -30,7 +36,17 @@ pub fn follow(
         let (mut known, mut has_read) = (Revocations::default(), false);
         loop {
             let began = Instant::now();
-            match ledger::read(&ledger).await {
+            let mut reading = pin!(ledger::read(&ledger));
+            let outcome = match timeout(LONGEST_TRY, &mut reading).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    if hold == Hold::UntilTried {
+                        courier.serve_until(None);
+                    }
+                    reading.await
+                }
+            };
+            match outcome {
                 Ok(mut stored) => {
                     // Each driver's latest comes first, so that none that was lifted takes effect.
                     stored.sort_by(|one, other| other.cmp(one));

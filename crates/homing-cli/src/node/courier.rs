@@ -99,9 +99,13 @@ impl CourierSlot {
 
     /// A rolling restart must not go on before this backend has reached the NATS that others have.
     /// Where none has, waiting would protect nothing. Later trouble impairs the backend.
+    /// One without dispatch is unready while it holds its sessions to read the revocations.
     pub fn is_dispatch_ready(&self) -> bool {
         let none_has_it = |it: &Standing| it.peers().is_some() && !it.others_have_dispatch();
-        self.dispatch().is_none_or(|dispatch| {
+        self.service.get().is_none_or(|service| {
+            let Some(dispatch) = &service.dispatch else {
+                return service.courier.is_serving();
+            };
             let has_joined = dispatch.reaches_nats()
                 || self.has_logged_in.load(Relaxed)
                 || self.standing.get().is_none_or(none_has_it);

@@ -174,6 +174,11 @@ impl Courier {
         self.0.vetting.serve_until(until);
     }
 
+    /// Whether sessions are served at present, as [`Self::serve_until`] has set.
+    pub fn is_serving(&self) -> bool {
+        self.0.vetting.is_serving()
+    }
+
     /// After `false`, a whole photo waits for the next call, and is refused for now if that is
     /// `false` too. It is for a backend that has yet to read the revocations in its store.
     pub fn allow_photos(&self, allowed: bool) {

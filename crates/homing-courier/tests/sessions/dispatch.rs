@@ -211,6 +211,18 @@ async fn a_backend_without_dispatch_welcomes_nobody_while_it_first_reads_the_rev
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_hung_store_holds_the_sessions_of_a_backend_without_dispatch_for_five_seconds() {
+    for (hold, is_served) in [(Hold::UntilTried, true), (Hold::UntilRead, false)] {
+        let (courier, (_reading, outcome)) = (Courier::new(config(), None), watch::channel(None));
+        tokio::spawn(follow(courier.clone(), SlowLedger(outcome), hold));
+        for expected in [false, is_served] {
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            assert_eq!(courier.is_serving(), expected);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_confirmed_ping_goes_again_on_the_next_session_unless_it_has_been_passed_on() {
     for (relays, left, expected) in [(true, 2, &b"abc"[..]), (true, 0, b"c"), (false, 2, b"c")] {
