@@ -15,4 +15,4 @@ so one that serves a session off its worker's thread could send that welcome. It
 
 **Tests.** `faults/run no-dispatch-ignores-revocations`, `a_backend_without_dispatch_welcomes_nobody_while_it_first_reads_the_revocations` and `a_photo_is_not_stored_before_the_revocations_have_been_read`.
 
-**Cost.** Each such backend lists the revocations every 5 s. One that starts while its store is in trouble holds its first sessions for 5 s, or for 30 s if the store hangs. A load test that discards its photos holds none, since it may have no store.
+**Cost.** Each such backend lists the revocations every 5 s. One that starts while its store is in trouble holds its first sessions for 5 s, and is unready meanwhile. A load test that discards its photos holds none, since it may have no store.

@@ -11,7 +11,7 @@ dispatcher retried with that sequence, as the manual says. The next eight update
 
 **Tests.** `an_update_without_a_sequence_passes_the_retry_of_a_picked_one`, and `faults/run retry-turns-off-renumbering`.
 
-**What is left.** If such retries are most of what a phone has read from the sender, as when one is its first update, the lead stands until the time catches up, as in release 0.2. It takes a clock that was ahead,
+**What is left.** If such retries are most of what a phone has read from the sender, as when one is its first update, or [five of its last eight](picked-history-overtakes-own-sequences.md) with no picked one ahead, the lead stands until the time catches up, as in release 0.2. It takes a clock that was ahead,
 a lost first try, and the restart of every backend. `faults/run first-update-is-a-retry` shows it.
 
 **Why it stays.** The phone and the backends have then seen one update with a sequence S, and one without. They see the same if S is the dispatcher's own, and S + 1 is to follow.

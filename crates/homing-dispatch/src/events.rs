@@ -17,6 +17,8 @@ use crate::outbox::{Lane, Weigh};
 use crate::subject::{Prefix, escape};
 
 const TIME: HeaderName = HeaderName::from_static("Homing-Time-Ms");
+/// No phone is asked to repeat its pings while more than this waits.
+const CROWDED_BYTES: usize = 2 << 20;
 
 pub struct Events {
     pub backend: BackendId,
@@ -36,6 +38,8 @@ pub struct Kept {
     numbers: [u64; 3],
     /// Phones keep their pings until this has passed them.
     relay: Arc<Relay>,
+    /// How many dropped pings it has been told of.
+    reported_drops: u64,
 }
 
 /// An [`Event`] in postcard's encoding, which takes little more room than its body.
@@ -115,7 +119,21 @@ impl Kept {
                 Kind::Arrived | Kind::Departed => self.events.dropped += 1,
             }
         }
+        self.report_room();
         self.relay.pass_all_but(self.pings.len());
+    }
+
+    fn take_ping(&mut self, record: Record) {
+        self.pings.put(record);
+        self.relay.take();
+        self.report_room();
+    }
+
+    fn report_room(&mut self) {
+        if std::mem::replace(&mut self.reported_drops, self.pings.dropped) < self.pings.dropped {
+            self.relay.drop_before(self.pings.len());
+        }
+        self.relay.set_crowded(self.pings.bytes > CROWDED_BYTES);
     }
 }
 
@@ -139,9 +157,7 @@ impl Events {
             ActivityKind::Ping { ping, mark } => {
                 let mark = mark.map(|mark| (mark.instance, mark.sequence));
                 let record = Record::new(activity, Kind::Ping { time_ms, mark }, ping);
-                let mut kept = self.kept.lock();
-                kept.pings.put(record);
-                kept.relay.take();
+                self.kept.lock().take_ping(record);
                 return self.filled.notify_one();
             }
             ActivityKind::Arrived => (0, json!({})),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use homing_courier::protocol::Chooser;
 use homing_courier::{Courier, Name, Presence, UpdateError, UpdateId, UpdateOutcome, Visit};
 use tokio::time::timeout;
 
@@ -141,10 +142,11 @@ impl Link {
             sender: push.sender,
             sequence: push.sequence,
         };
-        let sent = match push.picked {
-            true => self.courier.send_picked_update(driver, id, &push.body),
-            false => self.courier.send_numbered_update(driver, id, &push.body),
+        let chooser = match push.picked {
+            true => Chooser::Backend,
+            false => Chooser::Sender,
         };
+        let sent = (self.courier).send_marked_update(driver, id, chooser, &push.body);
         let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,

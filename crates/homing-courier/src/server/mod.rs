@@ -136,20 +136,19 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?
-            .send_update(|| id, Some(Chooser::Sender), update)
+        self.line(driver)?.send_update(|| id, None, update)
     }
 
-    /// Like [`Self::send_numbered_update`], for a sequence that was picked in the sender's place.
-    /// Only for such senders does a phone give [its highest](crate::UpdateAnswer::highest).
-    pub fn send_picked_update(
+    /// Like [`Self::send_numbered_update`], but it says who chose the sequence. A phone gives
+    /// [its highest](crate::UpdateAnswer::highest) only for a sender that does not choose its own.
+    pub fn send_marked_update(
         &self,
         driver: &Name,
         id: UpdateId,
+        chooser: Chooser,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?
-            .send_update(|| id, Some(Chooser::Backend), update)
+        self.line(driver)?.send_update(|| id, Some(chooser), update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
