@@ -156,6 +156,39 @@ async fn phones_move_and_get_receipts_while_nats_hangs_and_memory_stays_bounded(
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
+async fn a_confirmed_ping_that_others_push_out_of_a_full_backend_is_still_published() {
+    let nats = Nats::start(1, &[]).await;
+    let fleet = fleet(&nats, 1).await;
+    let backend = &fleet.nodes(Role::Backend)[0];
+    let consumer = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
+    let mut pings = consumer.follow("homing.ping.ann").await;
+    let (ann, bob) = (
+        Phone::of(&fleet, "ann").await,
+        Phone::of(&fleet, "bob").await,
+    );
+
+    nats.signal(0, Signal::SIGSTOP);
+    let is_cut_off = async || backend.metric("homing_dispatch_connected").await == 0.0;
+    until("the backend to give up on the server", is_cut_off).await;
+    // The first is so large that the backend looks at them again within seconds.
+    for ping in [&[1; 40_000][..], b"b"] {
+        ann.courier.ping_confirmed(ping).await.unwrap();
+    }
+    for _ in 0..300 {
+        bob.courier.ping_confirmed(&[0; 60_000]).await.unwrap();
+    }
+    let dropped = "homing_dispatch_dropped_total{kind=\"ping\"}";
+    until("pings to be dropped", async || {
+        backend.metric(dropped).await > 2.0
+    })
+    .await;
+
+    nats.signal(0, Signal::SIGCONT);
+    while next(&mut pings).await.payload != [1; 40_000][..] {}
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
 async fn a_backend_without_nats_sends_its_phones_away_only_while_others_have_it() {
     let mut nats = Nats::start(1, &[]).await;
     let mut fleet = fleet(&nats, 2).await;
