@@ -23,6 +23,7 @@ pub struct Depot {
 
 #[derive(Default)]
 struct Switch {
+    long_headers: usize,
     backends: Vec<SocketAddr>,
     uploaded_bytes: usize,
     /// Past this, the phone's datagrams are lost.
@@ -102,6 +103,16 @@ impl Depot {
         .unwrap();
     }
 
+    /// Does something, and returns once the phone has begun another handshake.
+    pub async fn dial_after(&self, cause: impl FnOnce()) {
+        let mut switch = self.switch.subscribe();
+        let before = switch.borrow().long_headers;
+        cause();
+        soon(switch.wait_for(|it| it.long_headers > before))
+            .await
+            .unwrap();
+    }
+
     pub fn resume(&self) {
         self.switch.send_modify(|switch| switch.limit = None);
     }
@@ -140,6 +151,7 @@ async fn run_switch(front: UdpSocket, switch: watch::Sender<Switch>) {
             switch.send_modify(|switch| {
                 if switch.uploaded_bytes < switch.limit.unwrap_or(usize::MAX) {
                     switch.uploaded_bytes += length;
+                    switch.long_headers += usize::from(buffer[0] >> 7);
                     let count = if buffer[0] & 0x80 == 0 { usize::MAX } else { 1 };
                     backends.extend(switch.backends.iter().rev().take(count));
                 }
@@ -152,7 +164,10 @@ async fn run_switch(front: UdpSocket, switch: watch::Sender<Switch>) {
     let down = async {
         let mut buffer = [0; 2048];
         while let Ok(length) = back.recv(&mut buffer).await {
-            let phone = phone.borrow().expect("the phone speaks first");
+            // What comes before the phone has spoken was meant for an earlier owner of the port.
+            let Some(phone) = *phone.borrow() else {
+                continue;
+            };
             _ = front.send_to(&buffer[..length], phone).await;
         }
     };

@@ -239,15 +239,25 @@ async fn a_confirmed_ping_goes_again_on_the_next_session_unless_it_has_been_pass
             }
             _ = sender.send(activity.clone());
         });
-        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
         soon(courier.ping_confirmed(b"a")).await.unwrap();
         soon(courier.ping_confirmed(b"b")).await.unwrap();
         for _ in ["arrival", "a", "b"] {
             next(&mut heard).await;
         }
         relay.pass_all_but(left);
+        (depot.dial_after(|| old.drain(std::time::Duration::from_secs(120)))).await;
+        // The first answer shows that the backend has sent its word, and the second that it came.
+        for sequence in [1, 2] {
+            let id = UpdateId {
+                sender: 1,
+                sequence,
+            };
+            let sent = depot.courier.send_numbered_update(&driver(), id, b"route");
+            soon(updates.recv()).await.unwrap();
+            assert_eq!(soon(sent.unwrap()).await, UpdateOutcome::Read);
+        }
         let _new = depot.add_backend();
-        old.drain(std::time::Duration::from_secs(20));
         while !matches!(next(&mut heard).await, ActivityKind::Arrived) {}
         soon(courier.ping_confirmed(b"c")).await.unwrap();
         let mut again = Vec::new();
