@@ -22,6 +22,11 @@ const QUICK_GAP: Duration = Duration::from_millis(110);
 const REPEAT_GAP: Duration = Duration::from_millis(375);
 /// A race keeps to one path for this long, before it gives the next a turn.
 const TURN: Duration = Duration::from_millis(350);
+/// The first race after a session tries this many ports, at a pace that a crowd can afford. Those
+/// after the first few ask for a Retry, and make the race last longer.
+const REDIAL_RACERS: u8 = 5;
+const PLAIN_REDIAL_RACERS: u8 = 2;
+const REDIAL_EXTENSION: Duration = Duration::from_secs(1);
 /// The most handshakes in an early race beside a silent session.
 const SILENT_RACERS: u8 = 3;
 
@@ -176,8 +181,15 @@ impl Dialer {
             };
         // On a slow path the first handshake is about to be answered, and this one will be dropped.
         let stagger = self.silent_stagger(now);
-        if race.racers > 0 && stagger.is_none() && !self.is_first_redial() {
+        let plain_racers = match self.is_first_redial() {
+            true => PLAIN_REDIAL_RACERS,
+            false => 1,
+        };
+        if race.racers >= plain_racers && stagger.is_none() {
             connection.ask_for_retry();
+        }
+        if self.is_first_redial() && race.racers == PLAIN_REDIAL_RACERS {
+            race.give_up_at += REDIAL_EXTENSION;
         }
         for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
             slot.role = Role::Listening;
@@ -237,7 +249,7 @@ impl Dialer {
         }
         // Whole backends' phones dial again together, into a fleet that has just lost capacity.
         if self.is_first_redial() {
-            return self.backoff.stagger().filter(|_| racers == 1);
+            return self.backoff.stagger().filter(|_| racers < REDIAL_RACERS);
         }
         let is_quick = self.is_quick();
         // One handshake that is repeated gets through a flood or a crowd sooner than several that
