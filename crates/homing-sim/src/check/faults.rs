@@ -295,6 +295,12 @@ impl FaultLog {
         (0..self.balancers.len() as u32).any(|number| self.hit(Node::Balancer(number), from, until))
     }
 
+    pub fn every_balancer_is_dead(&self, at: Duration) -> bool {
+        let is_dead =
+            |it| (self.during(Node::Balancer(it), at, at)).any(|it| it.fault == Fault::Dead);
+        (self.size).is_some_and(|(balancers, _)| (0..balancers).all(is_dead))
+    }
+
     pub fn degraded_a_balancer(&self, from: Duration, until: Duration) -> bool {
         let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
         let mut spans = balancers.flat_map(|node| self.during(node, from, until));

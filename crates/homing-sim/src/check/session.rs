@@ -282,10 +282,13 @@ impl Session {
         self.shallow_pool || self.silent_moves > SILENT_PATHS_SURVIVED + 1
     }
 
-    /// Whether its packets met a failed balancer since `from`.
+    /// Whether its packets met a failed balancer since `from`, or would have had any been sent.
     pub fn met_failed_balancer(&self, faults: &FaultLog, from: Duration, at: Duration) -> bool {
         self.last_failed_balancer >= Some(from)
-            || self.balancer.is_some_and(|it| failed(it, faults, from, at))
+            || match self.balancer {
+                Some(balancer) => failed(balancer, faults, from, at),
+                None => faults.every_balancer_is_dead(from),
+            }
     }
 
     pub fn judge_end(

@@ -553,6 +553,25 @@ fn p8_excuses_a_loss_inside_the_fleet_only_if_it_was_declared_and_shows() {
 }
 
 #[test]
+fn p8_binds_a_phone_that_sends_nothing_unless_no_balancer_runs_when_it_moves() {
+    let broken = |balancers, is_back: bool| {
+        let (mut run, dead) = (Run::new(), Node::Balancer(0));
+        run.judge.expect_fleet(balancers, 5);
+        run.begin(dead, Fault::Dead);
+        let ping = run.packet(PING);
+        let note = run.judge.phone_sent(run.now, PHONE, &Clear, 0, &ping);
+        (run.judge).reached_fleet(run.now, HOME, None, ping.len(), Origin::Phone(note));
+        if is_back {
+            run.judge.fault_ended(run.now, dead, Fault::Dead);
+        }
+        run.wait(100).move_away().wait(1000).broken()
+    };
+    assert_eq!(broken(1, false), []);
+    assert_eq!(broken(1, true), [Promise::P8]);
+    assert_eq!(broken(2, false), [Promise::P8]);
+}
+
+#[test]
 fn p8_judges_every_balancer_that_a_handover_went_through_alike() {
     // Balancer 0 has only just come back, so replies may avoid it for balancer 2.
     let broken = |first, other_dies| {
