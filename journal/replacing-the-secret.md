@@ -31,7 +31,7 @@ A node that takes no traffic needs nothing. So it holds nobody up, and can be gi
 
 ## What it costs
 
-- A leaked secret can live 200 s longer: after a backend that used it is killed or silent for 1.5 s, or after every balancer restarts.
+- A leaked secret can live 200 s longer: after a backend that used it is killed, silent or without heartbeats, or after every balancer restarts.
 - A silent balancer that lacks the new secret holds workers back for up to 10 minutes. `retire-secret` waits for it in any case.
 - A heartbeat grows by 2 bytes, and by about 6 for each held secret.
 

@@ -216,6 +216,14 @@ def relay_forgets_whose_address(control: bool) -> None:
 
 
 @case()
+def restart_goes_back_to_a_retired_secret(control: bool) -> None:
+    """Nodes lose their disks while the one balancer with the last file has no heartbeats. The control has no cut."""
+    expect_promises_at_any_seed(
+        "restart-goes-back-to-a-retired-secret", *["cut"] * control
+    )
+
+
+@case()
 def ids_from_beyond_a_cut_are_dropped(control: bool) -> None:
     """A backend is cut off with a balancer while the secret is replaced. The control has no cut."""
     expect_promises_at_any_seed("ids-from-beyond-a-cut-are-dropped", *["cut"] * control)

@@ -6,7 +6,7 @@ use homing_quic::Time;
 
 use super::Balancer;
 use super::members::Member;
-use crate::timing::{SILENT_VERDICT, UNHEARD};
+use crate::timing::{OVERDUE, SILENT_VERDICT, UNHEARD};
 use crate::{Fingerprint, Report, SecretUse, State};
 
 /// As of the last tick.
@@ -67,11 +67,12 @@ impl Balancer {
         let mut moved = self.reports(|_| true).filter(|it| it.secrets.uses_new);
         let is_behind = missed.is_some() || moved.any(|it| !holds(it.secrets.newest()));
         drop(moved);
-        // A worker whose heartbeats are lost cannot say what it needs. A silent one may have started
-        // again beyond a cut, where nothing tells it that the fleet has moved to the new secret.
+        // A worker whose heartbeats are lost cannot say what it needs. Whatever other signs of life
+        // it gives, it may have started again where nothing tells it that the fleet has moved on.
         let mut members = self.members.by_address.values();
         let may_go_back = |it: &Member, report: Report| {
-            it.is_only_silent() && report.secrets.holds(secrets.old.fingerprint)
+            let is_stale = (it.contact.heard).is_none_or(|at| now - at >= OVERDUE);
+            is_stale && it.port_closed().is_none() && report.secrets.holds(secrets.old.fingerprint)
         };
         let is_unsure =
             members.any(|it| is_recent(it) && it.report.is_none_or(|last| may_go_back(it, last)));

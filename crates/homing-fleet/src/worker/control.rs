@@ -165,6 +165,7 @@ impl Worker {
         match kind {
             Kind::Control => self.receive_control(now, from, datagram),
             Kind::Probe => {
+                self.note_secret_in_tunnel(now, datagram);
                 let mut probe = datagram.to_vec();
                 match Probe::pass_on(&self.node.keys, Some(self.node.address), &mut probe) {
                     Some(Hop::To(to)) => self.node.queue(to, probe),

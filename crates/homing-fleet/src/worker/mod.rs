@@ -191,6 +191,10 @@ impl Worker {
                 }
             },
         };
+        // It chooses its secret as it becomes ready, which may be before any probe comes.
+        if self.state() == State::Starting {
+            self.note_secret_in_tunnel(now, run[0]);
+        }
         for datagram in &mut *run {
             *datagram = &mut std::mem::take(datagram)[HEADER_LEN..];
         }

@@ -3,7 +3,7 @@
 use homing_quic::Time;
 
 use super::Worker;
-use crate::timing::SILENT_VERDICT;
+use crate::timing::{SILENT_VERDICT, UNHEARD};
 use crate::{Fingerprint, SecretUse, State};
 
 /// What a worker has concluded from the secrets of the balancers that it hears.
@@ -11,6 +11,8 @@ use crate::{Fingerprint, SecretUse, State};
 pub(super) struct Standing {
     /// Since when it has heard only balancers that lack the new secret.
     unheld_since: Option<Time>,
+    /// A new secret that a probe or a forwarded packet was sealed under, and when that came.
+    seen_in_tunnel: Option<(Fingerprint, Time)>,
     /// It has no session, and every ready balancer seals under a secret that it lacks.
     pub is_left_behind: bool,
 }
@@ -41,10 +43,26 @@ impl Worker {
             let has_moved = known.iter().any(|link| {
                 (link.report).is_some_and(|it| shows_a_move(it.secrets, link.is_older, old, new))
             });
+            // A balancer whose heartbeats are lost can show only in this way that it has moved.
+            let is_in_tunnel = (standing.seen_in_tunnel)
+                .is_some_and(|(secret, at)| secret == new && now - at < UNHEARD)
+                && holders > 0
+                && !known.iter().any(|link| link.is_older);
             let is_awaited = known.iter().any(|link| link.awaits_a_peer);
-            has_moved || holders > 0 && holders == known.len() && !is_awaited
+            has_moved || is_in_tunnel || holders > 0 && holders == known.len() && !is_awaited
         };
         self.node.use_new_secret(uses_new);
+    }
+
+    /// Takes a datagram that is sealed under one secret only, the one that its sender uses.
+    pub(super) fn note_secret_in_tunnel(&mut self, now: Time, datagram: &[u8]) {
+        let keys = &self.node.keys;
+        if let Some(new) = &keys.secrets.new
+            && !keys.uses_new
+            && keys.is_under_newest(datagram)
+        {
+            self.control.standing.seen_in_tunnel = Some((new.fingerprint, now));
+        }
     }
 
     /// The secrets of the IDs that its sessions hold, and of those that it would mint.

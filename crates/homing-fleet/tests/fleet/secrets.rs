@@ -514,6 +514,34 @@ fn the_old_secret_stays_for_a_worker_that_may_have_restarted_beyond_a_cut() {
 }
 
 #[test]
+fn the_old_secret_stays_for_a_worker_that_is_heard_only_through_the_tunnel() {
+    let mut rig = moved(2, 1);
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&balancer(1)));
+    rig.run(secs(1));
+    for _ in 0..100 {
+        rig.run(ms(100));
+        assert!(!takes(rig.balancers[1].core.report(), &only_new()));
+    }
+    rig.heal();
+    rig.until(secs(2), "it takes the last file", |rig| {
+        takes(rig.balancers[1].core.report(), &only_new())
+    });
+}
+
+#[test]
+fn a_worker_that_restarts_follows_a_balancer_whose_heartbeats_are_lost_to_the_new_secret() {
+    let mut rig = moved(2, 1);
+    rig.balancers[1].core.set_secrets(rig.now, only_new());
+    rig.lose = Box::new(|sent| sent.is_control() && [sent.from, sent.to].contains(&balancer(1)));
+    rig.start_balancer(0, Disk::Empty);
+    rig.start_worker(0, Disk::Empty);
+    rig.until(secs(3), "the worker is ready", |rig| {
+        rig.workers[0].core.state() == State::Ready
+    });
+    assert_eq!(workers_use_new(&rig), [true]);
+}
+
+#[test]
 fn nodes_that_restart_beyond_a_cut_keep_to_the_new_secret() {
     for [of_balancer, of_worker] in [[Disk::Kept, Disk::Empty], [Disk::Empty, Disk::Kept]] {
         let mut rig = Rig::busy(3, 3, 8);
