@@ -90,5 +90,12 @@ These too are photos a second from two backends, in two runs of 4 s on a busy ma
 
 The earlier build was optimized and the later was not, so the table overstates the cost.
 
+An independent test measured three more costs of those changes, which were kept because a false receipt is worse.
+
+- A nearly full bucket stores a photo that fits only once, and gives its receipt only when there is room for the copy. Putting an empty anchor beside the photo would avoid that,
+  but every reader of `v1/photos/` would see it, and it proves nothing on a service whose tags are not MD5s.
+- A phone that waits for its receipt has nothing in flight, so it notices a killed backend only at its keep-alive, after 20 s. That befell 23 of 23 uploading phones, and 5 of 17 before.
+- Each batch leaves a step and a mark for about 12 s, since backends of 0.2 stop if they miss a mark. Three busy backends kept 1,347 objects, and a restart left 1,275 behind.
+
 **Upgrade.** Six backends went from release 0.2 to this one and two went back, one at a time under raced uploads, on a folder with the balancers first and on MinIO with
 the balancers last. Each of 7,410 deliveries had one receipt and a photo. Driven by the same model, the old proof gave a false receipt in 35 of 36 stories, and this one in none of 6,000.

@@ -1,8 +1,10 @@
 """Buckets whose service is slow, is half restored, or stops keeping its word."""
 
+import re
 import signal
 import threading
 import time
+from collections import Counter
 
 from faults.cases.store import have_receipts, upload, wait_for_store
 from faults.rig.case import case, expect, need, until
@@ -217,3 +219,49 @@ def restore_under_way_gives_receipts(control: bool) -> None:
         }
     time.sleep(5)
     expect_no_second_receipt(fleet)
+
+
+@case()
+def one_lost_request_holds_every_receipt(control: bool) -> None:
+    """A read of a step is never answered, nor are two repeats of it, while photos keep coming. In the control it is."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    lost: list[str] = []
+
+    def hold(method: str, key: str) -> None:
+        is_step = method == "GET" and re.fullmatch(r"v1/checks/\w+/\d{16}", key)
+        if is_step and len(lost) < 3:
+            lost.append(key)
+            time.sleep(0 if control else 600)
+
+    service.hold = hold
+    apps = [upload(fleet, "bob", "parcel", 5000)]
+    need(until(lambda: lost, 30), "no step is read")
+    end = time.monotonic() + 25
+    while not have_receipts(apps[:1], 1):
+        expect(time.monotonic() < end, "a stored photo has no receipt in 25 s")
+        apps.append(upload(fleet, f"driver{len(apps)}", "parcel", 5000))
+    expect(have_receipts(apps, 30), "the photos that came meanwhile have no receipt")
+
+
+@case()
+def versioned_bucket_slows_with_every_photo(control: bool) -> None:
+    """A backend stores 100 photos, and a bucket that keeps versions would list every copy that it has deleted. The control stores 20."""
+    service, fleet = Service(), running_fleet()
+    copies = Counter[str]()
+
+    def count(method: str, key: str) -> None:
+        if method == "PUT" and "/copy-" in key:
+            with service.lock:
+                copies[key.rpartition("/")[0]] += 1
+
+    def anchors() -> int:
+        with service.lock:
+            return sum(key.endswith("/0") for key in service.objects)
+
+    service.hold = count
+    for turn in range(2 if control else 10):
+        apps = [upload(fleet, f"driver{n}", f"parcel{turn}", 100) for n in range(10)]
+        need(have_receipts(apps, 60), "no receipt")
+    expect(max(copies.values()) <= 50, "one listing walks the copies of over 50 photos")
+    expect(until(lambda: anchors() == 1, 30), "old anchors are left behind")

@@ -161,6 +161,43 @@ def restarted_balancer_forgets_the_store(control: bool) -> None:
     expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
 
 
+def saved_state(node: Node) -> list[bytes]:
+    """Of a node that is stopped."""
+    files = sorted((node.folder / "state").rglob("*"))
+    return [it.read_bytes() for it in files if it.is_file()]
+
+
+@case()
+def killed_balancer_forgets_the_last_second(control: bool) -> None:
+    """Both nodes are killed just after a receipt, the backend loses its state, and the store goes back by that photo. In the control 3 s pass first."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    [balancer], [backend] = fleet.balancers, fleet.backends
+    store = fleet.home / "photos/v1"
+    wait_for_store(backend)
+    # The balancer may happen to write its state between a receipt and its end, so that is tried again.
+    for delivery in (f"parcel{n}" for n in range(20)):
+        balancer.signal(signal.SIGCONT)
+        time.sleep(1.3)
+        backend.signal(signal.SIGSTOP)
+        sh(f"rm -rf checks; cp -a {store}/checks checks")
+        saved = saved_state(balancer)
+        backend.signal(signal.SIGCONT)
+        need(have_receipts([upload(fleet, "ann", delivery, 5000)], 30), "no receipt")
+        time.sleep(3 * control)
+        balancer.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        if control or saved_state(balancer) == saved:
+            break
+    for node in fleet.nodes:
+        node.process.kill()
+    sh(f"rm -r {store}/checks {store}/photos/ann/{delivery}; cp -a checks {store}")
+    backend.lose_state()
+    balancer.start()
+    backend.start()
+    rival = upload(fleet, "ann", delivery, 5000)
+    expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
+
+
 @case()
 def overlay_store_is_refused(control: bool) -> None:
     """A store is created in an image, and used through overlayfs. In the control it is used as it is."""

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::answer::Asked;
+use crate::repeats::Repeats;
 
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
@@ -53,6 +54,15 @@ impl Clients {
             small: builder().read_timeout(STALL).build()?,
             large: builder().build()?,
         })
+    }
+
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asked = Asked::by(&request);
+        let response = match request.body().content_length() {
+            ..=SMALL_BYTES => self.small.call(request).await?,
+            _ => self.send_large(request).await?,
+        };
+        asked.vet(response).await
     }
 
     /// The client's own timeouts would count the time that the body takes to be sent.
@@ -104,18 +114,25 @@ impl HttpConnector for Clients {
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Asked::by(&request);
-        let response = match request.body().content_length() {
-            ..=SMALL_BYTES => self.small.call(request).await?,
-            _ => self.send_large(request).await?,
+        let may_repeat = request.body().content_length() == 0
+            && matches!(
+                Asked::by(&request),
+                Asked::Read | Asked::List | Asked::Write
+            );
+        let outcome = match Repeats::allowed().filter(|_| may_repeat) {
+            Some(repeats) => repeats.send(|| self.send(request.clone()), is_answer).await,
+            None => self.send(request).await,
         };
-        let response = asked.vet(response).await?;
-        let status = response.status();
-        if !status.is_server_error() && status != http::StatusCode::TOO_MANY_REQUESTS {
+        if is_answer(&outcome) {
             _ = PROGRESS.try_with(|it| it.notify_one());
         }
-        Ok(response)
+        outcome
     }
+}
+
+fn is_answer(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    let status = outcome.as_ref().map(HttpResponse::status);
+    status.is_ok_and(|it| !it.is_server_error() && it != http::StatusCode::TOO_MANY_REQUESTS)
 }
 
 /// Spreads connections over the nodes that one name stands for.

@@ -21,6 +21,7 @@ mod places;
 mod proof;
 mod races;
 mod registry;
+mod repeats;
 #[cfg(test)]
 mod service;
 mod shelf;

@@ -200,20 +200,28 @@ mod tests {
     /// The store serves two writes a second in turn, and is offered five. A request times out after 30 s.
     #[tokio::test(start_paused = true)]
     async fn a_slow_store_is_given_no_more_than_it_can_finish_in_time() {
-        let (health, store) = (Health::new(), Semaphore::new(1));
-        let photos = (0..200).map(async |number| {
-            sleep(Duration::from_millis(200) * number).await;
-            let (place, began) = (health.place_in_a_slow_store().await, Instant::now());
-            let write = async {
-                let _turn = store.acquire().await;
-                sleep(Duration::from_millis(500)).await;
-                Ok(())
-            };
-            health.time(write, false, place).await.unwrap().unwrap();
-            began.elapsed()
-        });
-        let longest = join_all(photos).await.into_iter().max().unwrap();
-        assert!(longest < Duration::from_secs(30), "{longest:?}");
+        for can_repeat in [false, true] {
+            let (health, store) = (Health::new(), Semaphore::new(1));
+            let photos = (0..200).map(async |number| {
+                sleep(Duration::from_millis(200) * number).await;
+                let mut longest = Duration::ZERO;
+                loop {
+                    let (place, began) = (health.place_in_a_slow_store().await, Instant::now());
+                    let write = async {
+                        let _turn = store.acquire().await;
+                        sleep(Duration::from_millis(500)).await;
+                        Ok(())
+                    };
+                    let outcome = health.time(write, can_repeat, place).await;
+                    longest = longest.max(began.elapsed());
+                    if let Some(outcome) = outcome {
+                        break outcome.map(|()| longest).unwrap();
+                    }
+                }
+            });
+            let longest = join_all(photos).await.into_iter().max().unwrap();
+            assert!(longest < Duration::from_secs(30), "{longest:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ pub(crate) mod step;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ use crate::health::Trouble;
 use crate::layout;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
+use locate::Anchor;
 use memory::Memory;
 use origin::Origin;
 use step::Step;
@@ -53,8 +55,9 @@ struct State {
     /// How many trails have been begun. A tool's handle has none, and its answers need no step.
     begun: u64,
     written: Batch,
-    /// Where a bucket has this trail's anchor.
-    anchored: Option<String>,
+    /// This trail's anchor in a bucket, and how many photos have asked for one.
+    anchor: Option<Arc<Anchor>>,
+    located: u64,
     /// Every new step has a greater number.
     floor: u64,
 }
@@ -159,7 +162,7 @@ impl Trail {
         let mut memory = self.turn.lock().await;
         (memory.keep(&first, &shelf.location.to_string(), true)).await;
         let mut state = self.state.lock();
-        (state.identity, state.anchored) = (Some(identity), None);
+        (state.identity, state.anchor) = (Some(identity), None);
         (state.last, state.is_open, state.begun) = (Some(first), true, state.begun + 1);
     }
 

@@ -1,6 +1,6 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
-mod answers;
+pub(crate) mod answers;
 mod stall;
 mod tester;
 mod trials;
@@ -21,13 +21,14 @@ use crate::folder::Lineage;
 use crate::health::{Cause, Trouble};
 use crate::pace::Condition;
 use crate::proof::{Doubt, Peers, Proof, Site};
+use crate::repeats::Repeats;
 use crate::shelf::Identity;
 use crate::store::Inner;
 use crate::threads::{RUNTIME, blocking};
 use crate::trail::memory::{HEARD_FILE, NOTE_FILE};
 use crate::trail::step::Step;
 use answers::Answers;
-use stall::STALL;
+use stall::{STALL, Sign};
 use tester::Tester;
 use trials::Trials;
 
@@ -98,6 +99,7 @@ impl PhotoStore {
                 next_look: None,
                 is_shunned: false,
                 answers: Answers::new(),
+                repeats: Repeats::new(),
             };
             while !reporter.fleet.is_gone() {
                 let pause = reporter.round(&mut checker).await;
@@ -139,6 +141,7 @@ struct Checker {
     /// Nothing may be written there.
     is_shunned: bool,
     answers: Answers,
+    repeats: Repeats,
 }
 
 impl Checker {
@@ -183,7 +186,7 @@ impl Checker {
             Some(identity) if !is_due => identity,
             _ => {
                 self.next_look = None;
-                self.look(store).await?
+                self.repeats.clone().allow(self.look(store)).await?
             }
         };
         let (site, peers) = (self.site(store, identity), fleet.peers());
@@ -200,7 +203,12 @@ impl Checker {
         // Neither rests on the other, and no photo is written until both have passed.
         let (tested, verdict) = tokio::join!(
             self.tester.test_if_due(&store.shelf, identity),
-            (self.proof).advance(site, peers.as_ref(), is_due, Instant::now()),
+            (self.repeats).allow((self.proof).advance(
+                site,
+                peers.as_ref(),
+                is_due,
+                Instant::now()
+            )),
         );
         let verdict = tested.and(verdict)?;
         if is_due {
@@ -299,7 +307,12 @@ impl<F: Fleet> Reporter<F> {
             return Duration::ZERO;
         };
         let works = !matches!(&verdict, Err(trouble) if trouble.cause != Cause::Unproven);
+        let standing = self.note.first().copied();
         self.announce(checker.proof.note(&store.0.trail, works));
+        if verdict.is_ok() && self.note.first() != standing.as_ref() {
+            // A backend that starts once this one's store is ready must not hear that none is proven.
+            fleet.exchange_notes().await;
+        }
         let failure = verdict.as_ref().err().filter(|_| !works);
         match checker.is_shunned {
             true => self.trials.pause(),
@@ -325,11 +338,18 @@ impl<F: Fleet> Reporter<F> {
     /// Reports a stall, and returns if the check's request must have been lost.
     async fn until_check_is_lost(&mut self, ailing: Vec<u8>, key: &str, progress: &Notify) {
         let (store, began) = (self.store.clone(), Instant::now());
-        while !stall::is_quiet(&store, progress).await {}
+        let (shelf, mut sign) = (&store.0.shelf, Sign::Answer);
+        while sign != Sign::None {
+            // Photos that are written show that the store has not stalled, but they wait for this check.
+            sign = tokio::select! {
+                sign = stall::next_sign(&store, progress) => sign,
+                () = stall::until_request_is_lost(shelf, key, began), if sign == Sign::Photos => return,
+            };
+        }
         self.announce(ailing);
         self.trials.pause();
         self.publish(Err(stall::trouble()));
-        stall::until_request_is_lost(&store.0.shelf, key, began).await
+        stall::until_request_is_lost(shelf, key, began).await
     }
 
     fn announce(&mut self, note: Vec<u8>) {

@@ -57,7 +57,7 @@ impl Keeper {
         };
         if store.trouble().is_none()
             || store.has_seemed_right()
-            || standing.peers().is_some_and(|it| !it.has_proven())
+            || standing.peers().is_some_and(|it| it.shows_none_proven())
         {
             self.has_joined.get_or_init(|| ());
         }

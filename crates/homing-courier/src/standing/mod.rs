@@ -6,7 +6,7 @@ mod comparison;
 use std::sync::{Arc, OnceLock, Weak};
 
 use homing::Server;
-use homing::fleet::Note;
+use homing::fleet::{Neighbours, Note};
 use homing_store::{Condition, Fleet, Peers};
 use parking_lot::Mutex;
 
@@ -90,27 +90,34 @@ fn has_bit(note: &Note, bit: usize) -> bool {
     note.first().is_some_and(|bits| bits >> bit & 1 == 1)
 }
 
+/// A backend's first heartbeats have no note, so their answers bring none, and say nothing of the others.
+fn peers_among(neighbours: &Neighbours) -> Option<Peers> {
+    if neighbours.noted > 0 && neighbours.notes.is_empty() && neighbours.greatest.is_none() {
+        return None;
+    }
+    let store_part = |note: &Note| (note.len() > 1).then(|| note[1..].to_vec());
+    let noted = neighbours.noted as usize;
+    let notes = neighbours
+        .greatest
+        .iter()
+        .flatten()
+        .chain(&neighbours.notes);
+    Some(Peers {
+        noted,
+        notes: notes.filter_map(store_part).collect(),
+        has_greatest: neighbours.greatest.is_some() || neighbours.notes.len() >= noted,
+        silent: neighbours.greatest_silent.as_ref().and_then(store_part),
+        ever: neighbours.greatest_ever.as_ref().and_then(store_part),
+    })
+}
+
 impl Fleet for Standing {
     fn set_note(&self, note: &[u8]) {
         self.change(|facts| facts.store_note = note.into());
     }
 
     fn peers(&self) -> Option<Peers> {
-        let neighbours = self.server.upgrade()?.neighbours()?;
-        let store_part = |note: &Note| (note.len() > 1).then(|| note[1..].to_vec());
-        let noted = neighbours.noted as usize;
-        let notes = neighbours
-            .greatest
-            .iter()
-            .flatten()
-            .chain(&neighbours.notes);
-        Some(Peers {
-            noted,
-            notes: notes.filter_map(store_part).collect(),
-            has_greatest: neighbours.greatest.is_some() || neighbours.notes.len() >= noted,
-            silent: neighbours.greatest_silent.as_ref().and_then(store_part),
-            ever: neighbours.greatest_ever.as_ref().and_then(store_part),
-        })
+        peers_among(&self.server.upgrade()?.neighbours()?)
     }
 
     async fn exchange_notes(&self) {
@@ -156,5 +163,30 @@ impl Fleet for Standing {
 
     fn is_gone(&self) -> bool {
         self.server.strong_count() == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_account_of_the_fleet_shows_that_no_backend_is_proven() {
+        let founder = Note::new(b"\0\x01ab").unwrap();
+        let shows_it = |noted, sampled, greatest| {
+            let neighbours = Neighbours {
+                noted,
+                notes: vec![founder.clone(); sampled],
+                greatest,
+                ..Neighbours::default()
+            };
+            peers_among(&neighbours).map(|it| it.shows_none_proven())
+        };
+        assert_eq!(shows_it(1, 0, None), None);
+        assert_eq!(shows_it(9, 4, None), Some(false));
+        assert_eq!(shows_it(9, 4, Some(vec![founder.clone()])), Some(true));
+        assert_eq!(shows_it(1, 1, None), Some(true));
+        assert_eq!(shows_it(1, 0, Some(Vec::new())), Some(true));
+        assert_eq!(shows_it(0, 0, None), Some(true));
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct Directory {
     /// The places of the notes whose backends have no worker that is heard.
     silent: BTreeSet<usize>,
     pub greatest_ever: Option<Note>,
+    /// A kind of note has been heard that `greatest` lacks. A backend may act on a kind's absence.
+    pub lacks_a_kind: bool,
     ready_workers: u32,
     impaired_workers: u32,
 }
@@ -47,6 +49,8 @@ impl Directory {
 
     /// Takes every note that is heard, since its backend may be gone before the next rebuild.
     pub fn remember(&mut self, note: Option<&Note>) {
+        let kind = note.and_then(|it| it.rank().first());
+        self.lacks_a_kind |= kind.is_some_and(|it| !self.greatest.contains_key(it));
         if note.map(Note::weight) > self.greatest_ever.as_ref().map(Note::weight) {
             self.greatest_ever = note.cloned();
         }

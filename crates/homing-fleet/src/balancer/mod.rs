@@ -276,8 +276,9 @@ impl Balancer {
     }
 
     /// New keys do not wait: after a pause they may be the only ones that open phones' IDs.
+    /// Nor does a new kind of note, whose backend takes the answer to mean that others will be told.
     fn view_due(&self) -> Time {
-        if !Arc::ptr_eq(&self.view.keys, &self.node.keys) {
+        if !Arc::ptr_eq(&self.view.keys, &self.node.keys) || self.directory.lacks_a_kind {
             self.published
         } else if self.changed {
             self.published + PUBLISH_GAP

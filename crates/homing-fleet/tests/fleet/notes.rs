@@ -92,3 +92,24 @@ fn a_balancer_that_has_forgotten_the_greatest_note_does_not_hide_it() {
         }
     }
 }
+
+#[test]
+fn once_a_note_of_a_new_kind_is_answered_the_next_worker_to_ask_is_told_of_it() {
+    let mut rig = Rig::new(1, 2);
+    rig.workers[0].core.set_note(rig.now, Note::new(&[0, 0]));
+    rig.run(secs(2));
+    for kind in 1..20 {
+        // The balancer publishes a view for this change, so its next is not due for a while.
+        rig.run(ms(50));
+        rig.workers[0].core.set_note(rig.now, Note::new(&[kind, 0]));
+        let note = Note::new(&[0, kind]);
+        rig.workers[1].core.set_note(rig.now, note.clone());
+        for index in [1, 0] {
+            rig.workers[index].core.ask_balancers(rig.now);
+            rig.run(ms(5));
+            assert!(rig.workers[index].core.have_balancers_answered(rig.now));
+        }
+        let told = rig.workers[0].core.neighbours(rig.now).unwrap();
+        assert_eq!(told.greatest, Some(Vec::from_iter(note)));
+    }
+}

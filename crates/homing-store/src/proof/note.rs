@@ -24,9 +24,9 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// Whether another backend gives receipts.
-    pub fn has_proven(&self) -> bool {
-        Others::of(Some(self)).with(Standing::Proven).count() > 0
+    /// Whether no other backend gives receipts. A sample cannot show that.
+    pub fn shows_none_proven(&self) -> bool {
+        self.has_greatest && Others::of(Some(self)).with(Standing::Proven).count() == 0
     }
 }
 

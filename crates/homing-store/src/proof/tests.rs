@@ -450,16 +450,17 @@ async fn a_busy_fleet_leaves_few_objects_behind() {
     let Story {
         mut world, store, ..
     } = Story::new(1, 3).await;
-    world.run(600 * SECOND).await;
-    // The marks of the last receipts linger.
+    let left = || store.shelf().objects.under(crate::layout::CHECKS).count();
+    // A receipt's step and mark linger, for the backends that hear of them late.
+    for _ in 0..43 {
+        let before = world.receipts.len();
+        world.run(14 * SECOND).await;
+        let (left, recent) = (left().await, world.receipts.len() - before);
+        assert!(recent > 0 && left < 40 + 2 * recent, "{left} {recent}");
+    }
     world.has_phones = false;
     world.run(14 * SECOND).await;
-    let left = store
-        .shelf()
-        .objects
-        .under(crate::layout::CHECKS)
-        .count()
-        .await;
+    let left = left().await;
     assert!(left < 40, "{left}");
 }
 

@@ -5,6 +5,7 @@
 //! both therefore comes from the trail's store, and the copy is of that store's photo.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,9 +21,21 @@ use crate::objects::Objects;
 
 /// As a step's name, it is kept for a year and dates nothing.
 const ANCHOR: &str = "0";
+/// A bucket that keeps versions walks every copy that a directory ever held when it lists it.
+const PHOTOS_PER_ANCHOR: u64 = 32;
 /// MinIO hangs up after it refuses a write, so a request can fail at once on several idle connections.
 const TRIES: u32 = 8;
 const RETRY_FOR: Duration = Duration::from_secs(5);
+
+/// It is deleted once a newer one has taken its place, and the last photo beside it is located.
+#[derive(Debug)]
+pub(super) struct Anchor(Leftover);
+
+impl Anchor {
+    fn directory(&self) -> &str {
+        self.0.1.rsplit_once('/').map_or("", |it| it.0)
+    }
+}
 
 impl Trail {
     /// Gives the answer that this trail's store has for `photo`, which has just been written to `key`.
@@ -32,14 +45,18 @@ impl Trail {
         key: &str,
         photo: Vec<Bytes>,
     ) -> Result<(), StoreError> {
-        let directory = self.anchored_directory(objects).await?;
+        let anchor = self.anchor(objects).await?;
+        let directory = anchor.directory();
         let copy = copy_once(objects, key, |fresh| format!("{directory}/copy-{fresh}")).await?;
         let _leftover = Leftover(objects.clone(), copy.clone());
-        let listing = objects.0.list(Some(&layout::path(&directory)?));
+        let listing = objects.0.list(Some(&layout::path(directory)?));
         let listed: Vec<_> = listing.try_collect().await.map_err(io::Error::from)?;
         let find = |key: &str| listed.iter().find(|it| it.location.as_ref() == key);
         let (Some(_), Some(copied)) = (find(&format!("{directory}/{ANCHOR}")), find(&copy)) else {
-            self.state.lock().anchored.take_if(|it| *it == directory);
+            self.state
+                .lock()
+                .anchor
+                .take_if(|it| Arc::ptr_eq(it, &anchor));
             return Err(astray().into());
         };
         // Most services tag an object with its MD5, which saves reading it.
@@ -49,21 +66,35 @@ impl Trail {
         is_same.then_some(()).ok_or(StoreError::Conflict)
     }
 
-    async fn anchored_directory(&self, objects: &Objects) -> io::Result<String> {
-        let known = || self.state.lock().anchored.clone();
-        if let Some(directory) = known() {
-            return Ok(directory);
-        }
-        let _turn = self.turn.lock().await;
-        if let Some(directory) = known() {
-            return Ok(directory);
-        }
-        let last = self.last().filter(|_| self.is_open()).ok_or_else(broken)?;
-        let name = |fresh| format!("{CHECKS}/{fresh}/{ANCHOR}");
-        let mut directory = copy_once(objects, &last.key(), name).await?;
-        directory.truncate(directory.len() - ANCHOR.len() - 1);
-        self.state.lock().anchored = Some(directory.clone());
-        Ok(directory)
+    /// No photo waits for another's anchor, whose request may be lost.
+    async fn anchor(&self, objects: &Objects) -> io::Result<Arc<Anchor>> {
+        let begun = {
+            let mut state = self.state.lock();
+            state.located += 1;
+            match &state.anchor {
+                Some(it) if !state.located.is_multiple_of(PHOTOS_PER_ANCHOR) => {
+                    return Ok(it.clone());
+                }
+                _ => state.begun,
+            }
+        };
+        let copy_last_step = async || {
+            let last = self.last().filter(|_| self.is_open()).ok_or_else(broken)?;
+            let name = |fresh| format!("{CHECKS}/{fresh}/{ANCHOR}");
+            copy_once(objects, &last.key(), name).await
+        };
+        let key = match copy_last_step().await {
+            // The step may just have been made into the next one.
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<Astray>()) => {
+                let _turn = self.turn.lock().await;
+                copy_last_step().await?
+            }
+            key => key?,
+        };
+        let anchor = Arc::new(Anchor(Leftover(objects.clone(), key)));
+        let mut state = self.state.lock();
+        state.expect(begun)?;
+        Ok(state.anchor.insert(anchor).clone())
     }
 }
 
@@ -86,13 +117,16 @@ async fn copy_once(
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the store lacks what was just written: see that its address leads to one store")]
+struct Astray;
+
 fn astray() -> io::Error {
-    io::Error::other(
-        "the store lacks what was just written: see that its address leads to one store",
-    )
+    io::Error::other(Astray)
 }
 
 /// Deletes an object in the background. What a failure leaves goes with the marks of dead backends.
+#[derive(Debug)]
 struct Leftover(Objects, String);
 
 impl Drop for Leftover {

@@ -20,11 +20,25 @@ pub fn trouble() -> Trouble {
     Cause::Stalled.because("the store does not answer")
 }
 
-/// Waits for `progress`, and says whether the store stalled instead.
-pub async fn is_quiet(store: &PhotoStore, progress: &Notify) -> bool {
+/// What shows that the store works.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sign {
+    Answer,
+    /// The work has had no answer for [`STALL`], but photos were written meanwhile.
+    Photos,
+    /// The store has stalled.
+    None,
+}
+
+/// Waits for `progress`, but no longer than [`STALL`].
+pub async fn next_sign(store: &PhotoStore, progress: &Notify) -> Sign {
     let places = &store.0.health.places;
     let written = places.written();
-    timeout(STALL, progress.notified()).await.is_err() && places.written() == written
+    match timeout(STALL, progress.notified()).await {
+        Ok(()) => Sign::Answer,
+        Err(_) if places.written() != written => Sign::Photos,
+        Err(_) => Sign::None,
+    }
 }
 
 /// Returns if a bucket answers a new request so quickly that the work which `began` then must have

@@ -104,7 +104,7 @@ impl Trials {
 
     async fn report_stalls(&self, store: &PhotoStore, progress: &Notify) {
         loop {
-            let is_quiet = stall::is_quiet(store, progress).await;
+            let is_quiet = stall::next_sign(store, progress).await == stall::Sign::None;
             let mut trouble = self.trouble.lock();
             if is_quiet
                 || trouble

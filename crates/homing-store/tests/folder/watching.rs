@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use homing_store::{Cause, Condition, Fleet, Location, Peers, PhotoStore, StoreError};
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ struct Alone(
 struct Notes {
     own: Vec<u8>,
     heard: Vec<Vec<u8>>,
+    /// Its own note as the balancers have it. They get it only in an exchange, which is slow.
+    given: Vec<u8>,
 }
 
 impl Fleet for Alone {
@@ -34,6 +37,12 @@ impl Fleet for Alone {
             notes: self.2.lock().heard.clone(),
             ..Peers::default()
         })
+    }
+
+    async fn exchange_notes(&self) {
+        let own = self.2.lock().own.clone();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        self.2.lock().given = own;
     }
 
     fn set_impaired(&self, impaired: bool) {
@@ -128,6 +137,19 @@ async fn a_backend_makes_no_store_and_takes_to_one_that_is_mounted_later() {
         fs::rename(&mounted, &away).unwrap();
         backend.becomes(Some(Cause::Missing)).await;
     }
+}
+
+#[tokio::test]
+async fn a_store_is_ready_only_once_the_balancers_can_tell_a_newcomer_so() {
+    let (root, _) = new_store();
+    let backend = Backend::start(root.path());
+    until("the store", || backend.store.trouble().is_none()).await;
+    let newcomer = Peers {
+        has_greatest: true,
+        notes: vec![backend.notes.lock().given.clone()],
+        ..Peers::default()
+    };
+    assert!(!newcomer.shows_none_proven());
 }
 
 #[tokio::test]

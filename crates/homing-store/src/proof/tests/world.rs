@@ -2,16 +2,19 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use fastrand::Rng;
 
 use super::super::*;
 use crate::claims::Storage;
+use crate::health::Cause;
 use crate::layout;
 use crate::objects::Objects;
 use crate::service::Service;
 use crate::trail::step;
+use crate::watch::answers::Answers;
 use crate::{Location, Races};
 
 pub const SECOND: u64 = 5;
@@ -88,7 +91,7 @@ pub struct Disk {
 
 struct Process {
     proof: Proof,
-    trail: Trail,
+    trail: Arc<Trail>,
     peers: Option<Peers>,
     next_look: u64,
     identity: Option<Identity>,
@@ -151,7 +154,7 @@ impl World {
 
     /// Starts a backend, in place of any that runs there.
     pub async fn start(&mut self, index: usize, location: usize, bucket: &Bucket) {
-        let (machine, trail) = (&mut self.machines[index], Trail::new(now));
+        let (machine, trail) = (&mut self.machines[index], Arc::new(Trail::new(now)));
         let Disk { own, heard, .. } = machine.disk.clone();
         trail.recall(Memory::default(), own).await;
         let is_at_home = machine.disk.location == Some(location);
@@ -338,12 +341,19 @@ impl World {
         };
         let (shelf, names) = (bucket.shelf(), (index.to_string(), self.tick.to_string()));
         let write = shelf.commit(process.identity.unwrap(), &names, None, Vec::new());
-        let mut is_answered = process.trail.is_open() && write.await.is_ok();
-        for errand in Errand::ANSWER {
-            self.check(index, Some(errand)).await;
-            is_answered &= self.giving_receipts().contains(&index);
+        let (trail, mut answers) = (process.trail.clone(), Answers::new());
+        let mut answer = pin!(trail.answer(write));
+        tokio::select! {
+            biased;
+            outcome = &mut answer => return assert!(outcome.is_err()),
+            () = trail.until_written() => {}
         }
-        if is_answered {
+        while let Some(errand) = answers.begin_round(&trail, 1) {
+            self.check(index, Some(errand)).await;
+            let is_refused = !self.giving_receipts().contains(&index);
+            answers.end_round(is_refused.then(|| Cause::Unproven.because("")).as_ref());
+        }
+        if answer.await.is_ok() {
             // Each receipt before the last was in the bucket that gave the last.
             if let Some(photo) = self.receipts.last() {
                 let is_true = bucket.has(photo).await;
