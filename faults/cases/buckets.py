@@ -265,3 +265,11 @@ def versioned_bucket_slows_with_every_photo(control: bool) -> None:
         need(have_receipts(apps, 60), "no receipt")
     expect(max(copies.values()) <= 50, "one listing walks the copies of over 50 photos")
     expect(until(lambda: anchors() == 1, 30), "old anchors are left behind")
+
+    def has_skipped_old_steps() -> bool:
+        return any(re.search(r"checks/\w+/\d{16}$", it[1]) for it in service.listed)
+
+    # Steps are removed about 12 s after their receipts, and the first removal lists them all.
+    time.sleep(5)
+    give_a_receipt(fleet)
+    expect(until(has_skipped_old_steps, 60), "each removal walks every earlier step")

@@ -29,16 +29,18 @@ class Service(ThreadingHTTPServer):
         self.hold: Callable[[str, str], object] = lambda *_: None
         # While this is set, a front gives a page with this status in place of every answer.
         self.page: int | None = None
+        # The prefix of each listing, and the key after which it began.
+        self.listed: list[tuple[str, str]] = []
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
-def listing(objects: Objects, prefix: str) -> bytes:
+def listing(objects: Objects, prefix: str, after: str) -> bytes:
     entries = (
         f"<Contents><Key>{key}</Key><Size>{len(body)}</Size><LastModified>"
         f"{time.strftime('%FT%TZ', time.gmtime(at))}</LastModified></Contents>"
         for key, (body, at) in sorted(objects.items())
-        if key.startswith(prefix)
+        if key.startswith(prefix) and key > after
     )
     return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode()
 
@@ -55,16 +57,19 @@ class Request(BaseHTTPRequestHandler):
     def serve(self) -> None:
         url, size = urlsplit(self.path), int(self.headers.get("content-length", 0))
         key = unquote(url.path).removeprefix("/photos").removeprefix("/")
-        prefix = parse_qs(url.query).get("prefix", [""])[0]
+        query = parse_qs(url.query)
+        prefix, after = (query.get(it, [""])[0] for it in ("prefix", "start-after"))
         if len(body := self.rfile.read(size)) < size:
             return
         if page := self.server.page:
             return self.answer(page, b"<html>Back soon</html>", 0.0, '"5f3a-16"')
         with self.server.lock:
             objects = self.server.route(key or prefix)
-            status, body = (
-                self.act(objects, key, body) if key else (200, listing(objects, prefix))
-            )
+            if key:
+                status, body = self.act(objects, key, body)
+            else:
+                self.server.listed.append((prefix, after))
+                status, body = 200, listing(objects, prefix, after)
             written = objects.get(key, (b"", 0.0))[1]
         self.server.hold(self.command, key)
         self.answer(status, body, written, f'"{1:032}"')

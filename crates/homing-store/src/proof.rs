@@ -17,10 +17,12 @@ mod note;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, try_join_all};
+use parking_lot::Mutex;
 
 use crate::claims::Storage;
 use crate::folder::Lineage;
@@ -77,6 +79,8 @@ pub(crate) struct Proof {
     /// Earlier notes whose marks are still in the store, and the first look after each gave way.
     /// On a slow store the others hear of that long after the check that decided it began.
     former: VecDeque<(Option<Instant>, Note)>,
+    /// The posted step before which all were last removed.
+    last_kept: Arc<Mutex<Option<Step>>>,
     /// Its last step was taken at the location that it has now.
     is_at_home: bool,
     /// A step that [may be from before a move](may_precede_a_move). Nobody is told of it until that is settled.
@@ -148,6 +152,7 @@ impl Proof {
             note: Note::new(Standing::Founder, trail.last().as_ref()),
             is_marked: false,
             former: VecDeque::new(),
+            last_kept: Arc::default(),
             is_at_home,
             inherited: None,
             heard,
@@ -630,6 +635,7 @@ impl Proof {
             return;
         }
         let (objects, folder) = (shelf.objects.clone(), shelf.folder.clone());
+        let last_kept = self.last_kept.clone();
         tokio::spawn(async move {
             let posts = old
                 .iter()
@@ -646,7 +652,9 @@ impl Proof {
                 }
             }
             for posted in latest.into_values() {
-                posted.remove_earlier(&objects).await?;
+                let kept = last_kept.lock().clone();
+                posted.remove_earlier(&objects, kept.as_ref()).await?;
+                *last_kept.lock() = Some(posted);
             }
             io::Result::Ok(())
         });

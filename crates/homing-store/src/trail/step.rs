@@ -8,11 +8,12 @@ use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{TryStreamExt, future};
+use object_store::ObjectMeta;
 
 use crate::claims::Storage;
 use crate::folder::Lineage;
-use crate::layout::CHECKS;
+use crate::layout::{self, CHECKS};
 use crate::objects::Objects;
 use crate::shelf::{Identity, Shelf};
 use crate::trail::origin::Origin;
@@ -68,8 +69,25 @@ impl Step {
     }
 
     /// A store that lacks this step keeps its earlier ones, which date it.
-    pub async fn remove_earlier(&self, objects: &Objects) -> io::Result<()> {
-        let fellows = self.fellows(objects).await?;
+    /// A bucket that keeps versions would walk every step that it ever held, so its listing begins
+    /// at the one that was `last_kept` by such a call.
+    pub async fn remove_earlier(
+        &self,
+        objects: &Objects,
+        last_kept: Option<&Self>,
+    ) -> io::Result<()> {
+        let fellows = match last_kept.filter(|it| it.trail == self.trail && objects.2.is_none()) {
+            Some(kept) => {
+                let trail = layout::path(&format!("{CHECKS}/{}", self.trail))?;
+                let before = layout::path(&kept.numbered(kept.number.saturating_sub(1)).key())?;
+                let listing = objects.0.list_with_offset(Some(&trail), &before);
+                let number = |it: ObjectMeta| {
+                    future::ok(it.location.filename().and_then(|it| it.parse::<u64>().ok()))
+                };
+                listing.try_filter_map(number).try_collect().await?
+            }
+            None => self.fellows(objects).await?,
+        };
         for &number in &fellows {
             if number < self.number && fellows.contains(&self.number) {
                 objects.delete(&self.numbered(number).key()).await?;
@@ -137,7 +155,7 @@ impl Acceptance {
 
     /// The time by the store's own clock, which gives whole seconds. `ours` only supplies the fraction.
     pub async fn date(shelf: &Shelf, ours: u64) -> io::Result<u64> {
-        let key = format!("{CHECKS}/{}", crate::layout::fresh_name());
+        let key = format!("{CHECKS}/{}", layout::fresh_name());
         shelf.write(&key, Bytes::new()).await?;
         let written = shelf.objects.head(&key).await?;
         shelf.objects.delete(&key).await?;
