@@ -5,78 +5,70 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
-- [A receipt can be false if the store's address alternates between stores](address-alternates-between-stores.md)
-- [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
-- [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
-- [When a cut shifts after ten minutes, the side that was the larger ends living sessions](cut-shifts-after-ten-minutes.md)
-- [A store with high latency gets one photo every 15 s](distant-store-gets-one-place.md)
-- [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
-- [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
-- [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
-- [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
-- [A balancer takes the IDs of a backend beyond a cut for junk](ids-from-beyond-a-cut-are-dropped.md)
-- [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
+- [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
-- [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
-- [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
-- [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
-- [A store in a lower layer of overlayfs is refused from its first photo](overlay-store-is-refused.md)
-- [An update that `recv` hands over is `read` while the app is still inside that call](read-while-the-app-stalls.md)
-- [With different public addresses, replies to a mute balancer's phones are lost after another restarts](relay-forgets-whose-address.md)
-- [A retry with a picked sequence turns off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
-- [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
-- [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 
 ## Partly fixed
 
-- [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
+- [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
-- [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
-- [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
+- [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
+- [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
-- [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
+- [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
+- [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
-- [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
-- [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
-- [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
-- [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
-- [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
+- [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
+- [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
-- [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
-- [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
-- [A copy that lacks the last few seconds gets receipts when it is put behind running backends](young-copy-gets-receipts.md)
+- [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 
 ## Proven impossible to fix
 
+- [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
+- [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
+- [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
+- [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
 - [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
+- [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
+- [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
+- [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
+- [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
+- [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
+- [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
 - [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
+- [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
+- [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
+- [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
+- [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
+- [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 
 ## Fixed
 
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
+- [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
+- [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
@@ -94,8 +86,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Cancelled HTTP/3 uploads kept their streams](cancelled-uploads-block-session.md)
 - [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
+- [`homing check` did not look at the state directory of the shipped unit](check-ignores-the-units-state.md)
 - [`homing check` passed a store that the backend refused as older](check-passes-an-older-store.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
+- [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
 - [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
@@ -108,16 +102,22 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing connect` gave up its working path when a route came back briefly](connect-flap-drops-working-path.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
+- [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
+- [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
+- [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
+- [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
+- [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
+- [A drained worker stopped before the clients that it had sent a Retry returned](drain-strands-retried-dials.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
 - [After a scale-down and a restart, the key never rotates and lost backends are never declared dead](drained-balancers-still-vote.md)
 - [A node that drained on SIGTERM dropped SIGHUP](draining-node-ignores-sighup.md)
@@ -125,6 +125,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
 - [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
+- [A front's error page gave false receipts and false conflicts, and then stopped the fleet's photos](error-page-gives-false-receipts.md)
 - [A short cut, stall or planned restart of NATS lost confirmed pings and photo events, uncounted](events-lost-in-a-nats-cut.md)
 - [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
@@ -132,6 +133,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
 - [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
+- [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [Ann's folder took Bob's photos without an error, and stored them as Ann's](folder-takes-another-drivers-photos.md)
 - [A backend that was not allowed to go first held up the one that was](founder-that-may-not-found.md)
 - [A front that answered 404 for two seconds let a retake overwrite a photo on Garage](front-404-overwrites-photo.md)
@@ -150,16 +152,19 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
 - [Idle event streams were closed while memory was free](idle-event-streams-evicted.md)
 - [A worker closed idle HTTP/3 sessions past about 11,000](idle-h3-sessions-are-evicted.md)
+- [A balancer takes the IDs of a backend beyond a cut for junk](ids-from-beyond-a-cut-are-dropped.md)
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
 - [`photos import` and `list` left out what they could not stat, and exited with 0](import-skips-what-it-cannot-stat.md)
+- [After an outage of a NATS cluster, the events that backends kept never reached JetStream](jetstream-misses-kept-events.md)
 - [Junk that passed the search for an epoch gave made-up backends a vote](junk-gives-phantoms-a-vote.md)
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
+- [In Kotlin, a timeout around `read` silently cut bytes out of a stream](kotlin-read-timeout-drops-bytes.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
 - [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
@@ -176,8 +181,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
+- [A move between MinIO buckets lost the photos that MinIO does not list](move-loses-hidden-photos.md)
 - [A move onto a path of about 500 ms is sometimes late, with no loss](move-to-a-slow-path-is-late.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
+- [In a move between buckets, a backend gave receipts before the last copy was done](moved-bucket-is-used-before-create.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
@@ -189,9 +196,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [While the store was down, a new backend on an old copy gave receipts](newcomer-on-copy-while-others-ail.md)
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
 - [A backend with no `[dispatch]` table admitted revoked drivers](no-dispatch-ignores-revocations.md)
+- [Having no route cost an ID, so ten Wi-Fi drops in a dead zone ended a session](no-route-burns-ids.md)
+- [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
+- [Sequences that a backend of release 0.2 had picked turned off renumbering](old-backends-picks-count-as-own.md)
 - [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
 - [Behind balancers of 0.1, `offline` and `revoked` were false](old-balancers-false-offline.md)
 - [With one listed balancer down, returning phones' old IDs cost every balancer its majority](old-ids-cost-the-majority.md)
@@ -201,30 +211,43 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
 - [A gateway's only session was closed for memory](one-gateway-session-is-evicted.md)
+- [One lost request to a bucket held every receipt of its backend for 30 s](one-lost-request-holds-every-receipt.md)
+- [One restarted balancer hid the step that the others remembered](one-restarted-balancer-hides-the-store.md)
 - [A backend dropped pages of `homing.online` when the answers added up to 16 MiB](online-pages-dropped.md)
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
+- [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
+- [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
+- [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A maintenance page in front of the bucket gave false conflicts and false receipts](redirect-gives-false-conflict.md)
 - [A refused reload still chose the backend's store](refused-reload-pins-its-store.md)
 - [A service's 413 became a reset or a 502](refused-upload-loses-response.md)
 - [A balancer that reaches the backends only by a relay stays ready, and loses every new session](relay-drops-handshakes.md)
+- [With different public addresses, replies to a mute balancer's phones are lost after another restarts](relay-forgets-whose-address.md)
 - [Relayed sessions were answered from another balancer's public address](relay-replies-wrong-address.md)
 - [SIGHUP divided a backend's limits by threads that did not run](reload-shrinks-limits-by-threads.md)
 - [SIGHUP took a certificate that was not yet valid](reload-takes-a-certificate-not-yet-valid.md)
+- [Removing `[dispatch]` turned the courier off at SIGHUP](reload-turns-the-courier-off.md)
 - [The uploads of closed sessions deadlock a healthy service](remains-deadlock-a-service.md)
 - [A session outlived the removal of its token's key](removed-token-key-keeps-sessions.md)
 - [A renewed chain lost its intermediate in silence, and no phone could open a session](renewal-drops-the-intermediate.md)
+- [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
+- [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
+- [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
+- [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
+- [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
+- [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
 - [After a restore, a revocation silently ended at the next full restart](restore-forgets-revocations-later.md)
 - [An idle backend logged too early an end for the interval that a restore lost](restore-gives-wrong-times.md)
@@ -237,6 +260,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
 - [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
+- [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
@@ -251,10 +275,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [Photos queued before a driver's first session were stored as the next driver's](shift-change-takes-photos.md)
 - [Kotlin's `shutdown()` hung, or left the folder locked](shutdown-depends-on-readers.md)
+- [A balancer whose packets reach no worker stays ready on their signs of life](signs-of-life-hide-a-one-way-cut.md)
+- [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
 - [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
 - [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
+- [A slow standby path takes over just before a slower new path answers](slow-standby-overtakes-a-slow-path.md)
 - [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
@@ -289,9 +316,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`check` and `status` passed over a balancer whose name did not resolve](unresolved-balancer-is-not-missed.md)
 - [`homing up` accepted a missing store that `homing check` refused](up-accepts-a-missing-store.md)
 - [`homing up` made a new store where its volume was not mounted](up-creates-an-unmounted-store.md)
+- [`homing up` said that it served from a copy of its folder, and gave no receipts](up-serves-a-copied-folder.md)
 - [`homing up` said that it was serving with no node alive](up-takes-another-fleet-for-its-own.md)
+- [`homing check` and `/ready` passed a bucket that refuses CopyObject](upgrade-gate-passes-a-bucket-without-copy.md)
+- [A spare backend's note from before a move stopped every receipt after the upgrade](upgraded-spare-stops-the-fleet.md)
 - [Uploads lost their sessions when the service paused for two seconds](uploads-evicted-while-service-pauses.md)
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
+- [On a bucket that keeps versions, each receipt was slower than the last](versioned-bucket-slows-with-every-photo.md)
 - [After a rolling restart, the `via` subjects of the first backends had no responders](via-after-a-rolling-restart.md)
 - [A `via` subject failed once the driver had left its backend](via-after-leaving.md)
 - [Updates that followed `via` went on reaching a driver's older phone](via-sticks-to-older-phone.md)
@@ -301,3 +332,5 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
 - [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
+- [A backend on the wrong store could be ready, if it was asked just after its start](wrong-store-is-ready-at-its-start.md)
+- [A copy that lacked the last few seconds got receipts when it was put behind running backends](young-copy-gets-receipts.md)
