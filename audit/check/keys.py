@@ -1,7 +1,7 @@
 """Key rotation, the replacement of the secret, and what nodes remember of them."""
 
 import json
-import re
+from itertools import pairwise
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
@@ -113,38 +113,49 @@ def dropped_keys_route_nothing(record: Record, verdict: Verdict) -> None:
                 )
 
 
+def epoch_starts(record: Record) -> dict[int, float]:
+    starts = {0: record["started"][0].t}
+    for t, _, match in record.logged(r"now in key epoch (\d+)", record.public):
+        starts.setdefault(int(match[1]), t)
+    return starts
+
+
 def signals(record: Record) -> set[int]:
-    """The epochs that a balancer entered while it missed another, which it tells of a cut that way."""
+    """The epochs that tell of a cut. A balancer that goes missing brings one, and so does each
+    backend that fails meanwhile. The repeats, 100 s apart, are slower than the story's schedule."""
+    news = record.logged(r"balancer (\S+) is (missing|back)", record.public)
+    backends = [fault for fault in record["fault"] if fault.node not in record.public]
     epochs = set()
-    for log in record.logs.values():
-        missing: set[str] = set()
-        for peer, news, epoch in re.findall(
-            r"balancer (\S+) is (missing|back)|now in key epoch (\d+)", log
-        ):
-            if news == "missing":
-                missing.add(peer)
-            elif news:
-                missing.discard(peer)
-            elif missing:
-                epochs.add(int(epoch))
+    for (_, before), (epoch, t) in pairwise(epoch_starts(record).items()):
+        latest = {(node, it[1]): (at, it[2]) for at, node, it in news if at < t + 0.5}
+        losses = [at for at, what in latest.values() if what == "missing"]
+        failed = [fault for fault in backends if fault.since < t < fault.t]
+        # Balancers notice one loss at slightly different times.
+        if any(at > before + 1 for at in losses):
+            epochs.add(epoch)
+        elif losses and failed:
+            backends.remove(failed[0])
+            epochs.add(epoch)
     return epochs
 
 
 def rotates_by_itself(record: Record, verdict: Verdict) -> None:
-    """Rotation: the epoch rises at `fleet.rotate_every`, and sooner only while a balancer is missing"""
-    early = signals(record)
-    losses = sum(
-        len(re.findall(r"balancer \S+ is missing", log)) for log in record.logs.values()
-    )
-    began = record["started"][0].t
+    """Rotation: the epoch rises at `fleet.rotate_every`, and sooner only once for each node that falls silent"""
+    starts = epoch_starts(record)
+    period, causes, early = ROTATE_SECONDS * 0.95, signals(record), []
+    for (_, before), (epoch, t) in pairwise(starts.items()):
+        if t - before < period and epoch in causes:
+            early.append(epoch)
+        else:
+            verdict.require(
+                t - before + record.lateness(before - 1, before + 1) >= period,
+                f"epoch {epoch} began {record.at(t)}, {t - before:.1f} s after the last",
+            )
     first_seen = {m.epoch: record.issued[wire] for wire, m in record.meanings.items()}
     for epoch, t in first_seen.items():
-        # Each loss of a balancer brings one rotation, and another every 100 s.
-        most = losses + int((t - began) // 100)
-        scheduled = epoch - min(most, sum(it <= epoch for it in early))
+        scheduled = epoch - sum(it <= epoch for it in early)
         verdict.require(
-            t - began > scheduled * ROTATE_SECONDS * 0.95,
-            f"epoch {epoch} came {record.at(t)}",
+            t - starts[0] > scheduled * period, f"epoch {epoch} came {record.at(t)}"
         )
     # Later ones may have to wait for a phone that is out of reach.
     verdict.require(max(first_seen) >= 3, f"the epoch got only to {max(first_seen)}")

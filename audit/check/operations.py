@@ -2,6 +2,7 @@
 
 import time
 from collections import defaultdict
+from types import SimpleNamespace as Event
 
 from .record import FROM_PHONES, NEVER, Record, overlaps
 from .routing import no_backend_answers_until
@@ -14,6 +15,8 @@ HOARDED_STREAMS = 8
 UNREAD_PER_STREAM = (256 + 64 + 2 * 64 + 192) << 10
 # A backend needs the revocations before it is ready, and without NATS it polls the store for them.
 STORE_IS_READ_EVERY = 5
+# A backend without dispatch is unready until it has tried its store, for this long at most.
+FIRST_TRY = 5
 BAD_KEY = "no_such_key"
 
 
@@ -36,6 +39,20 @@ def record_is_whole(record: Record, verdict: Verdict) -> None:
             )
 
 
+def store_tried(record: Record, start: Event) -> float | None:
+    """When a backend without dispatch had its store, if that is all that it lacked 3 s after its start."""
+
+    def first(message: str) -> float:
+        times = (t for t, _, _ in record.logged(message, [start.node]))
+        return next((t for t in times if t >= start.t - 0.001), NEVER)
+
+    if start.public or "NATS" in record.logs[start.node]:
+        return None
+    if first("now ready") > start.t + 3:
+        return None
+    return min(first("the photo store is ready"), float(start.t) + FIRST_TRY)
+
+
 def nodes_stay_up(record: Record, verdict: Verdict) -> None:
     """Nodes: none panics or exits unasked, and each is ready soon after a start, whatever its disk"""
     for event in record["survivor"]:
@@ -51,7 +68,9 @@ def nodes_stay_up(record: Record, verdict: Verdict) -> None:
         outages = {e.service: e for e in record["outage"] if e.since < event.t < e.t}
         if "store" in outages:
             since = outages["store"].t
-        bound = 3 + STORE_IS_READ_EVERY * ("nats" in outages)
+        bound = 3.0 + STORE_IS_READ_EVERY * ("nats" in outages)
+        if tried := store_tried(record, event):
+            bound = max(bound, tried + 0.5 - since)
         verdict.in_time(
             since, ready, bound, f"starting {event.node} ({event.disk} disk)"
         )

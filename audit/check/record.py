@@ -4,7 +4,8 @@ import json
 import re
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterable, Iterator
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from types import SimpleNamespace as Event
@@ -94,6 +95,30 @@ class Record:
 
     def commands(self, words: str) -> list[Event]:
         return [event for event in self["command"] if event.words == words]
+
+    def messages(self, node: str) -> Iterator[tuple[float, str]]:
+        """A node's log, by the true clock. A stale one jumps back at each start."""
+        starts = (e.t for e in self["started"] if e.node == node and e.stale_clock)
+        lines = (line for line in self.logs[node].splitlines() if line[:1] == "{")
+        last, behind = NEVER, 0.0
+        for entry in map(json.loads, lines):
+            t = datetime.fromisoformat(entry["timestamp"]).timestamp()
+            if t < min(last, self.start) - 1:
+                behind = next(starts) - t
+            last = t
+            yield t + behind, entry["message"]
+
+    def logged(
+        self, pattern: str, nodes: Iterable[str]
+    ) -> list[tuple[float, str, re.Match[str]]]:
+        """These nodes' messages of one form, in order, each with its time and its writer."""
+        found = [
+            (t, node, match)
+            for node in nodes
+            for t, message in self.messages(node)
+            if (match := re.fullmatch(pattern, message))
+        ]
+        return sorted(found, key=lambda it: it[0])
 
     @cached_property
     def issued(self) -> dict[bytes, float]:

@@ -48,7 +48,8 @@ def backends_stay_impaired(record: Record) -> None:
 @caught_by(store.queue_outlives_the_app)
 def queue_is_lost_with_the_app(record: Record) -> None:
     waiting = [e for e in record["queued"] if e.t < record["app_killed"][-1].since]
-    del record.stored[photos.stored_name(waiting[-1])]
+    names = map(photos.stored_name, reversed(waiting))
+    del record.stored[next(name for name in names if name in record.stored)]
 
 
 @caught_by(dispatch.updates_once_and_in_order)

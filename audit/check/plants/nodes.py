@@ -74,6 +74,14 @@ def node_never_catches_up(record: Record) -> None:
     record["status"][:] = [e for e in record["status"] if e.t < record["started"][-1].t]
 
 
+@caught_by(operations.nodes_stay_up, "partitions")
+def backend_idles_after_finding_its_store(record: Record) -> None:
+    start = next(event for event in record["started"] if not event.public)
+    found, *_ = record.logged("the photo store is ready", [start.node])[0]
+    changes = (e for e in record["status"] if e.node == start.node)
+    next(e for e in changes if e.status == "ready").t = max(start.t + 3, found) + 0.6
+
+
 @caught_by(operations.bad_settings)
 def bad_key_passes_in_silence(record: Record) -> None:
     record.logs[record["survivor"][0].node] = ""

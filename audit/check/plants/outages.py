@@ -46,6 +46,13 @@ def roll_call_loses_a_page(record: Record) -> None:
     next(calm).pages.pop()
 
 
+@caught_by(dispatch.roll_call_is_whole)
+def roll_call_never_counts(record: Record) -> None:
+    for call in record["roll_call"]:
+        for page in call.pages:
+            page["backends"] = None
+
+
 @caught_by(stalls.stalls_leave_no_load)
 def backend_stays_full(record: Record) -> None:
     for event in record["load"]:

@@ -1,5 +1,8 @@
 """Faults in IDs, keys and admission."""
 
+import json
+from datetime import UTC, datetime
+
 from .. import admission, identity, keys, photos
 from ..frames import INITIAL, RETRY, Frame
 from ..record import Record
@@ -82,6 +85,18 @@ def dropped_key_still_routes(record: Record) -> None:
 def epoch_runs_ahead(record: Record) -> None:
     for wire, meaning in record.meanings.items():
         record.meanings[wire] = meaning._replace(epoch=meaning.epoch * 2)
+
+
+@caught_by(keys.rotates_by_itself)
+def one_loss_brings_many_rotations(record: Record) -> None:
+    """They come within the half second after a loss's own, and outnumber the backends' faults."""
+    starts = keys.epoch_starts(record)
+    t, node = starts[min(keys.signals(record))], min(record.public)
+    for n in range(1, 9):
+        timestamp = datetime.fromtimestamp(t + n / 20, UTC).isoformat()
+        message = f"now in key epoch {max(starts) + n}"
+        line = json.dumps({"timestamp": timestamp, "message": message})
+        record.logs[node] += f"{line}\n"
 
 
 @caught_by(keys.state_is_kept, "upgrade")
