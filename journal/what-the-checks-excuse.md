@@ -39,6 +39,34 @@ just a known issue that has its own failing case.
 - Two trials expected a ticket for a client with a certificate, which [gets none now](bugs/resumption-ignores-issuers.md). They use an anonymous client's ticket, and the expired certificate must not be served with it.
 - The roll call may count `null` backends until 13 s after the first balancer is ready, as the manual says. Every backend must still answer, and list every driver.
 
+## Changes to tests, read a second time
+
+An independent reader, who wrote neither the checks nor these changes, judged each one.
+
+| Change | Verdict |
+|---|---|
+| `rotates_by_itself` excused one early rotation for each loss of a balancer | **Too loose, and narrowed.** It counted every balancer's report of every loss in the whole run, which made 18 for three cuts, and it excused the scheduled rotations during a cut too. Each epoch is now held to the time since the last. An early one needs a new report of a missing balancer, or a failed backend of its own. A plant of many rotations for one loss is caught. |
+| The roll call may count `null` for 13 s | Confirmed. `null` is no wrong count, the manual gives 12 s, and the last second is for a heartbeat. The pages and the drivers are still judged. A new plant shows that a count which stays `null` is caught. |
+| `dial-behind-failed-balancer` is played `alone` | Confirmed by reading. Its bound, workload and three tries are unchanged, and the load of other cases was never part of it. A hung balancer costs the old client 1.5 s on any machine. |
+| `drained_balancers_have_no_vote_after_the_others_restart` waits 12 s | Confirmed. It still fails if a restart gives the drained balancers their votes back. Without the wait it fails today, so the wait does hide a breach of P2. That is just [a known issue](bugs/drain-blocks-verdicts-in-a-small-fleet.md) with its own failing case, and the proof there holds: five silent nodes of eight could be serving beyond a cut. |
+| `scenarios/failures/run.py` fails on a violation | Confirmed, and it does fail: see below. |
+| A handover while every balancer is dead counts as interrupted | Confirmed. P8 is absolute only where no failed node is met, and the excuse ends when any balancer runs. |
+| A drain's restarted photo counts only if [the photo had time](planned-stops.md), where a handshake's time had been enough | Confirmed. `short-drain-leaves-gaps` counts every restart, so this covers just that known issue. |
+| P2 and P3 were reworded after release 0.1 | They are weaker, as the changelog says. The brief asks for an explicit close and sets no times, and each exception still ends in a typed error. |
+| Simulator, P2: drained nodes count again once any balancer restarts | **Wider than its known issue,** now that a balancer keeps the drained ones in its state file. It should last only if no balancer remembers them. It has not been narrowed. |
+
+The same reader changed one check, and that has had no second reading. `nodes_stay_up` gave every node 3 s to be ready. A backend without dispatch now stays unready until it has tried its store,
+which takes 3 to 5 s when each sync is held back by 80 ms. Its workers must still be ready in 3 s. The backend then has half a second from finding its store, and never more than the manual's 5 s and that half.
+
+`run.py` met every goal, with no violation, in the eleven scenarios of failure, at five seeds for the first and one for the others. The four of overload fail it. Each is a known issue with its own case.
+
+| Scenario, five seeds | Goals | Violations in a run |
+|---|---|---|
+| `carrier-returns` | Both are met | 3,409 to 3,448 of P8, and 1 to 3 of P4 |
+| `zone-loss` | The handover excess is 289 to 382 ms, against 300. The other three are met | 17 to 157 of P8 |
+| `saturated-link-short-queue` | Met | One seed has 291 of P8 and 2 of P4 |
+| `saturated-link` | One seed takes 10.3 s to clear, against 6 | That seed has 687 of P8 and 335 of P4 |
+
 ## The random faults
 
 The scenarios already had restarts inside a change of secret, restarts during a cut, and cuts that go one way or come in steps. Nodes could stop for good, but the checker then excused every late verdict.

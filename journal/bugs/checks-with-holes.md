@@ -14,13 +14,13 @@ These are mended too.
 - A socket test of the balancer failed once on a loaded machine. [A race for ports](two-balancers-take-one-port.md) makes it do that.
 - The trials checked resumption only over HTTP/3. They now resume the courier's sessions too, try both kinds of ticket on forwarding, and see that a certified client gets none.
 - A reset in `client_cancels` could hide a last chunk that the trial's reader had buffered. Those bytes now count.
+- `rotates_by_itself` excused any number of early rotations while a balancer was missing, and its first bound was too wide to matter. It now excuses one for each node that falls silent.
+- A plant in `depot` ended the judging with an error if the last queued photo had not reached the store.
 
 These holes are left. **No case shows them,** since they are faults of the checks.
 
 - The simulator has no checker for P11.
 - Its P4 counts three unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
 - The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.
-
-An independent reading of the latest changes to the checks found these too loose.
-
-- `rotates_by_itself` excused any number of early rotations while a balancer was missing. It now excuses one for each loss and one more every 100 s, which has not had a second reading.
+- The simulator asks for no verdict from a fleet that has scaled down once any balancer has restarted, though one that keeps its disk remembers who drained.
+- `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.

@@ -1,0 +1,16 @@
+# The audit's photos outrun Garage on a busy machine
+
+Status: open
+
+The audit's `depot` story found it. The phone library queues 2.5 photos a second, and still had some when the story stopped it. In a full run at a load of 100 to 150 on 32 cores, 372 of its 713 photos
+had no receipt. All 372 were whole in the phone's folder, and every receipt was true, so this costs time and no photo.
+
+**Cause.** The requests were timed on the wire. Garage answered about 80 a second, most in 100 to 400 ms, where it takes under 30 ms at the story's start on a calmer machine. The fleet made 21,900 requests to write 1,074 photos,
+which is 20 for each. Of those, 12 were under `v1/checks`, for the [proof of the store](../proving-a-shared-store.md), and they took 47% of Garage's time. Batches share a step, but at a few photos a second a batch has about one photo.
+Once writes take over 4 s, a backend also gives the store at most eight at a time. The library's backend then stored about one of its photos a second.
+
+In two earlier short runs, only some phones waited, for 10 to 40 s. In one of them they were those of the backend whose Garage node had been wiped and was catching up. Those requests were not timed.
+
+**What would help.** Fewer requests for each receipt, such as longer batches at a slow store. That was not tried.
+
+**Test.** `STORIES=depot audit/run full` shows it on a busy machine. It has no case in `faults/`, since no promise sets a rate.
