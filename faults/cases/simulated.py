@@ -224,6 +224,12 @@ def restart_goes_back_to_a_retired_secret(control: bool) -> None:
 
 
 @case()
+def returning_backend_stands_in(control: bool) -> None:
+    """A backend returns to half of a fleet whose balancers restarted while it was dead. In the control no node restarts."""
+    expect_promises_at_any_seed("returning-backend-stands-in", *["kill"] * control)
+
+
+@case()
 def ids_from_beyond_a_cut_are_dropped(control: bool) -> None:
     """A backend is cut off with a balancer while the secret is replaced. The control has no cut."""
     expect_promises_at_any_seed("ids-from-beyond-a-cut-are-dropped", *["cut"] * control)

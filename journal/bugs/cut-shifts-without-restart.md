@@ -20,6 +20,7 @@ Backends that start beyond the cut [keep their sessions](returning-nodes-are-out
 **What is left cannot be fixed.** A backend that was on the smaller side when the cut began is condemned, even if that side has since outgrown the other. Take two runs. In one, a balancer and a backend of five nodes lose power.
 In the other they are cut off, and three backends start beside them. Unless a phone of a new backend crosses over, the other three get the same packets in both. P2 demands a verdict in the first run.
 Sparing the backend would mean no verdict whenever any balancer is silent. `faults/run far-side-outgrows-unseen` shows it.
+Plain seed 913074569 is the same: two backends of seven nodes say goodbye, three of the remaining five are cut off, and the two start again on the other side. The verdict comes with no restart of a balancer too.
 
 **Rejected.** Counting the backends that crossing phones name as silent votes. Replayed IDs could then stop every verdict.
 

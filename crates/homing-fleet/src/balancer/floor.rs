@@ -2,6 +2,7 @@
 
 use super::footing::{VOTE, share};
 use super::members::Members;
+use crate::State;
 use crate::roll::{Counted, Roll};
 
 #[derive(Default)]
@@ -23,12 +24,16 @@ impl Floor {
     /// In votes. Nodes that have joined since the count stand in for none that it included, and
     /// those of it that have been seen to die are not beyond a cut.
     pub fn votes(&mut self, told: Roll, balancers: u32, members: &Members) -> u64 {
-        // A worker that has lost its disk does not know that it was counted.
-        let known = Some(&self.counted).filter(|it| it.nodes >= told.nodes);
+        // A worker that has lost its disk does not know that it was counted. Another count than
+        // the one that is told shows nothing, since the worker may have died between the two.
+        let known = Some(&self.counted).filter(|it| it.nodes == told.nodes);
         let (mut new, mut old, mut heard) = (0, 0, 0);
         for (worker, member) in &members.by_address {
             let vote = member.report.map_or(0, share);
-            if member.is_uncounted && known.is_none_or(|it| !it.workers.contains(worker)) {
+            // One that is starting has yet to learn whether there is a later count than its disk's.
+            let may_be_new =
+                member.is_uncounted || member.report.is_some_and(|it| it.state == State::Starting);
+            if may_be_new && known.is_none_or(|it| !it.workers.contains(worker)) {
                 new += vote;
             } else {
                 old += vote;

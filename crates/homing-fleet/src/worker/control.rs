@@ -45,6 +45,8 @@ pub(super) struct Control {
     attendance: Attendance,
     pub impairment: Impairment,
     pub standing: Standing,
+    /// Its state file held a count that included it.
+    was_counted: bool,
 }
 
 impl Control {
@@ -59,6 +61,7 @@ impl Control {
             attendance: Attendance::default(),
             impairment: Impairment::default(),
             standing: Standing::default(),
+            was_counted: false,
         }
     }
 
@@ -228,7 +231,12 @@ impl Worker {
     }
 
     fn hear_beat(&mut self, now: Time, link: u16, stamp: Stamp, beat: &Beat) {
+        let was_witnessed = self.node.told.witnessed;
         self.node.learn(now, beat);
+        if self.node.told.witnessed && !was_witnessed {
+            // A recent count may have been taken while it was dead, whatever its disk says.
+            self.control.was_counted = std::mem::take(&mut self.node.told.is_counted);
+        }
         if let Some(outlook) = &beat.extras.outlook {
             self.control.take_outlook(now, outlook);
         } else if beat.extras.publics.is_none() && beat.report.state == State::Ready {
@@ -312,7 +320,8 @@ impl Worker {
         for link in self.links.indexes() {
             self.beat_one(now, link);
         }
-        let roll = self.node.told.roll.filter(|_| self.node.told.is_counted);
+        let told = &self.node.told;
+        let roll = (told.roll).filter(|_| told.is_counted || self.control.was_counted);
         let later = Later {
             roll,
             ..Later::default()
