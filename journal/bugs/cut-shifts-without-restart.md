@@ -21,6 +21,7 @@ Backends that start beyond the cut [keep their sessions](returning-nodes-are-out
 In the other they are cut off, and three backends start beside them. Unless a phone of a new backend crosses over, the other three get the same packets in both. P2 demands a verdict in the first run.
 Sparing the backend would mean no verdict whenever any balancer is silent. `faults/run far-side-outgrows-unseen` shows it.
 Plain seed 913074569 is the same: two backends of seven nodes say goodbye, three of the remaining five are cut off, and the two start again on the other side. The verdict comes with no restart of a balancer too.
+Dense seed 930227226 is akin. Three backends of six nodes are killed as a cut begins, so a balancer and a backend are two of three. That balancer restarts, and condemns the new processes beyond the cut, which it cannot tell from ones that died before it started.
 
 **Rejected.** Counting the backends that crossing phones name as silent votes. Replayed IDs could then stop every verdict.
 
