@@ -3,10 +3,13 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::thread;
 
 use nix::sched::{CloneFlags, setns, unshare};
+
+/// A child holds a copy of every test's sockets until it has started its program.
+static CHILDREN: RwLock<()> = RwLock::new(());
 
 #[derive(Clone)]
 pub struct Namespace(Arc<File>);
@@ -32,8 +35,15 @@ impl Namespace {
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
+    /// The same as `enter`, once no child can be holding a port that this process has closed.
+    pub fn enter_to_bind<T: Send>(&self, run: impl FnOnce() -> T + Send) -> T {
+        let _none = CHILDREN.write();
+        self.enter(run)
+    }
+
     /// Runs a script, and returns what it prints.
     pub fn shell(&self, script: &str) -> String {
+        let _running = CHILDREN.read();
         let output = self.enter(|| Command::new("sh").args(["-ec", script]).output().unwrap());
         assert!(
             output.status.success(),

@@ -76,7 +76,7 @@ impl Network {
         );
         config.xdp = xdp.map(Into::into);
         config.secrets = two_secrets();
-        self.balancer.enter(|| Balancer::start(config))
+        self.balancer.enter_to_bind(|| Balancer::start(config))
     }
 }
 
