@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use crate::answer::{Doubtful, not_the_services};
 use crate::claims::Storage;
 use crate::layout;
-use crate::listing::Object;
+use crate::listing::{Object, hidden::twin_of};
 
 /// Another writer's photo is outside every upload's budget, so a process holds one at a time.
 static RELAYS: Semaphore = Semaphore::const_new(1);
@@ -38,7 +38,12 @@ impl Objects {
                 Ok(None)
             }
             Ok(object) if object.extensions.get::<Doubtful>().is_some() => {
-                match self.lists(key, &object.meta).await? {
+                let is_listed = self.lists(key, &object.meta).await?
+                    || match twin_of(key) {
+                        Some(twin) => self.lists(&twin, &object.meta).await?,
+                        None => false,
+                    };
+                match is_listed {
                     true => Ok(Some(object)),
                     false => Err(io::Error::other(not_the_services(http::StatusCode::OK))),
                 }
@@ -299,9 +304,16 @@ mod tests {
     async fn an_object_that_looks_like_a_page_counts_only_if_it_is_listed_as_it_was_read() {
         let objects = service(|request| match request.contains("list-type") {
             true => {
-                let entries = [("same", 4, 1), ("longer", 5, 1), ("other", 4, 2)].map(|(key, size, tag)| {
+                let entries = [
+                    ("a/same", 4, 1),
+                    ("a/longer", 5, 1),
+                    ("a/other", 4, 2),
+                    (&format!("{}/a.d/same__XLDIR__.p", layout::TWINS), 4, 1),
+                    (&format!("{}/a.d/other__XLDIR__.p", layout::TWINS), 4, 2),
+                ];
+                let entries = entries.map(|(key, size, tag)| {
                     let date = "<LastModified>2027-01-07T00:00:00Z</LastModified>";
-                    format!("<Contents><Key>a/{key}</Key><Size>{size}</Size><ETag>{tag}</ETag>{date}</Contents>")
+                    format!("<Contents><Key>{key}</Key><Size>{size}</Size><ETag>{tag}</ETag>{date}</Contents>")
                 });
                 page(
                     200,
@@ -310,8 +322,15 @@ mod tests {
             }
             false => page(200, "soon"),
         });
-        assert_eq!(objects.get("a/same").await.unwrap().unwrap(), "soon");
-        for key in ["a/longer", "a/other", "a/absent"] {
+        for key in ["a/same", "v1/photos/a/same__XLDIR__"] {
+            assert_eq!(objects.get(key).await.unwrap().unwrap(), "soon");
+        }
+        for key in [
+            "a/longer",
+            "a/other",
+            "a/absent",
+            "v1/photos/a/other__XLDIR__",
+        ] {
             objects.get(key).await.unwrap_err();
         }
     }

@@ -36,6 +36,11 @@ pub(crate) fn twin_names(key: &str) -> Option<(String, String)> {
     layout::names(&photo_key(TWINS, key)?)
 }
 
+/// The key of the twin that a listing shows for the photo at `key`, if it needs one.
+pub(crate) fn twin_of(key: &str) -> Option<String> {
+    listed_key(TWINS, &layout::names(key)?)
+}
+
 impl Objects {
     /// Call it before the photo is written.
     pub async fn point_to(&self, names: &(String, String)) -> io::Result<()> {
