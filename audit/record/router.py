@@ -86,7 +86,10 @@ class Router:
         self.by_inner: dict[Address, Mapping] = {}
         self.by_outer: dict[Address, Mapping] = {}
         self.networks: dict[int, list[Address]] = defaultdict(list)
-        self.hosts = (f"127.64.{n // 250}.{n % 250 + 1}" for n in itertools.count())
+        self.hosts = (
+            f"127.{64 + n // 62500}.{n // 250 % 250}.{n % 250 + 1}"
+            for n in itertools.count()
+        )
         self.serving: list[str] = []
         self.fails_over = True
         self.dark = False

@@ -16,6 +16,7 @@ These are mended too.
 - A reset in `client_cancels` could hide a last chunk that the trial's reader had buffered. Those bytes now count.
 - `rotates_by_itself` excused any number of early rotations while a balancer was missing, and its first bound was too wide to matter. It now excuses one for each node that falls silent.
 - A plant in `depot` ended the judging with an error if the last queued photo had not reached the store.
+- The audit's router ran out of addresses after 64,000 paths, which a full `crowd` reached on a busy machine.
 
 These holes are left. **No case shows them,** since they are faults of the checks.
 
@@ -24,3 +25,4 @@ These holes are left. **No case shows them,** since they are faults of the check
 - The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.
 - The simulator asks for no verdict from a fleet that has scaled down once any balancer has restarted, though one that keeps its disk remembers who drained.
 - `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.
+- `bounded_memory` samples once a second. A balancer that had grown by 2.7 MiB and then stayed level failed its 4 MiB in `keys`, by a peak of one sample just after a reload.

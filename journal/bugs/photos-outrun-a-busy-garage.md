@@ -9,8 +9,10 @@ had no receipt. All 372 were whole in the phone's folder, and every receipt was 
 which is 20 for each. Of those, 12 were under `v1/checks`, for the [proof of the store](../proving-a-shared-store.md), and they took 47% of Garage's time. Batches share a step, but at a few photos a second a batch has about one photo.
 Once writes take over 4 s, a backend also gives the store at most eight at a time. The library's backend then stored about one of its photos a second.
 
-In two earlier short runs, only some phones waited, for 10 to 40 s. In one of them they were those of the backend whose Garage node had been wiped and was catching up. Those requests were not timed.
+**A second cause** showed in a run at a load of 30 to 90, which left 171 photos in the folder. The Garage node that had been wiped answered in 300 to 780 ms, and the other two in 35 ms.
+Its backend's drivers waited up to 40 s for each receipt, and the others 1 s. They stayed there, because a backend sends its phones away [only when nothing works](../whose-trouble.md).
+Two earlier short runs failed with the same split among the drivers.
 
-**What would help.** Fewer requests for each receipt, such as longer batches at a slow store. That was not tried.
+**What would help.** Fewer requests for each receipt, such as longer batches at a slow store, and sending phones away from a backend whose store is ten times slower than the others'. Neither was tried.
 
-**Test.** `STORIES=depot audit/run full` shows it on a busy machine. It has no case in `faults/`, since no promise sets a rate.
+**Test.** `STORIES=depot audit/run full` showed it in both of two runs on a busy machine. It has no case in `faults/`, since no promise sets a rate.
