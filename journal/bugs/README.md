@@ -12,6 +12,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
+- [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
@@ -34,6 +35,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
+- [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
@@ -306,6 +308,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
 - [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
+- [On MinIO, a photo whose name ends in `__XLDIR__` could not be read once it had a text type](typed-hidden-photo-cannot-be-read.md)
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
 - [Putting the old secret file back during the second step stopped every balancer](undoing-step-2-stops-every-balancer.md)
 - [A control message of kind 0x10, or an unknown one over 65,536 bytes, closed the session](unknown-kind-closes-session.md)
@@ -333,4 +336,5 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
 - [A backend on the wrong store could be ready, if it was asked just after its start](wrong-store-is-ready-at-its-start.md)
+- [A test of XDP failed now and then on a loaded machine](xdp-test-meets-its-own-port.md)
 - [A copy that lacked the last few seconds got receipts when it was put behind running backends](young-copy-gets-receipts.md)
