@@ -1,6 +1,6 @@
 # A gateway closes sessions when uploads or many clients' requests fill its memory
 
-Status: partly fixed
+Status: fixed
 
 It was what remained of [an earlier bug](burst-of-downloads-closes-sessions.md). A worker of 32 MiB stood before a service that read nothing. It closed sessions when four clients each began 100 uploads,
 and when 60 clients each sent 100 requests with no body. Meanwhile it reported no load.
@@ -12,16 +12,16 @@ with the streams that their service was reading.
 
 1. Near the limit their windows narrow, so buffers shrink as the service reads, and hyper gets one piece of a body at a time. The worker reports that it is busy.
 2. Where sessions used to be closed, the worker stops acknowledging what no reader is waiting for, and the gateway refuses streams that the service has not seen.
-3. A refused packet holds up its whole session, so that must not last. A stream that has stood still for 10 s is reset while its client is over its share. Reading shows in the socket's queue.
+3. A refused packet holds up its whole session, so that must not last. A stalled stream is reset while its client is over its share.
 
 The first version rationed a run of packets as one. A run can double many buffers at once, so near the limit each packet is rationed.
 Refused packets also leave gaps, and one wanted packet could then have a whole window zeroed for frames that lay beyond. Those frames now wait aside.
 
 Sessions are still closed three sixteenths later, as when drivers need the memory or a client sends what cannot be refused.
 
-**What is left.** Four sessions with 20 forwarded uploads each filled a worker of 8 MiB whose service paused. On a loaded machine a session was still closed in about one run of ten, and never in 40 runs of that test alone.
-So something can still grow by three sixteenths of that budget after clients are held back. Three such causes were traced or guessed and mended, and this one was not found. It was not seen with 32 MiB, the least that a backend gives a worker.
-No case shows it, since a test that fails so seldom cannot be an expected failure.
+A worker of 8 MiB still closed a session in about one loaded run of ten, and the independent test of this fix found why. Below a quarter of the budget, sessions were counted only when they next sent.
+A gateway's session took up to 4 MiB in that time, so the rationing went by a stale count. It is now counted after each run of packets. That test also found [starved readers](held-back-session-starves-its-reader.md)
+and [slow readers that were reset](steady-slow-readers-are-reset.md).
 
 **Rejected.** Small first windows would cost every upload a round trip, and would only raise the number of streams that fill a worker. Setting a window aside for each stream would allow about a hundred idle connections.
 The worker stays ready, since a service that clogs one backend clogs all, and drivers are still served.
@@ -29,6 +29,8 @@ The worker stays ready, since a service that clogs one backend clogs all, and dr
 **Measured.** A service with four threads read 700 uploads of about 1 MB in order, through a worker of 32 MiB, and all arrived. Of 1,900 at once, 1,623 arrived and the rest were refused or reset. No session was closed.
 
 **Cost.** A worker can count 25 sixteenths of its budget, where it counted 22. A timer runs for each request and for each forwarded chunk that waits, and each stream takes the worker's lock once more.
+Each run of a gateway's packets has its session's streams added up.
 
 **Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room` and `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read`.
+The stale count shows in `what_a_gateways_session_is_sent_counts_before_the_worker_next_sends`, and showed now and then in `more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses`.
 Also `faults/run unread-uploads-close-sessions` and `faults/run many-clients-requests-close-sessions`.

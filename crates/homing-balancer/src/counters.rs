@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::Discard;
-use homing_udp::{Class, Sent, Sieve};
+use homing_udp::{Class, Sent, Shedding};
 
 use crate::shared::Shared;
 
@@ -84,22 +84,10 @@ impl Counters {
             ),
             ("send_to_phone_failed", sum(&|tally| &tally.to_phone.failed)),
         ]);
-        let [small, handshakes, uploads] = Class::ALL.map(|class| {
-            let lanes = shared.lanes.iter();
-            let most = lanes.map(|lane| lane.tally.shed(class)).fold(0.0, f32::max);
-            let name = match class {
-                Class::Small => "small_messages",
-                Class::Handshake => "handshakes",
-                Class::Bulk => "uploads",
-            };
-            (name, most.into())
-        });
-        let floods = shared.lanes.iter().map(|lane| lane.tally.floods_shed());
-        let floods = ("floods", floods.fold(0.0, f32::max).into());
         Self {
             forwarded,
             dropped,
-            shed: [small, handshakes, uploads, floods],
+            shed: most_shed(shared.lanes.iter().map(|lane| &lane.tally)),
         }
     }
 
@@ -109,6 +97,24 @@ impl Counters {
         all.find(|counter| counter.0 == name)
             .map(|counter| counter.1)
     }
+}
+
+fn most_shed<'a>(tallies: impl Iterator<Item = &'a Tally> + Clone) -> [(&'static str, f64); 4] {
+    let most = |pick: &dyn Fn(&Tally) -> f32| tallies.clone().map(pick).fold(0.0, f32::max).into();
+    let [small, handshakes, uploads] = Class::ALL.map(|class| {
+        let name = match class {
+            Class::Small => "small_messages",
+            Class::Handshake => "handshakes",
+            Class::Bulk => "uploads",
+        };
+        (name, most(&|tally| tally.shed(class)))
+    });
+    [
+        small,
+        handshakes,
+        uploads,
+        ("floods", most(&Tally::floods_shed)),
+    ]
 }
 
 /// One packet thread's counts, on cache lines of their own.
@@ -131,9 +137,9 @@ impl Tally {
         self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
     }
 
-    pub fn set_sieve(&self, sieve: Option<Sieve>, floods_share: f32) {
-        (self.floods_shed).store((1.0 - floods_share).to_bits(), Relaxed);
-        let shares = sieve.map_or([1.0; 3], |it| {
+    pub fn set_shedding(&self, shedding: &Shedding) {
+        (self.floods_shed).store((1.0 - shedding.floods_share()).to_bits(), Relaxed);
+        let shares = shedding.sieve().map_or([1.0; 3], |it| {
             let [small, handshake, bulk] = it.shares;
             [small, handshake * it.newcomers, bulk]
         });
@@ -185,5 +191,51 @@ impl Counter {
     /// Only one thread may add, which saves the locked instruction.
     pub fn add(&self, count: u64) {
         self.0.store(self.0.load(Relaxed) + count, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::net::SocketAddr;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_share_of_floods_that_is_shed_shows_while_one_thread_is_flooded() {
+        const CAPACITY: usize = 100;
+        let (mut shedding, tallies) = (Shedding::of_balancer(), [(); 2].map(|()| Tally::default()));
+        let (mut queue, mut rng) = (VecDeque::new(), fastrand::Rng::with_seed(1));
+        let flooder = SocketAddr::from(([192, 0, 2, 1], 9));
+        let datagram = [0x40; 1200];
+        let mut now = Duration::ZERO;
+        // Each second gives the shares at its end. The thread takes `CAPACITY` in a millisecond.
+        let mut second = |flood: usize| {
+            for _ in 0..1000 {
+                now += Duration::from_millis(1);
+                let phones = (0..20).map(|host| SocketAddr::from(([10, 0, 0, host], 9)));
+                for sender in phones.chain(std::iter::repeat_n(flooder, flood)) {
+                    if shedding.lets_in(sender, &datagram, rng.u16(..)) {
+                        queue.push_back((now, sender));
+                    }
+                }
+                let mut wait = Duration::ZERO;
+                for (came, sender) in queue.drain(..queue.len().min(CAPACITY)) {
+                    shedding.took(&datagram, || sender.into());
+                    wait = now - came;
+                }
+                if shedding.review(now, || wait) {
+                    tallies[1].set_shedding(&shedding);
+                }
+            }
+            most_shed(tallies.iter())
+        };
+        assert_eq!(second(0)[3], ("floods", 0.0));
+        let [small, .., (_, floods)] = [(); 3].map(|()| second(10 * CAPACITY))[2];
+        // There is room for 8% of it.
+        assert!((0.85..=1.0).contains(&floods), "{floods}");
+        assert_eq!(small, ("small_messages", 0.0));
+        assert_eq!([(); 5].map(|()| second(0))[4][3], ("floods", 0.0));
     }
 }

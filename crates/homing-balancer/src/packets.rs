@@ -181,7 +181,7 @@ impl PacketThread {
             let sieve = self.shedding.sieve();
             // Without its sieve the thread still forwards, from a longer queue.
             let _ = self.shedding.apply(socket, Framing::Bare);
-            tally.set_sieve(sieve, self.shedding.floods_share());
+            tally.set_shedding(&self.shedding);
             if sieve.is_some() && wait() > STALE {
                 self.drop_backlog(tally);
             }

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::tab::Tab;
+use crate::tab::{Progress, Tab};
 
 /// The most that one direction holds. An idle connection holds nothing.
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
@@ -221,12 +221,16 @@ impl Socket {
             let (inflow, delivery) =
                 (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
             let is_taken = self.is_written.load(Relaxed) && queued == 0;
-            (inflow == Inflow::Open || is_taken).then_some((written, queued, delivery))
+            (inflow == Inflow::Open || is_taken).then_some(Progress {
+                written,
+                queued,
+                delivery,
+            })
         };
         tokio::select! {
             biased;
             outcome = tab.while_waiting(chunk.capacity(), step) => Ok(outcome),
-            () = tab.stall(progress) => {
+            () = tab.stall(id, progress) => {
                 tracing::warn!("reset a stalled connection for want of memory");
                 Err(ErrorKind::OutOfMemory.into())
             }
@@ -235,19 +239,20 @@ impl Socket {
 
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
         loop {
-            let mut chunk = Vec::new();
+            let (mut chunk, mut tight) = (Vec::new(), None);
             let read = poll_fn(|cx| {
                 // A stream's buffer is freed only once it is empty, so a chunk that waits adds to it.
-                let limit = match self.tab.as_ref().is_some_and(Tab::is_tight) {
-                    true => LEAST_CHUNK_BYTES,
-                    false => CHUNK_BYTES,
-                };
+                tight = self.tab.as_ref().filter(|it| it.is_tight());
+                let limit = tight.map_or(CHUNK_BYTES, |_| LEAST_CHUNK_BYTES);
                 recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
             });
             if read.await?.is_none() {
                 // If the socket is gone, reading it will say how it ended.
                 _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);
                 return Ok(());
+            }
+            if let Some(tab) = tight {
+                tab.note_piece(chunk.len(), || queued(&self.tcp).is_ok_and(|it| it == 0));
             }
             match (self.holding(recv.id(), &chunk, self.write_all(&chunk))).await? {
                 // The other end closed in good order, and what it sent first may still be unread.

@@ -2,14 +2,16 @@
 
 use std::future::poll_fn;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing::Session;
 use homing::quic::{Account, Connection};
+use homing::{Session, StreamId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
@@ -18,8 +20,14 @@ const STEP_BYTES: usize = 4 << 10;
 /// How often a session is asked about its worker's memory, by those who wait for a change.
 const MEMORY_CHECK: Duration = Duration::from_millis(200);
 
-/// A stream may stand still for this long although its client is over its share.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A reader's buffers hide its progress until it has read much of them, and they may hold all that
+/// it has taken. So although its client is over its share, a stream may stand still for as long as
+/// that takes to read at this rate, within these bounds.
+const SLOWEST_BYTES_PER_SECOND: u64 = 4000;
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+const MOST_PATIENCE: Duration = Duration::from_secs(180);
+/// A piece this large is likely to have more behind it.
+const BULK_BYTES: usize = 1000;
 const STALL_CHECK: Duration = Duration::from_secs(1);
 
 /// The sum of a session's charges. Clones share it.
@@ -29,12 +37,34 @@ pub(crate) struct Tab(Arc<Sum>);
 struct Sum {
     session: Session,
     bytes: AtomicUsize,
+    /// When a service last had nothing left to take of an upload, while memory was tight.
+    starved: Mutex<Option<Instant>>,
 }
 
 /// Memory that counts until this is dropped.
 pub(crate) struct Charge {
     tab: Tab,
     bytes: usize,
+}
+
+/// How far a stream has come. It changes as either end takes bytes.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Progress {
+    /// To the service's socket.
+    pub written: u64,
+    /// The part of `written` that the service has not taken.
+    pub queued: libc::c_int,
+    /// From what the client has acknowledged to what it was sent.
+    pub delivery: Option<Range<u64>>,
+}
+
+impl Progress {
+    fn patience(&self) -> Duration {
+        let by_service = self.written.saturating_sub(self.queued as u64);
+        let by_client = self.delivery.as_ref().map_or(0, |it| it.start);
+        Duration::from_secs(by_service.max(by_client).div_ceil(SLOWEST_BYTES_PER_SECOND))
+            .clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
 }
 
 struct Charged {
@@ -52,7 +82,11 @@ impl Tab {
             }
         });
         let bytes = AtomicUsize::new(0);
-        Self(Arc::new(Sum { session, bytes }))
+        Self(Arc::new(Sum {
+            session,
+            bytes,
+            starved: Mutex::default(),
+        }))
     }
 
     pub fn session(&self) -> &Session {
@@ -116,18 +150,36 @@ impl Tab {
         })
     }
 
-    /// Ends when a stream is to be given up: it has stood still for [`PATIENCE`], and its client is
-    /// over its share. `progress` changes as bytes move, and is `None` while the stream must be kept.
-    pub async fn stall<P: PartialEq>(&self, progress: impl Fn() -> Option<P>) {
+    /// Ends when a stream is to be given up: it has stood still for longer than a slow reader's would,
+    /// or has starved another, and its client is over its share. `progress` is `None` while the stream must be kept.
+    pub async fn stall(&self, id: StreamId, progress: impl Fn() -> Option<Progress>) {
         let (mut last, mut since) = (None, Instant::now());
         loop {
             Box::pin(tokio::time::sleep(STALL_CHECK)).await;
             let now = progress();
             if now.is_none() || now != last {
                 (last, since) = (now, Instant::now());
-            } else if since.elapsed() >= PATIENCE && self.refuses(|_| true) {
+            } else if (now.is_some_and(|it| since.elapsed() >= it.patience())
+                || self.starves_another(id, since))
+                && self.refuses(|_| true)
+            {
                 return;
             }
+        }
+    }
+
+    /// Whether a stream that has stood still `since` then holds up a service which is surely reading.
+    fn starves_another(&self, id: StreamId, since: Instant) -> bool {
+        let starved = *self.0.starved.lock();
+        since.elapsed() >= LEAST_PATIENCE
+            && starved.is_some_and(|it| it >= since + LEAST_PATIENCE / 2)
+            && self.session().with_connection(|it| it.holds_up_session(id))
+    }
+
+    /// Comes before a piece of an upload is written to the service, while memory is tight.
+    pub fn note_piece(&self, bytes: usize, is_queue_empty: impl FnOnce() -> bool) {
+        if bytes >= BULK_BYTES && is_queue_empty() {
+            *self.0.starved.lock() = Some(Instant::now());
         }
     }
 
@@ -141,7 +193,7 @@ impl Tab {
     }
 
     fn report(&self, before: usize, after: usize) {
-        let Sum { session, bytes } = &*self.0;
+        let Sum { session, bytes, .. } = &*self.0;
         if before / STEP_BYTES != after / STEP_BYTES {
             session.with_connection(|it| it.set_application_bytes(bytes.load(Relaxed)));
         }

@@ -227,6 +227,9 @@ impl Body for RequestBody {
         (self.shared.awaiting_client).store(filled.is_pending(), Relaxed);
         ready!(filled).inspect_err(|_| self.outlet.abandon())?;
         Poll::Ready(self.next.take().map(|bytes| {
+            if self.shared.tab.is_tight() {
+                (self.shared.tab).note_piece(bytes.len(), || self.outlet.unsent() == 0);
+            }
             self.shared.pieces.lock().0 += 1;
             Ok(Frame::data(Bytes::from_owner(Piece {
                 bytes,

@@ -22,7 +22,7 @@ use super::departed::Departed;
 use super::read_limit::{self, ReadLimit};
 use super::transport::{Sender, Transport};
 use super::{HttpGateway, frames, headers};
-use crate::tab::{Charge, Tab};
+use crate::tab::{Charge, Progress, Tab};
 
 /// The task of a request that is being read.
 const REQUEST_BYTES: usize = 7 << 10;
@@ -140,7 +140,7 @@ async fn pass_on(
         biased;
         outcome = answer(gateway, place, tab, request, &upload, &mut send) => outcome,
         () = cancelled => Err(Failure::Cancelled),
-        () = tab.stall(|| progress(tab, watch.id(), &upload)) => Err(Failure::InTheWay),
+        () = tab.stall(watch.id(), || progress(tab, watch.id(), &upload)) => Err(Failure::InTheWay),
     };
     match &outcome {
         Ok(accepted) => {
@@ -169,7 +169,7 @@ async fn pass_on(
 
 /// It changes as the service reads or the client acknowledges. `None` if neither has anything to take,
 /// or if the service is owed a body that has arrived whole.
-fn progress(tab: &Tab, id: StreamId, upload: &Upload) -> Option<impl PartialEq + use<>> {
+fn progress(tab: &Tab, id: StreamId, upload: &Upload) -> Option<Progress> {
     let (inflow, delivery) =
         (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
     let is_answer_waiting = delivery.as_ref().is_some_and(|it| !it.is_empty());
@@ -179,7 +179,14 @@ fn progress(tab: &Tab, id: StreamId, upload: &Upload) -> Option<impl PartialEq +
         }
         _ => is_answer_waiting && !upload.outlet.is_on_its_way(),
     };
-    is_waiting.then(|| (upload.outlet.position(), delivery))
+    is_waiting.then(|| {
+        let (written, queued) = upload.outlet.position();
+        Progress {
+            written: written as u64,
+            queued,
+            delivery,
+        }
+    })
 }
 
 /// After a success it returns the spent body, since dropping that may close its connection.

@@ -93,7 +93,7 @@ impl Outlet {
         self.is_underway() || self.unsent() > 0
     }
 
-    fn unsent(&self) -> libc::c_int {
+    pub fn unsent(&self) -> libc::c_int {
         let socket = self.socket.lock().upgrade();
         socket.map_or(0, |it| queued(it.lock().inner()).unwrap_or(0))
     }

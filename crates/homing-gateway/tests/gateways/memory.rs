@@ -370,7 +370,14 @@ impl Clogged {
         for _ in 0..3 {
             let (mut send, recv) = begin(&session, 1, head).await.remove(0);
             let service = rig.accept().await;
-            flood(&mut send).await;
+            // On a busy machine a flood also ends at a pause, with all of it in the kernel.
+            let counted = || rig.server.stats().listener.overload.buffered_bytes;
+            let (id, held) = (send.id(), counted() + (200 << 10));
+            let delivery = || session.with_connection(|it| it.watch_delivery(id));
+            let mut last = None;
+            while std::mem::replace(&mut last, delivery()) != last || counted() < held {
+                flood(&mut send).await;
+            }
             uploads.push((send, recv, service));
         }
         let _clients = [first, second];
@@ -443,13 +450,139 @@ async fn a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_
         let is_reset = async |service: &TcpStream, patience| {
             (timeout(patience, service.ready(Interest::ERROR)).await).is_ok()
         };
-        it.wait(8).await;
-        assert!(!is_reset(&it.uploads[1].2, Duration::ZERO).await);
-        it.wait(12).await;
+        // A reader at 4 kB a second needs this long for what the service's socket has taken.
+        let mut taken = vec![0; 1 << 20];
+        let mut seconds = Vec::new();
+        for (.., service) in &it.uploads[1..] {
+            seconds.push(service.peek(&mut taken).await.unwrap() as u32 / 4000);
+        }
+        let [least, most] = [seconds[0].min(seconds[1]), seconds[0].max(seconds[1])];
+        it.wait(least.max(10) - 2).await;
+        for (.., service) in &it.uploads[1..] {
+            assert!(!is_reset(service, PAUSE / 10).await);
+        }
+        it.wait(most - least + 12).await;
         for (.., service) in &it.uploads[1..] {
             assert!(is_reset(service, Duration::from_secs(30)).await);
         }
         assert!(!is_reset(&it.uploads[0].2, PAUSE / 10).await);
         assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
     }
+}
+
+#[tokio::test]
+async fn a_full_worker_keeps_an_upload_that_is_read_slowly() {
+    for (alpn, head, _) in upload_heads() {
+        let mut it = Clogged::start(alpn, &head).await;
+        it.fill().await;
+        for _ in 0..25 {
+            let service = &mut it.uploads[1].2;
+            soon(service.read_exact(&mut [0; 4000])).await.unwrap();
+            it.wait(1).await;
+        }
+        let reset = timeout(PAUSE / 10, it.uploads[1].2.ready(Interest::ERROR));
+        assert!(reset.await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_upload_soon_gives_way_if_its_refused_packets_starve_a_reader() {
+    for (alpn, head, _) in upload_heads() {
+        let it = Clogged::start(alpn, &head).await;
+        let (mut read, _answer) = begin(&it.session, 1, &head).await.remove(0);
+        let mut reader = it.rig.accept().await;
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+        let (mut stalled, _answer) = begin(&it.session, 1, &head).await.remove(0);
+        let service = it.rig.accept().await;
+        // The kernel's buffers fill, and most of the stream's window is left.
+        let counted = || it.rig.server.stats().listener.overload.buffered_bytes;
+        let (id, held) = (stalled.id(), counted() + (120 << 10));
+        let delivery = || it.session.with_connection(|it| it.watch_delivery(id));
+        for written in (1..).map(|pieces| head.len() as u64 + pieces * 16_000) {
+            soon(stalled.write_all(&[0; 16_000])).await.unwrap();
+            soon(async {
+                while delivery() != Some(written..written) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            })
+            .await;
+            if counted() > held {
+                sleep(PAUSE / 4).await;
+                if counted() > held {
+                    break;
+                }
+            }
+        }
+        it.fill().await;
+        soon(stalled.write_all(&[0; 16_000])).await.unwrap();
+        // Its socket has taken over 100 kB, so a slow reader would be given 25 s or more.
+        for _ in 0..20 {
+            let id = read.id();
+            let delivery = || it.session.with_connection(|it| it.watch_delivery(id));
+            let sent = delivery().unwrap().end + 4000;
+            soon(read.write_all(&[0; 4000])).await.unwrap();
+            soon(async {
+                while delivery().unwrap().start < sent {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            })
+            .await;
+            sleep(Duration::from_millis(50)).await;
+            it.clock.advance(Duration::from_secs(1)).await;
+        }
+        soon(service.ready(Interest::ERROR)).await.unwrap();
+        // This one has filled its window, and holds up nobody.
+        let reset = timeout(PAUSE / 10, it.uploads[1].2.ready(Interest::ERROR));
+        assert!(reset.await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses() {
+    const LENGTH: usize = 400_000;
+    // However slow the machine, the pause is short on this clock.
+    let clock = StillClock::start();
+    let runtime = clock.runtime.clone();
+    let serve = move |service, session| {
+        runtime.spawn(TcpGateway::new(service).serve(session));
+        async {}
+    };
+    let rig = Rig::start_with_memory(MEMORY / 4, TCP_ALPN, serve).await;
+    let (mut held, mut tasks, (go, gone)) = (Vec::new(), JoinSet::new(), watch::channel(false));
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let (client, session) = dial(&rig).await;
+        held.push(client);
+        for stream in begin(&session, 20, b".").await {
+            streams.push((stream, rig.accept().await));
+        }
+    }
+    // The kernel takes some megabytes of each, so they write until the service reads.
+    for ((mut send, recv), mut service) in streams {
+        let mut gone = gone.clone();
+        tasks.spawn(async move {
+            let (block, has_gone) = (contents(LENGTH), gone.clone());
+            let writing = async {
+                let mut written = 1;
+                while !*has_gone.borrow() {
+                    send.write_all(&block).await.unwrap();
+                    written += LENGTH as u64;
+                }
+                send.finish().unwrap();
+                written
+            };
+            let reading = async {
+                _ = gone.wait_for(|&go| go).await;
+                tokio::io::copy(&mut service, &mut tokio::io::sink()).await
+            };
+            let (written, read) = tokio::join!(writing, reading);
+            assert_eq!(read.unwrap(), written);
+            drop(recv);
+        });
+    }
+    counts(&rig, |bytes| bytes > MEMORY as u64 / 4).await;
+    sleep(PAUSE).await;
+    go.send(true).unwrap();
+    soon(tasks.join_all()).await;
+    assert_eq!(rig.server.stats().listener.overload.evictions, 0);
 }

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use super::{Connection, Intake};
 use crate::paths::Paths;
 use crate::streams::Footprint;
-use crate::{ErrorCode, Time};
+use crate::{ErrorCode, StreamId, Time};
 
 /// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -54,6 +54,9 @@ pub(super) struct Holdings {
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
+    /// When a refusal last had the peer pinged.
+    pub prompted: Time,
+    pub awaits_answer: bool,
     restraint: Restraint,
 }
 
@@ -79,6 +82,12 @@ impl Connection {
     /// the gateway should refuse new streams, and give up stalled ones. No event tells of a change.
     pub fn is_over_memory_share(&self) -> bool {
         self.holdings.restraint == Restraint::OverShare
+    }
+
+    /// Server: whether this stream's bytes have been refused for memory since it was last read. The
+    /// peer repeats them, so its other streams hardly get a turn. No event tells of a change.
+    pub fn holds_up_session(&self, id: StreamId) -> bool {
+        self.streams.is_refused(id)
     }
 
     /// Server: whether the worker is nearly full, so that this gateway's session should make no

@@ -3,10 +3,16 @@
 //! Acknowledged bytes are never dropped, so a worker that can hold no more stops acknowledging.
 //! To the peer that is loss, and it sends them again.
 
+use std::time::Duration;
+
 use super::receive::Envelope;
 use super::{Account, Connection};
+use crate::Time;
 use crate::frame::{Frame, Frames};
 use crate::paths::Arrival;
+
+/// The least time between two prompts, which bounds how fast refused packets come again.
+const PROMPT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// From the most generous to the least.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +23,9 @@ pub(crate) enum Intake {
     AwaitedUploads,
     /// So does every stream.
     Awaited,
+    /// As below, but the few streams that are read most take a narrow window in any order. A reader
+    /// runs only between bursts, so it asks for just the first packet of each.
+    AskedNewOrBusy,
     /// As below, but a stream may begin, so that its gateway can refuse it.
     AskedOrNew,
     /// Only the next bytes for a reader that has asked for them, with no others in their packet.
@@ -26,7 +35,7 @@ pub(crate) enum Intake {
 impl Connection {
     /// Whether a packet has streams' bytes, and is not wanted now.
     #[cold]
-    pub(super) fn refuses(&self, payload: &[u8]) -> bool {
+    pub(super) fn refuses(&mut self, payload: &[u8]) -> bool {
         let mut refuses = false;
         for frame in Frames::new(payload).flatten() {
             if let Frame::Stream {
@@ -35,11 +44,15 @@ impl Connection {
             {
                 let bytes = offset..offset + data.len() as u64;
                 let is_wanted = match self.holdings.intake {
-                    Intake::AskedOrNew if !self.streams.has(id) => continue,
-                    Intake::AskedOrNew | Intake::Asked => {
+                    Intake::AskedNewOrBusy if self.streams.is_busy_with(id, bytes.end) => continue,
+                    Intake::AskedNewOrBusy | Intake::AskedOrNew if !self.streams.has(id) => {
+                        continue;
+                    }
+                    Intake::AskedNewOrBusy | Intake::AskedOrNew | Intake::Asked => {
                         if self.streams.is_asked_for(id, bytes) {
                             continue;
                         }
+                        self.streams.note_refused(id);
                         return true;
                     }
                     Intake::AwaitedUploads if !self.streams.is_upload(id) => true,
@@ -52,6 +65,24 @@ impl Connection {
             }
         }
         refuses
+    }
+
+    /// A peer that hears nothing backs off for ever longer, and may probe with bytes that are never
+    /// wanted. So a gateway's client is pinged. Its answer has no room for streams' bytes once its
+    /// window is full, and the acknowledgement of that answer shows it what to send again.
+    #[cold]
+    pub(super) fn prompt(&mut self, now: Time) {
+        let is_gateway = matches!(self.account(), Account::Gateway(_));
+        if is_gateway && now >= self.holdings.prompted + PROMPT_INTERVAL {
+            (self.holdings.prompted, self.ping_owed) = (now, true);
+            self.holdings.awaits_answer = true;
+        }
+    }
+
+    /// Whether the packet just taken is to be acknowledged, whatever it holds.
+    #[inline]
+    pub(super) fn takes_answer(&mut self) -> bool {
+        !self.ping_owed && std::mem::take(&mut self.holdings.awaits_answer)
     }
 
     /// The packet still counts for its path, so that challenges are answered and the session does

@@ -176,6 +176,7 @@ impl Connection {
                 #[cfg(feature = "server")]
                 if !self.takes_all() && self.refuses(&packet[opened.payload.clone()]) {
                     self.pass_over(envelope, arrival, &packet[opened.payload.clone()]);
+                    self.prompt(now);
                     return Err(DropReason::Overloaded);
                 }
                 #[cfg(feature = "server")]
@@ -188,6 +189,8 @@ impl Connection {
                 else {
                     return Ok(());
                 };
+                #[cfg(feature = "server")]
+                let eliciting = eliciting | self.takes_answer();
                 self.log_fresh(envelope, number..number + 1, eliciting);
                 if eliciting && arrival.non_probing && !self.paths.is_server() {
                     let patience = 2 * self.recovery.probe_timeout(Space::Data);

@@ -60,6 +60,8 @@ const LARGE_PART: usize = 16;
 const WAITING_SIXTEENTHS: [usize; 2] = [12, 14];
 /// Past these, large clients are over their share, then all but modest ones, and then all.
 const SHARE_SIXTEENTHS: [usize; 3] = [16, 17, 18];
+/// Past these, such clients' busiest streams get no more than their others.
+const BURST_SIXTEENTHS: [usize; 3] = [17, 18, 18];
 /// So that those steps can work, sessions are closed this much later for what gateways' clients hold.
 const RESPITE_SIXTEENTHS: usize = 3;
 
@@ -255,16 +257,25 @@ impl Ledger {
         budget / STRANGERS_PART + self.free_below(RECALL_EIGHTHS, budget)
     }
 
+    fn intake_over_share(&self, account: Account, budget: usize) -> Option<Intake> {
+        let is_over = self.holds_back(account, &SHARE_SIXTEENTHS, budget);
+        is_over.then(
+            || match self.holds_back(account, &BURST_SIXTEENTHS, budget) {
+                true => Intake::AskedOrNew,
+                false => Intake::AskedNewOrBusy,
+            },
+        )
+    }
+
     fn intake(&self, account: Account, budget: usize) -> Intake {
         let are_remains = self.remains > budget / REMAINS_PART;
         let has_remains =
             are_remains && self.accounts_remains.held(account) > budget / REMAINS_PART;
         let is_gateway = matches!(account, Account::Gateway(_));
         if is_gateway && !are_remains {
-            return match self.holds_back(account, &SHARE_SIXTEENTHS, budget) {
-                true => Intake::AskedOrNew,
-                false => Intake::All,
-            };
+            return self
+                .intake_over_share(account, budget)
+                .unwrap_or(Intake::All);
         }
         let is_in_the_way = is_gateway
             && self.buffers > budget / 8 * (AWAITED_EIGHTHS - 1)
@@ -278,8 +289,8 @@ impl Ledger {
             || (has_remains && account != Account::Stranger)
         {
             Intake::Asked
-        } else if is_gateway && self.holds_back(account, &SHARE_SIXTEENTHS, budget) {
-            Intake::AskedOrNew
+        } else if is_gateway && let Some(intake) = self.intake_over_share(account, budget) {
+            intake
         } else if buffers > budget / 8 * AWAITED_EIGHTHS || has_remains {
             Intake::Awaited
         } else if self.is_nearly_full(budget) && self.is_short(budget) {
@@ -354,12 +365,17 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     /// Sessions are charged when they have sent. Near the limits that is too late, since a batch of
-    /// packets can double many buffers.
+    /// packets can double many buffers. Gateways' windows are so wide that it is too late anywhere.
     #[inline]
     pub(super) fn charge_if_filling(&mut self, key: u32) {
-        if self.ledger.buffers > self.config.memory / FILLING_PART {
+        let account = self.slots[key as usize].session.account();
+        if self.is_filling() || matches!(account, Account::Gateway(_)) {
             self.charge(key);
         }
+    }
+
+    fn is_filling(&self) -> bool {
+        self.ledger.buffers > self.config.memory / FILLING_PART
     }
 
     /// A gateway's many tasks may all run before any session sends, and each must see what the others took.
@@ -371,9 +387,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if !matches!(session.account(), Account::Gateway(_)) {
             return;
         }
-        match session.application_bytes() > charge.buffers as usize + SESSION_BYTES {
-            true => self.charge(key),
-            false => self.charge_if_filling(key),
+        let has_grown = session.application_bytes() > charge.buffers as usize + SESSION_BYTES;
+        if has_grown || self.is_filling() {
+            self.charge(key);
         }
     }
 

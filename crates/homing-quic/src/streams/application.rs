@@ -108,6 +108,11 @@ impl Streams {
             return self.review(index);
         }
         let len = receive.buffer.consume(len);
+        #[cfg(feature = "server")]
+        if self.is_narrow {
+            receive.read_while_narrow = receive.read_while_narrow.saturating_add(len as u32);
+            receive.is_refused = false;
+        }
         receive.credit.release(len);
         self.receive_credit.release(len);
         self.control_pending |= receive.announcement().is_some();

@@ -1,7 +1,7 @@
 //! A limit that this end grants and raises: on bytes or on streams (RFC 9000 §4).
 
 /// The most that a narrow window is.
-const NARROW: u32 = 32 << 10;
+pub(super) const NARROW: u32 = 32 << 10;
 
 #[derive(Debug)]
 pub(super) struct Credit {

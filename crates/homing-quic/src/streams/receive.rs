@@ -26,6 +26,12 @@ pub(super) struct ReceiveHalf {
     /// `credit.used()` is the final size.
     pub size_known: bool,
     pub reader_waiting: bool,
+    /// What has been read since the window narrowed.
+    #[cfg(feature = "server")]
+    pub read_while_narrow: u32,
+    /// A packet has been refused for its sake since it was last read.
+    #[cfg(feature = "server")]
+    pub is_refused: bool,
 }
 
 impl ReceiveHalf {
@@ -42,6 +48,10 @@ impl ReceiveHalf {
             code: 0,
             size_known: false,
             reader_waiting: true,
+            #[cfg(feature = "server")]
+            read_while_narrow: 0,
+            #[cfg(feature = "server")]
+            is_refused: false,
         }
     }
 

@@ -237,6 +237,74 @@ fn a_waiting_reader_gets_its_bytes_or_an_end_whatever_its_client_has_left() {
     assert_eq!(crowd.served(phone).peek(id), Err(ReadError::Closed));
 }
 
+/// A stream that is being read, whose client has filled the worker from other sessions.
+fn begin_reading_held_back(crowd: &mut Crowd) -> (usize, StreamId) {
+    let phone = crowd.join(Account::gateway(b"ann"));
+    let id = begin_reading(crowd, phone);
+    for _ in 0..20 {
+        let other = crowd.join(Account::gateway(b"ann"));
+        crowd.stuff(other, 30);
+        crowd.cut_off.insert(other);
+    }
+    (phone, id)
+}
+
+#[test]
+fn a_waiting_reader_gets_its_bytes_though_its_session_is_held_back_and_sends_unwanted_ones() {
+    let mut crowd = Crowd::new();
+    let (phone, id) = begin_reading_held_back(&mut crowd);
+    crowd.phones[phone].0.write(id, b"b").unwrap();
+    crowd.run(5);
+    let reads = [(); 2].map(|()| crowd.served(phone).read(id, &mut [0]));
+    assert_eq!(reads, [Ok(1), Err(ReadError::Blocked)]);
+    crowd.stuff(phone, 30);
+    crowd.run(5000);
+    assert!(crowd.served(phone).is_over_memory_share());
+    crowd.phones[phone].0.write(id, &[7; 20_000]).unwrap();
+    let mut read = 0;
+    for _ in 0..10_000 {
+        crowd.run(1);
+        read += crowd.served(phone).read(id, &mut [0; 3000]).unwrap_or(0);
+    }
+    assert_eq!((read, crowd.stats().evictions), (20_000, 0));
+}
+
+#[test]
+fn a_held_back_stream_takes_whole_bursts_while_its_reader_keeps_up() {
+    let mut crowd = Crowd::new();
+    let (phone, id) = begin_reading_held_back(&mut crowd);
+    let read = crowd.pour(phone, id, 300);
+    assert!(crowd.served(phone).is_over_memory_share());
+    assert!(read > 1 << 20, "{read}");
+}
+
+#[test]
+fn a_held_back_stream_goes_on_as_soon_as_its_reader_does() {
+    let mut crowd = Crowd::new();
+    let (phone, id) = begin_reading_held_back(&mut crowd);
+    crowd.phones[phone].0.write(id, &[7; 60_000]).unwrap();
+    crowd.run(10_000);
+    let mut read = 0;
+    for _ in 0..500 {
+        read += crowd.served(phone).read(id, &mut [0; 60_000]).unwrap_or(0);
+        crowd.run(1);
+    }
+    assert!(crowd.served(phone).is_over_memory_share());
+    assert_eq!(read, 60_000);
+}
+
+#[test]
+fn what_a_gateways_session_is_sent_counts_before_the_worker_next_sends() {
+    let mut crowd = Crowd::new();
+    let phone = crowd.join(Account::gateway(b"ann"));
+    crowd.run(1);
+    let before = crowd.stats().buffered_bytes;
+    for stream in 0..10 {
+        crowd.forge(phone, &[&[0x08, 4 * stream][..], &[7; 1100]].concat());
+    }
+    assert!(crowd.stats().buffered_bytes >= before + 10 * 1100);
+}
+
 #[test]
 fn what_gateways_clients_hold_and_leave_stops_no_driver_and_no_modest_client() {
     let mut crowd = Crowd::new();
