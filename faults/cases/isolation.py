@@ -110,6 +110,7 @@ def cut_shifts_after_ten_minutes(control: bool) -> None:
     dead, kept = condemned(scenario.replace('"650s"', '"60s"') if control else scenario)
     need(2 in dead, "the first cut brings no verdict")
     expect(1 not in dead, "the smaller side condemns the backend that left it")
+    expect(dead == {0, 2, 3}, f"the verdicts are on backends {sorted(dead)}")
     expect(kept, "a promise is broken")
 
 

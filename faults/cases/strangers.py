@@ -52,8 +52,8 @@ def backend_outside_the_network(control: bool) -> None:
         balancer.process.kill()
         wait_ready(balancer.start(*wide))
     # The phones have backed off for as long as they went unanswered.
-    began = time.monotonic()
-    is_served = until(lambda: served_since(began, phones) == len(phones), 90)
+    began, patience = time.monotonic(), 10 if control else 90
+    is_served = until(lambda: served_since(began, phones) == len(phones), patience)
     expect(is_served, "the sessions do not go on once the network is right")
 
 

@@ -53,7 +53,8 @@ pub struct Status {
     pub rotation_waits: Option<Wait>,
 }
 
-/// One node, as a balancer last heard it.
+/// One node, as a balancer last heard it. A lost balancer that it has only heard of is `suspect`,
+/// and has an empty report with the state `Stopped`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: SocketAddr,

@@ -37,6 +37,8 @@ pub(crate) struct Node {
     /// The fleet has retired the newest secret that this node holds.
     pub is_retired: bool,
     had_state: bool,
+    /// Its state file was of release 0.2 or earlier, which shows a fleet but not its size.
+    pub is_upgraded: bool,
     is_balancer: bool,
     run: u64,
     serial: u64,
@@ -91,6 +93,7 @@ impl Node {
             state: State::Starting,
             is_retired: false,
             had_state: file.is_some(),
+            is_upgraded: stored.is_older,
             is_balancer,
             run: rng.next_u64() | 1,
             rng,
@@ -196,6 +199,7 @@ impl Node {
             extras: Extras::default(),
             tail: Some(Tail {
                 roll: self.told.retold(now),
+                is_upgraded: self.is_upgraded,
                 secret_holds: self.secret_holds.news(now),
                 ..Tail::default()
             }),
@@ -337,6 +341,7 @@ impl Node {
                 in_use: Some(self.keys.in_use().fingerprint),
                 ..later
             },
+            is_older: false,
         };
         if self.on_disk.as_ref() != Some(&stored) {
             self.to_store = Some(stored.to_file(&self.keys.secrets));

@@ -22,6 +22,23 @@ pub struct Report {
 }
 
 impl Report {
+    /// Stands for the report of a balancer that has given none.
+    pub(crate) const UNHEARD: Self = Self {
+        role: Role::Balancer { workers: 0 },
+        state: State::Stopped,
+        epoch: 0,
+        oldest_epoch: None,
+        sessions: 0,
+        busy: false,
+        secrets: SecretUse {
+            old: Fingerprint([0; 4]),
+            new: None,
+            uses_new: false,
+            needs_old: false,
+            needs_new: false,
+        },
+    };
+
     /// Adds to the secrets that it needs. A node that takes no traffic needs none.
     pub(crate) fn needing(mut self, secrets: impl IntoIterator<Item = Fingerprint>) -> Self {
         if !matches!(self.state, State::Starting | State::LacksSecret) {

@@ -23,6 +23,8 @@ pub(crate) struct Roll {
     pub balancers: u32,
     /// Which those are.
     pub names: Names,
+    /// The balancers that have begun to drain, and have not yet been seen to stay away.
+    pub restarting: Names,
     /// It was first taken, under 200 s ago, by nodes that had no memory of any fleet.
     pub is_blank: bool,
 }
@@ -104,6 +106,7 @@ impl Hearsay {
             newcomers: last.newcomers.max(roll.newcomers),
             balancers: last.balancers.max(roll.balancers),
             names: Names(last.names.0 | roll.names.0),
+            restarting: Names(last.restarting.0 | roll.restarting.0),
             is_blank: last.is_blank || roll.is_blank,
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {

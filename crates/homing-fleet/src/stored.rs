@@ -21,6 +21,9 @@ pub(crate) struct Stored {
     /// It follows the rest, where releases up to 0.2 write nothing and read nothing.
     #[serde(skip)]
     pub later: Later,
+    /// The file that was read is of such a release.
+    #[serde(skip)]
+    pub is_older: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +60,7 @@ impl Stored {
         let (stored, rest) = postcard::take_from_bytes(body).map_err(|_| StoredError::Damaged)?;
         Ok(Self {
             later: postcard::from_bytes(rest).unwrap_or_default(),
+            is_older: rest.is_empty(),
             ..stored
         })
     }

@@ -105,17 +105,7 @@ async fn absent_seeds(link: &Link, mut seeds: Vec<SocketAddr>, known: &[Process]
     )
     .await;
     let absent = seeds.into_iter().zip(answers).filter(|it| it.1.is_err());
-    let process = |(address, _)| Process {
-        role: node::Role::Balancer,
-        address,
-        state: MISSING,
-        sessions: 0,
-        workers: 0,
-        epoch: 0,
-        secret: "-".into(),
-        silent_ms: 0,
-    };
-    absent.map(process).collect()
+    absent.map(|(it, _)| Process::unheard(it)).collect()
 }
 
 fn processes(nodes: &[NodeStatus]) -> Vec<Process> {
@@ -137,9 +127,26 @@ fn processes(nodes: &[NodeStatus]) -> Vec<Process> {
 }
 
 impl Process {
+    /// A balancer of which only the address is known.
+    fn unheard(address: SocketAddr) -> Self {
+        Self {
+            role: node::Role::Balancer,
+            address,
+            state: MISSING,
+            sessions: 0,
+            workers: 0,
+            epoch: 0,
+            secret: "-".into(),
+            silent_ms: 0,
+        }
+    }
+
     /// `parts` is in order of address, and not empty.
     fn new(role: node::Role, parts: &[&NodeStatus]) -> Self {
         let first = parts[0];
+        if role == node::Role::Balancer && first.suspect && first.report.state == State::Stopped {
+            return Self::unheard(first.address);
+        }
         let reports = || parts.iter().map(|part| part.report);
         let state = reports()
             .map(|report| report.state)

@@ -1,6 +1,7 @@
 //! How much of the fleet a balancer hears, which decides what it may conclude from silence.
 
 mod absent;
+mod turnover;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use homing_quic::Time;
 
 use self::absent::Absent;
+use self::turnover::Turnover;
 use super::Balancer;
 use crate::node::Contact;
 use crate::roll::{Counted, Roll, Told};
@@ -54,12 +56,15 @@ pub(super) struct Footing {
     /// Another size, and since when. It is agreed once a majority has been heard after that.
     proposed: Option<(u64, Time)>,
     pub absent: Absent,
+    pub turnover: Turnover,
     /// The fleet that it joined had no memory, so it may be one side of a cut that has lost every disk.
     is_blank: bool,
     /// When an operator last said that the absent nodes are gone.
     forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
     pub among_older: bool,
+    /// It has heard a node that started from a state file of such a release.
+    pub hears_an_upgrade: bool,
     /// The latest time at which something that it sent is known to have reached another node.
     /// It lags by a tick, so that an inquiry made after a cut heals is answered before a verdict.
     pub reached: Option<Time>,
@@ -79,6 +84,14 @@ impl Footing {
         if self.forgot < Some(heard) {
             self.absent.give_up(now, worker, share(report));
         }
+    }
+
+    /// Whether this balancer has itself counted `worker`. A blank fleet's disks hold only its own side.
+    pub fn has_counted(&self, worker: SocketAddrV4, before_restart: &Counted) -> bool {
+        self.absent.includes(worker)
+            || self.is_blank
+                && !self.may_miss_every_worker
+                && before_restart.workers.contains(&worker)
     }
 
     /// How the votes that are `heard` compare with the silent ones. Newcomers tip no balance.
@@ -111,7 +124,7 @@ impl Balancer {
             } else {
                 &self.config.seeds
             };
-            self.peers.take_count(roll.names, listed);
+            self.peers.take_count(roll, listed);
         }
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
         let (heard, known) = self.votes(now, !knew_fleet && !witnessed, |it| it.is_heard(now));
@@ -121,7 +134,7 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
-        let (balancers, _) = self.peers.count();
+        let (balancers, _) = self.peers.count(true);
         let floor = remembered.map_or(0, |it| self.floor.votes(it, balancers, &self.members));
         let all = known.max(floor);
         let is_sure =
@@ -175,7 +188,8 @@ impl Balancer {
             (self.footing.absent).inherit(now, known, floor.min(size.unwrap_or(floor)));
         }
         if !knew_fleet {
-            self.footing.is_blank = told.map_or(!is_sure, |it| it.is_blank);
+            let has_memory = is_sure || self.node.is_upgraded || self.footing.hears_an_upgrade;
+            self.footing.is_blank = told.map_or(!has_memory, |it| it.is_blank);
         }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
@@ -189,7 +203,7 @@ impl Balancer {
         footing.count = count;
         footing.agreed = footing.agreed.or(knows_fleet.then_some(known));
         footing.reached = footing.reached_next;
-        let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers == 1);
+        let may_be_alone = knows_fleet || told.is_none_or(|told| told.balancers <= 1);
         footing.reached_next = if may_be_alone && self.peers.is_only_balancer(now) {
             Some(now)
         } else {
@@ -197,12 +211,25 @@ impl Balancer {
         };
     }
 
-    /// How many machines' workers it has lately seen end, and not start again.
+    /// Call when a worker that had no report here has given one.
+    pub(super) fn note_arrival(&mut self, now: Time, worker: SocketAddrV4) {
+        let is_beside = |it: SocketAddrV4| it.ip() == worker.ip();
+        let mut others = (self.members.by_address.iter()).filter(|(it, _)| **it != worker);
+        let is_new = self.footing.count.is_some()
+            && now - self.started >= UNHEARD
+            && !others.any(|(at, it)| is_beside(*at) && it.report.is_some())
+            && !self.members.deaths.keys().any(|it| is_beside(it.worker));
+        self.footing.turnover.arrive(now, *worker.ip(), is_new);
+    }
+
+    /// How many machines' workers it has lately seen end, and neither start again nor be replaced.
     fn backends_that_ended(&self, now: Time) -> u64 {
         let deaths = (self.members.deaths.iter()).filter(|(_, at)| now - **at < MEMORY);
         let ended = deaths.map(|(owner, _)| owner.worker).filter(|worker| {
             let member = self.members.by_address.get(worker);
-            member.is_none_or(|it| it.report.is_none()) && !self.footing.absent.includes(*worker)
+            member.is_none_or(|it| it.report.is_none())
+                && !self.footing.absent.includes(*worker)
+                && !self.footing.turnover.is_replaced(*worker.ip())
         });
         BTreeSet::from_iter(ended.map(|worker| *worker.ip())).len() as u64
     }
@@ -263,12 +290,16 @@ impl Balancer {
 
     fn count(&self, now: Time, known: u64) -> Roll {
         let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
-        let (balancers, names) = self.peers.count();
+        // A successor at another address could never account for this one.
+        let stays = !self.state().is_leaving();
+        let (balancers, names) = self.peers.count(stays);
+        let uncounted = self.peers.uncounted_votes(now) + u32::from(!stays);
         Roll {
-            nodes: nodes(known).saturating_sub(self.peers.uncounted_votes(now)),
+            nodes: nodes(known).saturating_sub(uncounted),
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
             balancers,
             names,
+            restarting: self.peers.restarting(stays),
             is_blank: self.footing.is_blank
                 && !self.is_veteran(now)
                 && !self.peers.hears_a_veteran(now),

@@ -208,11 +208,13 @@ impl Balancer {
         self.changed |= before.map(routing) != Some(routing(report));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
+            self.footing.turnover.leave(now, *worker.ip());
             return self.declare_process_dead(now, worker, Cause::Goodbye);
         }
         // Of two backends that start together, the second must be told of the first.
         if before.is_none() {
             self.directory.add(worker, member);
+            self.note_arrival(now, worker);
         }
         let balancers = self.gossip(report.state == State::Starting);
         self.beat_worker(now, worker, |beat| {
@@ -223,6 +225,7 @@ impl Balancer {
     fn learn(&mut self, now: Time, beat: &Beat) {
         self.node.learn(now, beat);
         self.footing.among_older |= beat.tail.is_none();
+        self.footing.hears_an_upgrade |= beat.tail.as_ref().is_some_and(|it| it.is_upgraded);
     }
 
     /// What it says to workers and balancers alike.
@@ -403,8 +406,8 @@ impl Balancer {
         }
     }
 
-    /// This balancer and every node that has reported to it, by address. Dead workers are left
-    /// out, and so are balancers that drained before they stopped.
+    /// This balancer and every node that has reported to it or is a lost balancer, by address. Dead workers
+    /// are left out, and so are balancers that drained before they stopped.
     pub fn nodes(&self, now: Time) -> Vec<NodeStatus> {
         let status = |address, report, heard: Option<Time>, suspect| NodeStatus {
             address,
@@ -426,7 +429,8 @@ impl Balancer {
                 ))
             });
         let peers = self.peers.iter().filter_map(|(address, peer)| {
-            let report = peer.report.filter(|_| !peer.has_drained(now))?;
+            let report = (peer.report.filter(|_| !peer.has_drained(now)))
+                .or_else(|| peer.is_lost_unheard(now).then_some(Report::UNHEARD))?;
             Some(status(
                 address,
                 report,

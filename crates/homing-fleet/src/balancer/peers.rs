@@ -9,7 +9,7 @@ use homing_quic::Time;
 use super::footing::Footing;
 use crate::node::Contact;
 use crate::roll::{Names, Roll};
-use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT};
+use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT, UNHEARD};
 use crate::{Event, Fingerprint, Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
@@ -45,6 +45,8 @@ pub(super) struct Peer {
     was_counted: bool,
     /// It had drained when this balancer last ran.
     had_drained: bool,
+    /// By that count, it had lately begun to drain.
+    was_restarting: bool,
     /// Another node has heard it since this one last did.
     heard_by_others: bool,
     /// It has drained, stayed away, and is not listed, so it is no likelier to run than a new one.
@@ -73,10 +75,15 @@ impl Peer {
     /// It said that it was stopping, and has.
     pub fn has_drained(&self, now: Time) -> bool {
         self.report
-            .map_or(self.had_drained, |report| match report.state {
+            .map_or(self.drained_earlier(), |report| match report.state {
                 State::Draining => !self.contact.is_heard(now) || self.port_closed.is_some(),
                 state => state == State::Stopped,
             })
+    }
+
+    /// It drained before this balancer started.
+    fn drained_earlier(&self) -> bool {
+        self.had_drained || self.was_restarting && !self.was_heard && !self.was_counted
     }
 
     /// Its port is closed, so it is not running.
@@ -94,6 +101,11 @@ impl Peer {
         !self.has_left(now) || self.may_be_running(now)
     }
 
+    /// It has run, and this balancer has waited in vain to hear it for the first time.
+    pub fn is_lost_unheard(&self, now: Time) -> bool {
+        self.contact.heard.is_none() && self.may_be_running(now) && now - self.added >= UNHEARD
+    }
+
     fn may_be_running(&self, now: Time) -> bool {
         self.is_counted() && !self.has_stopped(now)
     }
@@ -105,7 +117,7 @@ impl Peer {
 
     /// It is draining, or has drained. Whoever is told of it now may never see the end of that.
     fn is_leaving(&self) -> bool {
-        (self.report).map_or(self.had_drained, |it| it.state.is_leaving())
+        (self.report).map_or(self.drained_earlier(), |it| it.state.is_leaving())
     }
 
     fn last_heard(&self) -> Time {
@@ -144,10 +156,15 @@ impl Peers {
     }
 
     /// One that the count leaves out and nobody hears has no vote, unless it is among those that
-    /// `may_be_newer` than the count.
-    pub fn take_count(&mut self, names: Names, may_be_newer: &[SocketAddr]) {
+    /// `may_be_newer` than the count. One that had lately drained counts as if this balancer had seen that.
+    pub fn take_count(&mut self, roll: Roll, may_be_newer: &[SocketAddr]) {
         for (address, peer) in &mut self.peers {
-            peer.was_counted = names.contains(*address);
+            peer.was_counted = roll.names.contains(*address);
+            let restarts = roll.restarting.contains(*address) && !may_be_newer.contains(address);
+            if restarts && !peer.was_restarting && peer.report.is_none() {
+                peer.written_off = peer.dismissed;
+            }
+            peer.was_restarting = restarts;
             peer.written_off |=
                 !(peer.is_counted() || peer.is_leaving() || may_be_newer.contains(address));
         }
@@ -216,11 +233,22 @@ impl Peers {
         (self.peers.values()).any(|it| it.is_veteran && it.is_heard(now))
     }
 
-    /// How many belong in a count of the fleet, itself included, and which.
-    pub fn count(&self) -> (u32, Names) {
-        let counted = (self.iter()).filter(|(_, it)| it.is_counted());
-        let own = (1, Names::default().with(self.own));
-        counted.fold(own, |(count, names), (it, _)| (count + 1, names.with(it)))
+    /// How many belong in a count of the fleet, and which. This one does if it `stays`.
+    pub fn count(&self, stays: bool) -> (u32, Names) {
+        self.name(stays, Peer::is_counted)
+    }
+
+    /// Those that have begun to drain and may start again. This one is among them unless it `stays`.
+    pub fn restarting(&self, stays: bool) -> Names {
+        self.name(!stays, |it| it.is_leaving() && !it.written_off).1
+    }
+
+    fn name(&self, with_own: bool, belongs: impl Fn(&Peer) -> bool) -> (u32, Names) {
+        let others = self.iter().filter(|(_, it)| belongs(it));
+        let all = others.map(|(it, _)| it).chain(with_own.then_some(self.own));
+        all.fold(Default::default(), |(count, names), it| {
+            (count + 1, Names::with(names, it))
+        })
     }
 
     /// Whether it knows as many as `roll` counts. One that is not running stands in for no other.

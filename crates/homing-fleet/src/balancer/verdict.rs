@@ -66,7 +66,8 @@ impl Balancer {
             let lapsed = doubt.relay.take_if(|(_, heard)| now - *heard >= OVERDUE);
             self.changed |=
                 lapsed.is_some() || silence >= Some(UNHEARD) && self.view.is_direct(worker);
-            let is_known = member.is_identified() || self.footing.absent.includes(worker);
+            let is_known =
+                member.is_identified() || self.footing.has_counted(worker, &self.floor.counted);
             let found = member.verdicts(now, &self.footing, self.started, is_known);
             let found = found.filter(|(it, _)| !self.members.outsiders.includes(now, *it));
             verdicts.extend(found.map(|(incarnation, cause)| {

@@ -5,7 +5,8 @@ use homing_fleet::{
     Balancer, BalancerConfig, Event, SecretError, Secrets, State, StoredError, Time,
 };
 
-use crate::rig::{Disk, Rig, balancer, range, secrets, secs, worker};
+use crate::partitions::offer_ids;
+use crate::rig::{Disk, Life, Rig, balancer, range, secrets, secs, worker};
 
 const SEVENS: &str = "0707070707070707070707070707070707070707070707070707070707070707";
 const MIXED: &str = "abababababababababababababababababababababababababababababababab";
@@ -128,4 +129,24 @@ fn a_damaged_state_file_is_rebuilt_from_peers() {
     );
     assert_eq!(rig.workers[0].core.state(), State::Ready);
     assert_eq!(rig.workers[0].files.last(), Some(&sound));
+}
+
+#[test]
+fn a_fleet_that_starts_from_version_1_state_files_resets_a_lost_backends_phones() {
+    for balancers_disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::new(2, 3);
+        (0..9).for_each(|_| rig.rotate(1));
+        rig.run(secs(1));
+        rig.connect(18);
+        let (phones, file) = (rig.phones_of(0), hex::decode(STATE_FILE).unwrap());
+        rig.workers[0].life = Life::Vanished;
+        for index in 0..2 {
+            rig.balancers[index].files.push(file.clone());
+            rig.workers[index + 1].files.push(file.clone());
+        }
+        (0..2).for_each(|index| rig.start_balancer(index, balancers_disk));
+        (1..3).for_each(|index| rig.start_worker(index, Disk::Kept));
+        offer_ids(&mut rig, 0, &phones, 15);
+        assert!(rig.deaths().contains(&worker(0)), "{balancers_disk:?}");
+    }
 }

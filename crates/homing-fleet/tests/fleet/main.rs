@@ -18,4 +18,5 @@ mod relays;
 mod resets;
 mod rig;
 mod secrets;
+mod successors;
 mod votes;

@@ -65,7 +65,7 @@ fn backends_that_are_replaced_while_a_balancer_is_silent_keep_the_majority() {
     });
 }
 
-fn drain_and_switch_off(rig: &mut Rig, balancers: std::ops::Range<usize>) {
+pub fn drain_and_switch_off(rig: &mut Rig, balancers: std::ops::Range<usize>) {
     for index in balancers.clone() {
         rig.balancers[index].core.drain(rig.now, secs(60));
     }

@@ -1,0 +1,118 @@
+//! What a node that takes another's place, or its own, knows of those that were there before.
+
+use homing_fleet::WorkerConfig;
+use homing_fleet::admin::Request;
+
+use crate::partitions::offer_ids;
+use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
+use crate::votes::drain_and_switch_off;
+
+#[test]
+fn a_balancer_with_an_empty_disk_learns_of_restarting_seeds_from_the_workers() {
+    for (balancers, away) in [(2, 2), (2, 5), (3, 1), (3, 2), (3, 5)] {
+        for machines in [Life::Killed, Life::Vanished] {
+            let seeds: Vec<_> = (0..balancers).map(balancer).collect();
+            let mut rig = Rig::busy(balancers, 2, 12);
+            rig.run(secs(3));
+            let phones = rig.phones_of(1);
+            (1..balancers).for_each(|index| rig.balancers[index].core.drain(rig.now, secs(60)));
+            rig.run(secs(2));
+            (1..balancers).for_each(|index| rig.balancers[index].life = machines);
+            rig.run(secs(away));
+            rig.cut_off([balancer(0), worker(0)]);
+            for index in 1..balancers {
+                rig.start_balancer_with(index, Disk::Kept, seeds.clone());
+            }
+            rig.start_balancer_with(0, Disk::Empty, seeds);
+            offer_ids(&mut rig, 0, &phones, 36);
+            let deaths = rig.deaths();
+            assert!(
+                !deaths.contains(&worker(1)),
+                "{balancers} {away} {machines:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn balancers_that_drain_are_not_awaited_by_successors_at_other_addresses() {
+    for balancers in [1, 2] {
+        let seeds: Vec<_> = (2..2 + balancers).map(balancer).collect();
+        let config = |index| WorkerConfig::new(worker(index), range(), seeds.clone());
+        let mut rig = Rig::new(2, 4);
+        rig.start_worker_with(0, Disk::Kept, config(0));
+        rig.run(secs(3));
+        (0..2).for_each(|index| rig.balancers[index].core.drain(rig.now, secs(60)));
+        rig.run(secs(3));
+        (0..2).for_each(|index| rig.balancers[index].life = Life::Vanished);
+        (1..4).for_each(|index| rig.workers[index].life = Life::Vanished);
+        for index in 2..2 + balancers {
+            rig.start_balancer_with(index, Disk::Empty, seeds.clone());
+        }
+        (4..7).for_each(|index| rig.start_worker_with(index, Disk::Empty, config(index)));
+        rig.run(secs(5));
+        rig.workers[4].life = Life::Vanished;
+        rig.run(secs(13));
+        assert!(rig.deaths().contains(&worker(4)), "{balancers}");
+    }
+}
+
+#[test]
+fn a_fleet_that_began_with_no_memory_judges_the_backends_on_its_own_disks() {
+    let mut rig = Rig::new(2, 3);
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
+    (0..3).for_each(|index| rig.start_worker(index, Disk::Empty));
+    rig.run(secs(5));
+    rig.events.clear();
+    rig.connect(18);
+    let phones = rig.phones_of(0);
+    rig.workers[0].life = Life::Vanished;
+    (0..2).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    offer_ids(&mut rig, 0, &phones, 14);
+    assert_eq!(rig.deaths().first(), Some(&worker(0)));
+}
+
+#[test]
+fn a_backend_that_drained_and_was_replaced_does_not_count_as_silent() {
+    for new_one_first in [true, false] {
+        let mut rig = Rig::new(3, 1);
+        rig.run(secs(3));
+        drain_and_switch_off(&mut rig, 1..2);
+        rig.run(secs(15));
+        if new_one_first {
+            rig.start_worker(1, Disk::Empty);
+            rig.run(secs(1));
+        }
+        rig.workers[0].core.drain(rig.now, ms(500));
+        rig.run(secs(1));
+        rig.workers[0].life = Life::Vanished;
+        if !new_one_first {
+            rig.start_worker(1, Disk::Empty);
+        }
+        rig.run(secs(3));
+        rig.workers[1].life = Life::Vanished;
+        rig.run(secs(7));
+        assert!(rig.balancers[0].core.is_ready(), "{new_one_first}");
+        rig.run(secs(6));
+        assert!(rig.deaths().contains(&worker(1)), "{new_one_first}");
+    }
+}
+
+#[test]
+fn a_lost_balancer_is_listed_after_the_others_restart() {
+    let lost = |rig: &Rig| {
+        let nodes = rig.balancers[0].core.nodes(rig.now).into_iter();
+        Vec::from_iter(nodes.filter(|it| it.suspect).map(|it| it.address))
+    };
+    let mut rig = Rig::new(3, 3);
+    rig.run(secs(3));
+    rig.balancers[2].life = Life::Vanished;
+    for index in 0..2 {
+        rig.run(secs(14));
+        rig.start_balancer(index, Disk::Kept);
+    }
+    rig.run(secs(14));
+    assert_eq!(lost(&rig), [balancer(2)]);
+    rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+    assert_eq!(lost(&rig), []);
+}
