@@ -49,6 +49,11 @@ impl Names {
         other.0 & !self.0 == 0
     }
 
+    /// The fewest addresses that `other` can hold and this does not.
+    pub fn lacks(self, other: Self) -> u32 {
+        (other.0 & !self.0).count_ones().div_ceil(4)
+    }
+
     pub fn contains(self, address: SocketAddr) -> bool {
         self.with(address) == self
     }

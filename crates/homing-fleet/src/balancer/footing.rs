@@ -14,7 +14,7 @@ use self::absent::Absent;
 use self::turnover::Turnover;
 use super::Balancer;
 use crate::node::Contact;
-use crate::roll::{Counted, Roll, Told};
+use crate::roll::{Counted, Names, Roll, Told};
 use crate::timing::{MEMORY, SILENT_VERDICT, UNHEARD};
 use crate::{Event, Report, Role, State, Wait};
 
@@ -59,6 +59,9 @@ pub(super) struct Footing {
     pub turnover: Turnover,
     /// The fleet that it joined had no memory, so it may be one side of a cut that has lost every disk.
     is_blank: bool,
+    /// The balancers that had lately drained when this one last ran, by a count that only workers
+    /// still hold. Its own disk would have known their addresses.
+    drained_before: Names,
     /// When an operator last said that the absent nodes are gone.
     forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
@@ -141,7 +144,7 @@ impl Balancer {
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
         let informed = self.state() != State::Starting && heard > VOTE;
         let least = if knew_fleet { firsthand } else { told };
-        let unseen = self.peers.unseen_restarting(now);
+        let unseen = self.unseen_restarting(now, remembered);
         let whole = informed
             && unseen == 0
             && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
@@ -209,6 +212,27 @@ impl Balancer {
         } else {
             self.node.reached
         };
+    }
+
+    /// How many balancers may be starting again at addresses that this one does not know.
+    fn unseen_restarting(&mut self, now: Time, remembered: Option<Roll>) -> u32 {
+        let (footing, told, own) = (&mut self.footing, &self.node.told, self.node.address);
+        let watched = footing.judging_since.into_iter().chain(footing.calm_since);
+        if watched.min().is_some_and(|it| now - it >= SILENT_VERDICT)
+            || now - self.started >= MEMORY
+        {
+            footing.drained_before = Names::default();
+        } else if let Some(roll) = remembered {
+            let ran_here = roll.names.contains(own) || roll.restarting.contains(own);
+            let applies = ran_here && told.witnessed && told.firsthand(now).is_none();
+            footing.drained_before = if applies {
+                roll.restarting
+            } else {
+                Names::default()
+            };
+        }
+        let unknown = self.peers.all().lacks(footing.drained_before);
+        self.peers.unseen_restarting(now).max(unknown)
     }
 
     /// Call when a worker that had no report here has given one.
@@ -279,7 +303,7 @@ impl Balancer {
             return Err(Wait::OutOfTouch);
         }
         self.peers.dismiss_unheard(now);
-        self.footing.absent = Absent::default();
+        (self.footing.absent, self.footing.drained_before) = Default::default();
         (self.footing.forgot, self.footing.is_blank) = (Some(now), false);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);

@@ -254,10 +254,13 @@ impl Peers {
     /// Whether it knows as many as `roll` counts. One that is not running stands in for no other.
     /// If it must be `exact`, a new one does not either, since that other may run beyond a cut.
     pub fn make_up(&self, now: Time, roll: Roll, exact: bool) -> bool {
-        let all =
-            (self.peers.keys()).fold(Names::default().with(self.own), |all, it| all.with(*it));
         let known = (self.iter()).filter(|(at, it)| it.is_heard(now) || roll.names.contains(*at));
-        known.count() + 1 >= roll.balancers as usize && (!exact || all.covers(roll.names))
+        known.count() + 1 >= roll.balancers as usize && (!exact || self.all().covers(roll.names))
+    }
+
+    /// Every balancer whose address it knows, itself included.
+    pub fn all(&self) -> Names {
+        self.name(true, |_| true).1
     }
 
     /// Whether one that may be running is not known to hold `secret`. A silent one may be forwarding.

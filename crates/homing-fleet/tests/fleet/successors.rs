@@ -4,7 +4,7 @@ use homing_fleet::WorkerConfig;
 use homing_fleet::admin::Request;
 
 use crate::partitions::offer_ids;
-use crate::rig::{Disk, Life, Rig, balancer, ms, range, secrets, secs, worker};
+use crate::rig::{Disk, Life, OPERATOR, Rig, balancer, ms, range, secrets, secs, worker};
 use crate::votes::drain_and_switch_off;
 
 #[test]
@@ -31,6 +31,29 @@ fn a_balancer_with_an_empty_disk_learns_of_restarting_seeds_from_the_workers() {
                 "{balancers} {away} {machines:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_balancer_with_an_empty_disk_counts_a_restarting_one_whose_address_it_has_lost() {
+    for cut_comes_first in [true, false] {
+        let mut rig = Rig::busy(2, 2, 12);
+        rig.run(secs(3));
+        let phones = rig.phones_of(1);
+        drain_and_switch_off(&mut rig, 1..2);
+        rig.run(secs(3));
+        rig.start_balancer_with(0, Disk::Empty, vec![balancer(0)]);
+        if !cut_comes_first {
+            rig.run(secs(4));
+        }
+        rig.cut_off([balancer(0), worker(0), OPERATOR]);
+        rig.start_balancer(1, Disk::Kept);
+        offer_ids(&mut rig, 0, &phones, 36);
+        assert!(!rig.deaths().contains(&worker(1)), "{cut_comes_first}");
+
+        rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+        offer_ids(&mut rig, 0, &phones, 13);
+        assert!(rig.deaths().contains(&worker(1)), "{cut_comes_first}");
     }
 }
 
