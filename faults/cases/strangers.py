@@ -100,6 +100,25 @@ def wiped_side_takes_itself_for_new(control: bool) -> None:
 
 
 @case(tries=3)
+def successor_misses_a_drained_balancer(control: bool) -> None:
+    """The only balancer drains, and returns beyond a cut from a new one that does not list it. In the control it is listed."""
+    fleet = Fleet(seeds=2)
+    first, successor, owner = fleet.balancer(), fleet.balancer(), fleet.backend()
+    wait_ready(first.start(*setting('balancer.drain="3s"')), owner.start())
+    phones = dial(fleet, 1, 4, idle=180)
+    wait_served(phones, echoes=1)
+    wait_ready(beside := fleet.backend().start())
+    time.sleep(3)
+    drain(first)
+    cut([successor.ip, beside.ip], [first.ip, owner.ip])
+    alone = [] if control else setting(f'fleet.balancers=["{successor.ip}:4434"]')
+    wait_ready(first.start(), successor.start(*alone))
+    for phone in phones[:2]:
+        phone.address = public(2)
+    expect_to_live(phones, 40)
+
+
+@case(tries=3)
 def survivors_reset_no_stranger(control: bool) -> None:
     """No balancer runs for 15 s, and a backend and one balancer of three are lost. In the control all three return."""
     fleet = Fleet(seeds=3).start(3, 1)

@@ -59,8 +59,8 @@ pub(super) struct Footing {
     pub turnover: Turnover,
     /// The fleet that it joined had no memory, so it may be one side of a cut that has lost every disk.
     is_blank: bool,
-    /// The balancers that had lately drained when this one last ran, by a count that only workers
-    /// still hold. Its own disk would have known their addresses.
+    /// The balancers that had lately drained when this one started, by a count that no running
+    /// balancer has taken. It may not know their addresses.
     drained_before: Names,
     /// When an operator last said that the absent nodes are gone.
     forgot: Option<Time>,
@@ -224,7 +224,9 @@ impl Balancer {
             footing.drained_before = Names::default();
         } else if let Some(roll) = remembered {
             let ran_here = roll.names.contains(own) || roll.restarting.contains(own);
-            let applies = ran_here && told.witnessed && told.firsthand(now).is_none();
+            // A successor that hears a worker may never learn the addresses of those that it replaces.
+            let is_successor = !ran_here && self.members.any_reporting(now);
+            let applies = !is_successor && told.firsthand(now).is_none();
             footing.drained_before = if applies {
                 roll.restarting
             } else {
