@@ -1,5 +1,6 @@
 """A client must leave a path that does not work for one that does."""
 
+import itertools
 import re
 import socketserver
 import sys
@@ -123,6 +124,22 @@ def standby_stays_on_a_dead_address(control: bool) -> None:
     expect("StandbyReady" in phone.log(), "the standby is not ready in 30 s")
     drop(f"ip saddr {WIFI}")
     expect(phone.does("echo 100", 1), "a silent Wi-Fi is not left within 1 s")
+
+
+@case()
+def soft_moves_cost_two_ids(control: bool) -> None:
+    """The app tries 16 dead networks, each with the one before as its standby. The control has no standby."""
+    phone = lone.phone(lone.server())
+    phone.do(*(f"network {name} 127.0.8.{name + 1}" for name in range(16)))
+    phone.do(f"network wifi {WIFI}", "upload")
+    drop(f"ip saddr {{ {CELL}, 127.0.8.0/24 }}")
+    time.sleep(4)
+    for before, name in itertools.pairwise(["cell", *range(16), "wifi"]):
+        phone.do(f"switch_to {name}")
+        if not control:
+            phone.do(f"stand_by {before}")
+        time.sleep(0.3)
+    expect(phone.does("echo 100", 20), "16 dead paths end the session")
 
 
 def far_fleet(listen: str = FAR, *settings: str) -> Fleet:
