@@ -5,6 +5,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
+- [After a dead zone and a move, a few connections still wait long for a paused balancer](dead-zone-move-still-waits.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
@@ -15,6 +16,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
+- [After every balancer has drained, one at a new address can end living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 
 ## Partly fixed
@@ -24,10 +27,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
-- [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
+- [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
@@ -38,6 +42,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
+- [A full gateway resets streams that are read slowly](steady-slow-readers-are-reset.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
 - [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 
@@ -112,7 +117,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
-- [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
@@ -142,6 +146,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A full backend that alone loses the store never sends its phones away](full-backend-keeps-phones.md)
 - [A backend that refused every new session said that it was ready](full-backend-says-ready.md)
 - [An update that was read on a full disk was shown again by a later run](full-disk-shows-update-twice.md)
+- [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
 - [A drain closed an HTTP/3 session a second after a GOAWAY that had not arrived](goaway-lost-in-a-short-outage.md)
 - [Over HTTP/3, a service that wrote while it read lost the end of an acknowledged upload](h3-close-drops-acknowledged-upload.md)
 - [A service that answered 202 and half-closed got only the start of the upload](half-close-after-202-cuts-upload.md)
@@ -164,6 +169,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Junk that passed the search for an epoch gave made-up backends a vote](junk-gives-phantoms-a-vote.md)
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
+- [A fleet that kept every disk counted as blank, and a lost backend's phones got no reset](kept-disks-count-as-blank.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [In Kotlin, a timeout around `read` silently cut bytes out of a stream](kotlin-read-timeout-drops-bytes.md)
@@ -192,6 +198,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
+- [Balancers that returned at new addresses gave no verdict and rotated no key](new-balancer-addresses-never-whole.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
 - [A restarted balancer found a majority by an old count of the fleet, and ended living sessions](newcomer-counts-new-backends.md)
@@ -244,6 +251,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
+- [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
 - [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
 - [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
@@ -293,6 +301,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
 - [Acknowledgements that came by the standby hid a dead downlink](standby-acks-hide-a-deaf-path.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
+- [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
@@ -332,6 +341,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A connection that waited in `homing connect` was reset with the draining session](waiting-connections-die-with-old-session.md)
 - [Small requests to a slow service had sessions closed for memory](waiting-gets-are-evicted.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
+- [A balancer with an empty disk gave restarting balancers no vote, so the smaller side ended living sessions](wiped-balancer-forgets-restarting-seeds.md)
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
 - [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
