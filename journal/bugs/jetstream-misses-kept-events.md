@@ -14,4 +14,8 @@ which subjects the streams keep. On a new connection, and after a missed acknowl
 **Cost.** Each event that a stream keeps gets an acknowledgement. Other subscribers wait through an election with the stream. They must not wait for good, so after 60 s events go on, and those that
 the stream misses are counted. Without JetStream nothing changes.
 
+**Regressions.** The independent test of this fix found two. A healthy stream's acknowledgements began the 60 s anew for a lost one, so one batch a minute got out. Now only JetStream's word that every stream is ready
+does that, and only a new connection or a missed acknowledgement begins a wait. A backend also stopped with events held, and now publishes them. The tests are
+`a_stream_that_acknowledges_does_not_begin_another_wait_for_the_rest` and `a_backend_that_stops_publishes_what_waited_for_a_stream`.
+
 **Rejected.** Learning of a stream from its acknowledgements alone needs no permission. But a backend that starts during the outage would know of none, and a stream of one driver's pings would look like one that is down.

@@ -57,6 +57,7 @@ pub(crate) struct Shared {
     pub unkept: AtomicU64,
     /// NATS has refused the latest request for JetStream's streams.
     pub may_not_list: AtomicBool,
+    pub is_stopping: AtomicBool,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +104,7 @@ impl Dispatch {
             overruns: 0.into(),
             unkept: 0.into(),
             may_not_list: false.into(),
+            is_stopping: false.into(),
         });
 
         courier.serve_until(Some(Instant::now()));
@@ -181,6 +183,7 @@ impl Dispatch {
     /// Hands this backend's shards to the others and publishes what is queued, within a second.
     /// It logs how much is left.
     pub async fn stop(&self) {
+        self.0.is_stopping.store(true, Relaxed);
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
         if self.0.is_connected() {

@@ -11,7 +11,7 @@ use async_nats::{Client, Message, StatusCode, Subscriber};
 use futures_util::StreamExt;
 use serde_json::{Value, json};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::Shared;
 
@@ -48,6 +48,7 @@ pub enum Fate {
 }
 
 pub struct Streams {
+    shared: Arc<Shared>,
     survey: watch::Receiver<Survey>,
     acks: Subscriber,
     ack_prefix: String,
@@ -56,6 +57,8 @@ pub struct Streams {
     fates: Vec<Fate>,
     /// When an acknowledgement was last missed.
     missed: Instant,
+    /// The connection on which the streams were ready, until an acknowledgement is missed.
+    open_on: Option<u64>,
     /// Since when events have waited for a stream.
     waiting: Option<Instant>,
 }
@@ -67,8 +70,10 @@ impl Streams {
         let acks = client.subscribe(format!("{ack_prefix}*")).await;
         let (sender, survey) = watch::channel(Survey::default());
         let missed = Instant::now();
-        tokio::spawn(keep_asking(client.clone(), shared, sender));
+        tokio::spawn(keep_asking(client.clone(), Arc::clone(&shared), sender));
         Self {
+            shared,
+            open_on: None,
             acks: acks.expect("the subject is valid"),
             survey,
             ack_prefix,
@@ -79,14 +84,18 @@ impl Streams {
         }
     }
 
-    /// Whether to publish on this connection. If not, it has waited a little.
+    /// Whether to publish on this connection. If not, it has waited a little. Only a new
+    /// connection or a missed acknowledgement begins a wait.
     pub async fn are_ready_on(&mut self, connection: u64) -> bool {
         let is_ready = {
             let survey = self.survey.borrow();
             survey.subjects.as_ref().is_some_and(Vec::is_empty)
                 || (survey.ready).is_some_and(|(on, at)| on == connection && at >= self.missed)
         };
-        if is_ready || self.has_given_up() {
+        if is_ready {
+            self.open_on = Some(connection);
+        }
+        if self.open_on == Some(connection) || self.has_given_up() {
             return true;
         }
         self.waiting.get_or_insert_with(Instant::now);
@@ -103,7 +112,12 @@ impl Streams {
     }
 
     fn has_given_up(&self) -> bool {
-        self.waiting.is_some_and(|it| it.elapsed() >= PATIENCE)
+        self.is_stopping() || self.waiting.is_some_and(|it| it.elapsed() >= PATIENCE)
+    }
+
+    /// A backend that stops gives its last second to the subscribers that are there.
+    fn is_stopping(&self) -> bool {
+        self.shared.is_stopping.load(Relaxed)
     }
 
     /// Adds an event to the batch, and gives it a reply subject if a stream should acknowledge it.
@@ -128,9 +142,12 @@ impl Streams {
         let limit = ACK_LIMIT / if has_given_up { 8 } else { 1 };
         let asked = fates.iter().filter(|it| **it == Fate::Doubtful).count();
         let (mut awaited, mut deadline) = (asked, Instant::now() + limit);
-        while awaited > 0
-            && let Ok(Some(ack)) = timeout_at(deadline, self.acks.next()).await
-        {
+        while awaited > 0 && !self.is_stopping() {
+            let ack = match timeout(LOOK, self.acks.next()).await {
+                Ok(Some(ack)) => ack,
+                Err(_) if Instant::now() < deadline => continue,
+                _ => break,
+            };
             let number = ack.subject.strip_prefix(self.ack_prefix.as_str());
             if let Some(number) = number.and_then(|it| it.parse::<usize>().ok())
                 && let Some(fate @ Fate::Doubtful) = fates.get_mut(number.wrapping_sub(first))
@@ -139,13 +156,14 @@ impl Streams {
                 (*fate, awaited, deadline) = (told, awaited - 1, Instant::now() + limit);
             }
         }
-        if awaited > 0 && has_given_up {
+        if awaited > 0 && (has_given_up || self.is_stopping()) {
             let doubtful = fates.iter_mut().filter(|it| **it == Fate::Doubtful);
             doubtful.for_each(|it| *it = Fate::Unkept);
         } else if awaited > 0 {
-            self.missed = Instant::now();
+            (self.missed, self.open_on) = (Instant::now(), None);
             self.waiting.get_or_insert(self.missed);
-        } else if asked > 0 || self.survey.borrow().ready.is_some() {
+        } else if self.survey.borrow().ready.is_some() {
+            // One stream's acknowledgements do not show that another is back.
             self.waiting = None;
         }
         fates

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use async_nats::{Client, Request};
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -52,7 +53,10 @@ impl Rig {
         }
         let nats = Nats::start(servers, &options).await;
         let dispatcher = Dispatcher::connect(&nats).await;
-        (stream["name"], stream["num_replicas"]) = ("E".into(), servers.into());
+        stream["name"] = "E".into();
+        if stream["num_replicas"].is_null() {
+            stream["num_replicas"] = servers.into();
+        }
         api(&dispatcher.0, "STREAM.CREATE.E", stream).await;
         let fleet = fleet(&nats, 1).await;
         Self {
@@ -167,4 +171,49 @@ async fn subscribers_do_not_wait_for_good_with_a_stream_that_has_no_quorum() {
     tokio::time::sleep(Duration::from_secs(55)).await;
     while next(&mut pings).await.payload != "1" {}
     until("the count", async || rig.unkept().await >= 2.0).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_stream_that_acknowledges_does_not_begin_another_wait_for_the_rest() {
+    let mut stream = of_pings_and_photos();
+    stream["num_replicas"] = 1.into();
+    let mut rig = Rig::start(3, "", stream).await;
+    rig.send(0..1).await;
+    rig.expect(1).await;
+    let info = api(&rig.dispatcher.0, "STREAM.INFO.E", json!({})).await;
+    let leader = &info["cluster"]["leader"];
+    for server in (0..3).filter(|it| *leader != format!("n{it}")) {
+        rig.nats.kill(server).await;
+    }
+    let dispatcher = Dispatcher::connect(&rig.nats).await;
+    let mut pings = dispatcher.follow("homing.ping.*").await;
+    // A backend that has had to change its server waits once.
+    rig.send(1..2).await;
+    tokio::time::sleep(Duration::from_secs(55)).await;
+    for number in 2..5 {
+        rig.send(number..number + 1).await;
+        while next(&mut pings).await.payload != number.to_string() {}
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_that_stops_publishes_what_waited_for_a_stream() {
+    let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
+    rig.send(0..1).await;
+    rig.expect(1).await;
+    for server in 0..3 {
+        rig.nats.kill(server).await;
+    }
+    rig.nats.start_again(0).await;
+    let dispatcher = Dispatcher::connect(&rig.nats).await;
+    let mut photos = dispatcher.follow("homing.photo.*").await;
+    let backend = rig.fleet.nodes(Role::Backend).remove(0);
+    let is_back = async || backend.metric("homing_dispatch_connected").await == 1.0;
+    until("the backend to reconnect", is_back).await;
+    rig.send(1..2).await;
+    drop(rig.phone);
+    backend.signal(Signal::SIGTERM);
+    while json(&next(&mut photos).await)["delivery"] != "1" {}
 }
