@@ -71,7 +71,7 @@ def refuse_routes(match: str) -> str:
 
 @case()
 def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
-    """One balancer has no route to a phone. Another loses its default route, and restarts without it. In the control it only restarts."""
+    """One balancer has no route to a phone. Another loses its default route. In the control it keeps it."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
     fleet = Fleet(seeds=2).start(2, 1)
@@ -84,17 +84,29 @@ def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
     sh(mend)
     wait_served(phones + rest)
     mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
-    for restarts in (False, True):
-        if restarts:
-            victim.process.kill()
-            victim.start()
-            time.sleep(2)
-        phones += dial(fleet, 2, 3)
-        until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
-        expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
-        expect(other.is_ready(), "no balancer is left")
+    phones += dial(fleet, 2, 3)
+    until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
+    expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
+    expect(other.is_ready(), "no balancer is left")
     sh(mend)
     expect(until(victim.is_ready, 10), "not ready with its route back")
+
+
+@case()
+def balancer_with_no_default_route_stays_isolated(control: bool) -> None:
+    """A balancer needs no default route, though another has one. Its route to phones goes for a while. In the control it stays."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    sh(f"ip rule add pref 20 from {public(2)[0]} to 198.51.100.0/24 unreachable")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim = fleet.balancers[1]
+    mend = "true" if control else refuse_routes(f"from {public(2)[0]} to {SOURCE}")
+    phones = dial(fleet, 2, 3)
+    failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
+    need(control or until(lambda: victim.metric(failed), 15), "no reply was refused")
+    sh(mend)
+    expect(all(watch([victim], 10)), "it stands aside with its route back")
+    wait_served(phones)
 
 
 @case()

@@ -119,7 +119,8 @@ impl Control {
         self.next_look_at_routes = now + DefaultRoutes::LOOK_EVERY;
         let tallies = || self.shared.lanes.iter().map(|lane| &lane.tally.to_phone);
         let unrouted = [0, 1].map(|family| tallies().map(|it| it.unrouted(family)).sum());
-        self.routes.look(unrouted, self.core.routes_of_peers());
+        // Only a route that it has seen counts: a machine may reach phones well without one.
+        self.routes.look(unrouted, [false; 2]);
         let is_lost = self.routes.is_lost();
         self.core.set_routes(now, self.routes.present(), is_lost);
         match (was_lost, is_lost) {
