@@ -232,15 +232,17 @@ mod tests {
     async fn each_answer_is_progress_unless_it_puts_the_request_off() {
         use futures_util::FutureExt;
         let objects = service(|request| {
-            reply(
-                request.split(['/', ' ']).nth(3).unwrap().parse().unwrap(),
-                0,
-                "",
-            )
+            let status = request.split(['/', ' ']).nth(3).unwrap().parse().unwrap();
+            let body = match status {
+                404 => "<Error><Code>NoSuchKey</Code></Error>",
+                _ => "",
+            };
+            reply(status, body.len(), body)
         });
         for (status, is_progress) in [
             ("200", true),
             ("403", true),
+            ("404", true),
             ("412", true),
             ("429", false),
             ("503", false),

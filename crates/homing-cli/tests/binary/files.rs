@@ -5,6 +5,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use crate::support::any_port;
 use crate::support::fleet::homing;
@@ -19,6 +21,21 @@ async fn refusal(dir: &Path, args: &[&str]) -> String {
     let output = homing(dir, args).await;
     assert_eq!(output.status.code(), Some(2), "{output:?}");
     String::from_utf8(output.stderr).unwrap()
+}
+
+/// Stands in for a NATS server, as far as a login.
+async fn admit_anyone(listener: TcpListener) {
+    while let Ok((mut socket, _)) = listener.accept().await {
+        let (reader, mut writer) = socket.split();
+        let info = b"INFO {\"headers\":true,\"max_payload\":1048576}\r\n";
+        let _ = writer.write_all(info).await;
+        let mut lines = BufReader::new(reader).lines();
+        while let Ok(Some(line)) = lines.next_line().await {
+            if line == "PING" {
+                let _ = writer.write_all(b"PONG\r\n").await;
+            }
+        }
+    }
 }
 
 fn edit(path: &Path, change: impl FnOnce(String) -> String) {
@@ -287,8 +304,9 @@ async fn a_file_with_a_nats_password_or_token_is_a_secret() {
     for login in ["ann:hunter2", "hunter2"] {
         let dir = initialised().await;
         let file = dir.path().join("homing.toml");
+        let nats = any_port();
         edit(&file, |text| {
-            format!("{text}\n[dispatch]\nnats = 'nats://{login}@{}'", any_port())
+            format!("{text}\n[dispatch]\nnats = 'nats://{login}@{nats}'")
         });
         let error = refusal(dir.path(), &["check"]).await;
         assert!(
@@ -301,6 +319,15 @@ async fn a_file_with_a_nats_password_or_token_is_a_secret() {
             error.contains("cannot log in to") && !error.contains("hunter2"),
             "{error}"
         );
+        let listener = TcpListener::bind(nats).await.unwrap();
+        let open = listener.local_addr().unwrap().to_string();
+        edit(&file, |text| {
+            text.replace(&format!("@{nats}"), &format!("@{open}"))
+        });
+        let server = tokio::spawn(admit_anyone(listener));
+        let output = homing(dir.path(), &["check"]).await;
+        assert!(output.status.success(), "{output:?}");
+        server.abort();
     }
 }
 

@@ -192,6 +192,17 @@ async fn a_backend_logs_in_over_tls_and_says_why_when_it_cannot() {
         let connected = async || backend.metric("homing_dispatch_connected").await == 1.0;
         until("the connection", connected).await;
     }
+    // The login is in the file, which only its owner and group can read.
+    let (file, url) = (path("homing.toml"), nats.urls());
+    let url = url.replace("nats://", "tls://ann:p%40ss@");
+    let text = fs::read_to_string(&file).unwrap();
+    let files = "ca = 'ca.pem'\ncertificate = 'client.pem'\nkey = 'client.key'";
+    let text = format!("{text}\n[dispatch]\nnats = '{url}'\n{files}");
+    fs::write(&file, text).unwrap();
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
+    let output = homing(dir.path(), &["check"]).await;
+    assert!(output.status.success(), "{output:?}");
+
     let fleet = up("ann:guess", &[]).await;
     until("the cause", async || {
         fleet.log().contains("authorization violation")
