@@ -368,9 +368,9 @@ impl BackendSession {
         self.tell(session, kind::PINGS_PASSED, &below.to_be_bytes(), now_us)
     }
 
-    /// Like [`Self::release_pings`], but it asks the phone to send again all the pings that it keeps.
-    pub fn ask_for_pings(&mut self, session: &mut Connection, now_us: u64) -> bool {
-        self.tell(session, kind::PINGS_WANTED, &[], now_us)
+    /// Like [`Self::release_pings`], but it asks the phone to send again the pings below this number.
+    pub fn ask_for_pings(&mut self, session: &mut Connection, below: u64, now_us: u64) -> bool {
+        self.tell(session, kind::PINGS_WANTED, &below.to_be_bytes(), now_us)
     }
 
     fn tell(&mut self, session: &mut Connection, kind: u8, body: &[u8], now_us: u64) -> bool {

@@ -46,8 +46,8 @@ pub enum Event {
     /// The backend has passed on the pings below this number. From its first such word, it wants the
     /// others kept, even once they are confirmed.
     PingsPassed(u64),
-    /// The backend may have dropped some of the pings that are kept, and wants them all again.
-    PingsWanted,
+    /// The backend may have dropped the pings below this number, and wants them again.
+    PingsWanted(u64),
     /// The token will soon expire.
     TokenWanted,
     /// The photo is stored. The receipt has been checked.
@@ -346,7 +346,7 @@ impl PhoneSession {
                         }
                     }
                     kind::PINGS_PASSED => emit(Event::PingsPassed(bytes.try_get_u64()?)),
-                    kind::PINGS_WANTED => emit(Event::PingsWanted),
+                    kind::PINGS_WANTED => emit(Event::PingsWanted(bytes.try_get_u64()?)),
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {

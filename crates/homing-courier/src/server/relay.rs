@@ -2,7 +2,7 @@
 //!
 //! A phone keeps each confirmed ping until then. The word covers several pings, and goes with the
 //! acknowledgement of a later one if it can, so it seldom takes a packet of its own. It never covers
-//! a ping that may have been dropped. That phone is asked to send again all that it keeps.
+//! a ping that may have been dropped. That phone is asked to send again those that had come by then.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -88,17 +88,19 @@ impl Relay {
 pub(super) enum Word {
     /// The pings below this number have left.
     Passed(u64),
-    Repeat,
+    /// Those below this number may have been dropped.
+    Repeat(u64),
 }
 
 /// The pings that one phone is keeping.
 pub(super) struct Kept {
-    /// The relay had taken at least so many before any of them.
+    /// The relay had taken at least so many before any of them that has not been asked for again.
     after: u64,
     latest: Place,
     /// What was the latest when the word fell due, and `after` for those that follow it. A busy
     /// phone's latest is always still on its way.
     earlier: Option<(Place, Option<u64>)>,
+    doubt: Doubt,
     awaits_repeat: bool,
     since_us: u64,
     weight: usize,
@@ -112,6 +114,25 @@ struct Place {
     taken: u64,
 }
 
+/// Which of a phone's pings had come by the relay's latest drop.
+#[derive(Clone, Copy, Default)]
+struct Doubt {
+    /// All that have come are below this number.
+    next: u64,
+    /// The relay's `dropped` when last seen, and `next` when that was new.
+    dropped: u64,
+    below: u64,
+}
+
+impl Doubt {
+    fn refresh(&mut self, relay: &Relay) {
+        let dropped = relay.dropped.load(Ordering::Relaxed);
+        if dropped > self.dropped {
+            (self.dropped, self.below) = (dropped, self.next);
+        }
+    }
+}
+
 impl Kept {
     /// `after` is what the relay had taken before the first ping.
     pub fn new(after: u64, now_us: u64) -> Self {
@@ -119,6 +140,7 @@ impl Kept {
             after,
             latest: Place::default(),
             earlier: None,
+            doubt: Doubt::default(),
             awaits_repeat: false,
             since_us: now_us,
             weight: 0,
@@ -126,9 +148,15 @@ impl Kept {
         }
     }
 
-    /// A ping out of turn is the oldest that the phone keeps, so the count begins anew with it.
-    pub fn is_next(&self, number: u64) -> bool {
-        number == self.latest.below
+    /// A ping that has come before begins a repeat, so the count begins anew with it. The pings that
+    /// the repeat skips are ahead of it in the relay, and `after` still guards them.
+    pub fn rewind_for(&mut self, number: u64, now_us: u64) {
+        if number < self.latest.below {
+            *self = Self {
+                doubt: self.doubt,
+                ..Self::new(self.after, now_us)
+            };
+        }
     }
 
     /// Notes a ping that the observer has just been given, when the relay had taken `after`.
@@ -140,6 +168,8 @@ impl Kept {
             below: number.saturating_add(1),
             taken: relay.taken(),
         };
+        self.doubt.next = self.doubt.next.max(self.latest.below);
+        self.doubt.refresh(relay);
         self.weight = self.weight.saturating_add(PING_WEIGHT + bytes);
     }
 
@@ -158,8 +188,13 @@ impl Kept {
             self.deadline_us = now_us + AGAIN_US;
         }
         let passed = relay.passed.load(Ordering::Acquire);
-        if relay.dropped.load(Ordering::Relaxed) > self.after {
-            if relay.admits_repeat(self.weight) && tell(Word::Repeat) {
+        self.doubt.refresh(relay);
+        if self.awaits_repeat || self.doubt.dropped > self.after {
+            if relay.admits_repeat(self.weight) && tell(Word::Repeat(self.doubt.below)) {
+                // The repeat that comes next may answer only the first request.
+                if !self.awaits_repeat {
+                    self.after = self.doubt.dropped;
+                }
                 (self.awaits_repeat, self.deadline_us) = (true, now_us + ALONE_US);
             }
             return false;
@@ -171,6 +206,7 @@ impl Kept {
         if earlier.taken <= passed && tell(Word::Passed(earlier.below)) {
             *self = Self {
                 latest: self.latest,
+                doubt: self.doubt,
                 ..Self::new(rest.unwrap_or(self.after), now_us)
             };
         }
@@ -233,13 +269,35 @@ mod tests {
         assert_eq!(word(&mut dropped, &relay, 0), None);
         assert_eq!(word(&mut later, &relay, 0), Some(Word::Passed(1)));
         relay.set_crowded(false);
-        assert_eq!(word(&mut dropped, &relay, 0), Some(Word::Repeat));
+        assert_eq!(word(&mut dropped, &relay, 0), Some(Word::Repeat(1)));
         // This one was on its way before the phone heard.
         relay.take();
         dropped.add(&relay, 2, 1, 16);
         relay.pass_all_but(0);
         assert_eq!(word(&mut dropped, &relay, 1), None);
-        assert_eq!(word(&mut dropped, &relay, ALONE_US), Some(Word::Repeat));
+        assert_eq!(word(&mut dropped, &relay, ALONE_US), Some(Word::Repeat(1)));
+    }
+
+    #[test]
+    fn a_ping_that_a_repeat_skips_is_asked_for_if_it_is_dropped_later() {
+        let relay = Relay::default();
+        let mut kept = take(&relay, 16);
+        let send = |kept: &mut Kept, number| {
+            let after = relay.taken();
+            relay.take();
+            kept.rewind_for(number, 0);
+            kept.add(&relay, after, number, 16);
+        };
+        relay.drop_before(0);
+        (1..5).for_each(|number| send(&mut kept, number));
+        assert_eq!(word(&mut kept, &relay, 0), Some(Word::Repeat(2)));
+        relay.drop_before(1);
+        send(&mut kept, 0);
+        relay.pass_all_but(0);
+        assert_eq!(word(&mut kept, &relay, 0), Some(Word::Repeat(5)));
+        (0..5).for_each(|number| send(&mut kept, number));
+        relay.pass_all_but(0);
+        assert_eq!(word(&mut kept, &relay, 0), Some(Word::Passed(5)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -194,9 +194,10 @@ impl SessionTask {
         let after = self.shared.relay.get().map_or(0, |relay| relay.taken());
         self.announce(ActivityKind::Ping { ping, mark });
         if let (true, Some(relay), Some(mark)) = (self.keeps_pings, self.shared.relay.get(), mark) {
-            self.kept.take_if(|kept| !kept.is_next(mark.sequence));
-            let begin = || Box::new(Kept::new(after, self.line.clock.now_us()));
-            (self.kept.get_or_insert_with(begin)).add(relay, after, mark.sequence, bytes);
+            let now_us = self.line.clock.now_us();
+            let kept = (self.kept).get_or_insert_with(|| Box::new(Kept::new(after, now_us)));
+            kept.rewind_for(mark.sequence, now_us);
+            kept.add(relay, after, mark.sequence, bytes);
         }
     }
 
@@ -208,7 +209,7 @@ impl SessionTask {
         let tell = |word| {
             line.act(|it, session, now_us| match word {
                 Word::Passed(below) => it.release_pings(session, below, now_us),
-                Word::Repeat => it.ask_for_pings(session, now_us),
+                Word::Repeat(below) => it.ask_for_pings(session, below, now_us),
             })
         };
         if is_due(kept, now_us) && kept.release(relay, now_us, tell) {

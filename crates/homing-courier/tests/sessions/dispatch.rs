@@ -296,3 +296,37 @@ async fn a_confirmed_ping_that_the_backend_drops_goes_again_on_the_same_session(
     soon(courier.ping_confirmed(b"c")).await.unwrap();
     assert_eq!(soon(heard.recv()).await, Some(2));
 }
+
+#[tokio::test]
+async fn pings_that_came_after_a_drop_do_not_go_again_but_for_the_latest() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (relay, (sender, mut heard)) = (depot.courier.relay(), mpsc::unbounded_channel());
+    let is_first = std::sync::atomic::AtomicBool::new(true);
+    relay.set_crowded(true);
+    depot.courier.set_observer(move |activity| {
+        if let ActivityKind::Ping { mark, .. } = activity.kind {
+            let sequence = mark.unwrap().sequence;
+            relay.take();
+            match is_first.swap(false, std::sync::atomic::Ordering::Relaxed) {
+                true => relay.drop_before(0),
+                false => _ = sender.send(sequence),
+            }
+            if sequence == 3 {
+                relay.set_crowded(false);
+            }
+            relay.pass_all_but(0);
+        }
+    });
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    for _ in 0..3 {
+        soon(courier.ping_confirmed(b"a")).await.unwrap();
+    }
+    // This one is so large that the next draws the backend's word.
+    soon(courier.ping_confirmed(&[0; 40_000])).await.unwrap();
+    soon(courier.ping_confirmed(b"b")).await.unwrap();
+    for sequence in [1, 2, 3, 4, 0, 4] {
+        assert_eq!(soon(heard.recv()).await, Some(sequence));
+    }
+    soon(courier.ping_confirmed(b"c")).await.unwrap();
+    assert_eq!(soon(heard.recv()).await, Some(5));
+}

@@ -295,7 +295,7 @@ impl Phone {
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::ChosenBy(chooser) => return self.inbox.get_or_insert_default().mark(chooser),
-            Event::PingsWanted => return self.pings.repeat(session),
+            Event::PingsWanted(below) => return self.pings.repeat(session, below),
             Event::PingsPassed(below) => {
                 link.relays_pings = true;
                 return self.pings.release(below);

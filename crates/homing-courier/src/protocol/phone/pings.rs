@@ -56,9 +56,18 @@ impl Pings {
         }
     }
 
-    /// Has all the pings written again, unless they have moved to another session already.
-    pub fn repeat(&mut self, session: u32) {
-        self.carrier.take_if(|it| *it == session);
+    /// Has the pings below this number written again, unless they have moved to another session.
+    /// The latest follows them, so that it is still heard last and the backend always has an answer.
+    pub fn repeat(&mut self, session: u32, below: u64) {
+        if self.carrier != Some(session) {
+            return;
+        }
+        let latest = self.waiting.iter().rposition(|(_, end)| end.is_some());
+        for (index, (_, end)) in self.waiting.iter_mut().enumerate() {
+            if self.first + (index as u64) < below || Some(index) == latest {
+                *end = None;
+            }
+        }
     }
 
     /// Writes on the newest session every ping that it has not had, and confirms those delivered.
