@@ -34,6 +34,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
@@ -177,6 +178,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
+- [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
@@ -206,7 +208,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
 - [A backend with no `[dispatch]` table admitted revoked drivers](no-dispatch-ignores-revocations.md)
 - [Having no route cost an ID, so ten Wi-Fi drops in a dead zone ended a session](no-route-burns-ids.md)
-- [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
