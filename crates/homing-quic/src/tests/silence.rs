@@ -277,6 +277,33 @@ fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
     assert_eq!(fleet.dialer.current(), FIRST);
 }
 
+/// Each dead network in turn is chosen, and the one before it stays up as the standby.
+fn outlasts_soft_moves(gap_ms: u64, loses_older: bool) -> bool {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| path_of(port) != 99);
+    let finished = fleet.write(200);
+    fleet.run(6000);
+    let names: Vec<_> = (0..=16).chain([99]).collect();
+    for at in 1..names.len() {
+        fleet.dialer.migrate(fleet.now, path(names[at]));
+        fleet.dialer.set_standby(fleet.now, path(names[at - 1]));
+        if loses_older && at > 1 {
+            fleet.dialer.path_lost(fleet.now, names[at - 2]);
+        }
+        fleet.run(gap_ms);
+    }
+    fleet.run(2000);
+    fleet.has_raised(finished) && fleet.dialer.current() == FIRST
+}
+
+#[test]
+fn a_phone_with_a_standby_outlasts_sixteen_dead_paths() {
+    for (gap_ms, loses_older) in [(300, false), (700, true), (2000, false), (2000, true)] {
+        let survives = outlasts_soft_moves(gap_ms, loses_older);
+        assert!(survives, "{gap_ms} ms, {loses_older}");
+    }
+}
+
 #[test]
 fn a_session_that_a_dead_zone_left_without_further_ports_gets_round_dead_ones() {
     for (dead_zone_ms, is_hard) in [(6000, true), (6000, false), (70_000, true), (120_000, true)] {

@@ -52,6 +52,9 @@ pub(crate) struct ClientPaths {
     standby: Option<Leg>,
     /// Legs that take over if they answer: further ports, and a move that the next one overtook.
     trials: Vec<Leg>,
+    /// A move that was overtaken in a silence. It sends nothing, and keeps its ID in case its path
+    /// is named as the standby next, so that no dead path costs two (P9).
+    set_aside: Option<Leg>,
     /// The last path that was validated and used, and since when.
     shown: u32,
     switched_at: Time,
@@ -101,6 +104,7 @@ impl ClientPaths {
             next: None,
             standby: None,
             trials: Vec::new(),
+            set_aside: None,
             shown: path.name,
             switched_at: now,
             standby_refresh,
@@ -152,14 +156,15 @@ impl ClientPaths {
                     .into_iter()
                     .any(|slot| is_on(slot, path))
             {
-                self.standby = Some(Leg::on_trial(context.now, path));
+                self.standby = Some(self.standby_leg(context.now, path));
             }
         }
     }
 
     /// Gives up every port of a path.
     pub fn drop_path(&mut self, name: u32, context: &mut Context<'_>) {
-        for slot in [&mut self.active, &mut self.next, &mut self.standby] {
+        let named = [&mut self.active, &mut self.next, &mut self.standby];
+        for slot in named.into_iter().chain([&mut self.set_aside]) {
             if let Some(leg) = slot.take_if(|leg| leg.path.name == name) {
                 leg.abandon(context);
             }
@@ -217,7 +222,7 @@ impl ClientPaths {
     /// Whether it may still send from this port, or make further ports on the path of this name.
     pub fn uses(&self, local: u32) -> bool {
         let is_it = |leg: &Leg| leg.local == local || leg.path.name == local;
-        self.shown == local || self.legs().any(is_it)
+        self.shown == local || self.legs().chain(&self.set_aside).any(is_it)
     }
 
     pub fn last_answer(&self) -> Time {
@@ -234,6 +239,7 @@ impl ClientPaths {
     pub fn on_answer(&mut self, context: &mut Context<'_>) {
         self.last_answer = context.now;
         self.superseded = false;
+        self.drop_set_aside(context);
         if std::mem::take(&mut self.silent) {
             context.events.push(Event::Heard);
         }
@@ -488,6 +494,7 @@ impl ClientPaths {
         if is_on(&self.next, path) {
             return;
         }
+        self.drop_set_aside(context);
         if let Some(mut overtaken) = self.next.take() {
             self.end_trials(|trial| trial.path == overtaken.path, context);
             // Moves may come faster than paths answer. Then one is seen through now and then,
@@ -504,6 +511,11 @@ impl ClientPaths {
                 overtaken.rest(Time::NEVER);
                 overtaken.end_search();
                 self.trials.push(overtaken);
+            } else if self.silent
+                && !overtaken.is_unsent
+                && self.choice.standby.is_some_and(|it| it != overtaken.path)
+            {
+                self.set_aside = Some(overtaken);
             } else {
                 self.leave(overtaken, now, context);
             }
@@ -653,12 +665,33 @@ impl ClientPaths {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
             // With a small pool, another leg may hold the ID that the move is waiting for.
             self.end_trials(|_| true, context);
+            self.drop_set_aside(context);
             // Only a path that works can replace the standby path's, which may be the last way out.
             let works = self.is_answered() && !self.silent;
             let standby = self.standby.as_mut().filter(|_| works);
             if let Some(id) = standby.and_then(|standby| standby.id.take()) {
                 context.ids.leave(id);
             }
+        }
+    }
+
+    /// In a silence no ID can be replaced, so a move that was overtaken on this path goes on with its own.
+    fn standby_leg(&mut self, now: Time, path: Path) -> Leg {
+        let overtaken = self.set_aside.take_if(|leg| leg.path == path).or_else(|| {
+            let is_it = |leg: &Leg| self.silent && leg.path == path && leg.local == path.name;
+            let place = self.trials.iter().position(is_it)?;
+            Some(self.trials.remove(place))
+        });
+        let Some(mut leg) = overtaken else {
+            return Leg::on_trial(now, path);
+        };
+        leg.restart(now, now);
+        leg
+    }
+
+    fn drop_set_aside(&mut self, context: &mut Context<'_>) {
+        if let Some(leg) = self.set_aside.take() {
+            leg.abandon(context);
         }
     }
 
