@@ -93,6 +93,26 @@ def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
 
 
 @case()
+def balancer_started_without_a_route_stays_ready(control: bool) -> None:
+    """A balancer loses its default route, and restarts without it. In the control it only restarts."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    fleet = Fleet(seeds=2).start(2, 1)
+    other, victim = fleet.balancers
+    wait_served(dial(fleet, 1, 3) + dial(fleet, 2, 3))
+    mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
+    victim.process.kill()
+    victim.start()
+    time.sleep(2)
+    dial(fleet, 2, 3)
+    until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
+    expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
+    expect(other.is_ready(), "no balancer is left")
+    sh(mend)
+    expect(until(victim.is_ready, 10), "not ready with its route back")
+
+
+@case()
 def balancer_with_no_default_route_stays_isolated(control: bool) -> None:
     """A balancer needs no default route, though another has one. Its route to phones goes for a while. In the control it stays."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
