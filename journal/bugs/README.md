@@ -16,7 +16,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
 - [After every balancer has drained, one at a new address can end living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 
@@ -296,6 +295,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
+- [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
