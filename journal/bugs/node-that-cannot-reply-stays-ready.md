@@ -15,7 +15,7 @@ One that starts without its route stays ready. The case `balancer-started-withou
 
 **Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-with-no-default-route-stays-isolated` and `direct-backend-cannot-reply`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.
 
-**Cost.** A heartbeat is 3 bytes longer. Each look takes a few system calls.
+**Cost.** A heartbeat is 1 byte longer. Each look takes a few system calls.
 
 **Rejected.** Judging by the share of sends that fail would let forged sources take an idle balancer out of service. A balancer that stands aside also sends nothing by which to see that it has recovered.
 Expecting a route because another balancer has one was tried. The independent test of this fix showed that a balancer with policy routing, or on a private network, then stood aside for good after one refused reply.

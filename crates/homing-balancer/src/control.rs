@@ -122,7 +122,7 @@ impl Control {
         // Only a route that it has seen counts: a machine may reach phones well without one.
         self.routes.look(unrouted, [false; 2]);
         let is_lost = self.routes.is_lost();
-        self.core.set_routes(now, self.routes.present(), is_lost);
+        self.core.set_route_lost(now, is_lost);
         match (was_lost, is_lost) {
             (false, true) => tracing::error!(
                 "replies to phones are refused: put this machine's default route back"

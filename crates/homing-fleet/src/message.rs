@@ -110,8 +110,6 @@ pub(crate) struct Tail {
     pub is_upgraded: bool,
     /// From a balancer: it has lost its route to phones.
     pub cannot_reply: bool,
-    /// From a balancer: whether it has a default route for IPv4, and for IPv6.
-    pub default_routes: [bool; 2],
 }
 
 /// Tells whether two balancers know the same workers.

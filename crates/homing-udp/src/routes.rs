@@ -25,7 +25,6 @@ pub struct DefaultRoutes {
 
 #[derive(Debug, Default)]
 struct Family {
-    is_present: bool,
     is_expected: bool,
     is_lost: bool,
     unrouted: u64,
@@ -56,10 +55,6 @@ impl DefaultRoutes {
         }
     }
 
-    pub fn present(&self) -> ByFamily<bool> {
-        self.families.each_ref().map(|it| it.is_present)
-    }
-
     pub fn is_lost(&self) -> bool {
         self.families.iter().any(|it| it.is_lost)
     }
@@ -68,8 +63,7 @@ impl DefaultRoutes {
 impl Family {
     fn note(&mut self, route: Option<bool>, unrouted: u64) {
         let is_refused = std::mem::replace(&mut self.unrouted, unrouted) != unrouted;
-        self.is_present = route == Some(true);
-        self.is_expected |= self.is_present;
+        self.is_expected |= route == Some(true);
         self.is_lost = route == Some(false) && self.is_expected && (self.is_lost || is_refused);
     }
 }

@@ -241,7 +241,6 @@ impl Balancer {
             restarting: self.peers.seen_restarting(now) + self.peers.draining(now),
             misses_a_worker: self.readiness.misses_a_worker,
             cannot_reply: self.readiness.cannot_reply.is_some(),
-            default_routes: self.readiness.default_routes,
             awaits_a_peer: self.needs.awaits_a_peer,
             ..beat.tail.unwrap_or_default()
         });
@@ -275,9 +274,6 @@ impl Balancer {
         }
         match &message.body {
             Body::Beat(beat) => {
-                let routes = beat.tail.iter().flat_map(|it| it.default_routes);
-                (self.readiness.routes_of_peers.iter_mut().zip(routes))
-                    .for_each(|(had, has)| *had |= has);
                 if let Some(peer) = self.peers.get_mut(sender) {
                     peer.report = Some(beat.report);
                     peer.publics = beat.extras.publics.clone().unwrap_or_default();

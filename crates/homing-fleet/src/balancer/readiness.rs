@@ -20,23 +20,13 @@ pub(super) struct Readiness {
     pub misses_a_worker: bool,
     /// Since when it has had no route to phones.
     pub cannot_reply: Option<Time>,
-    /// Whether it has a default route for IPv4, and for IPv6.
-    pub default_routes: [bool; 2],
-    /// Which of those another balancer has had.
-    pub routes_of_peers: [bool; 2],
 }
 
 impl Balancer {
-    /// Says which default routes the machine has, for IPv4 and IPv6, and whether replies fail for want of one.
-    pub fn set_routes(&mut self, now: Time, default_routes: [bool; 2], is_lost: bool) {
+    /// Says whether replies to phones fail for want of a default route.
+    pub fn set_route_lost(&mut self, now: Time, is_lost: bool) {
         let readiness = &mut self.readiness;
-        readiness.default_routes = default_routes;
         readiness.cannot_reply = is_lost.then(|| readiness.cannot_reply.unwrap_or(now));
-    }
-
-    /// The default routes that another balancer has had. One that starts without them cannot tell otherwise that it should have them.
-    pub fn routes_of_peers(&self) -> [bool; 2] {
-        self.readiness.routes_of_peers
     }
 
     /// A short fault is waited out, since the router is slower to bring a balancer back.

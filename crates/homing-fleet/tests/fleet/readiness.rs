@@ -129,7 +129,7 @@ fn a_balancer_that_cannot_reply_stands_aside_only_while_another_can() {
         [true, true],
     ] {
         for (node, is_lost) in rig.balancers.iter_mut().zip(lost) {
-            node.core.set_routes(rig.now, [!is_lost, false], is_lost);
+            node.core.set_route_lost(rig.now, is_lost);
         }
         assert_settles(&mut rig, &[!lost[0] || lost[1], !lost[1] || lost[0]]);
     }
