@@ -130,6 +130,23 @@ def balancer_with_no_default_route_stays_isolated(control: bool) -> None:
 
 
 @case()
+def late_bogon_route_isolates_a_balancer(control: bool) -> None:
+    """A running balancer is told to drop reserved networks. Its default route then goes for a while. In the control it stays."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim = fleet.balancers[1]
+    time.sleep(2)
+    sh(f"ip rule add pref 20 from {public(2)[0]} to 198.51.100.0/24 blackhole")
+    mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
+    phones = dial(fleet, 2, 3)
+    need(control or until(lambda: not victim.is_ready(), 15), "it never stood aside")
+    sh(mend)
+    expect(until(victim.is_ready, 10), "it stands aside with its route back")
+    wait_served(phones)
+
+
+@case()
 def direct_backend_cannot_reply(control: bool) -> None:
     """A backend with direct return loses its default route, and gets it back. In the control it keeps it."""
     machine, fleet, address = Device("eth"), Fleet(), "192.0.2.1"

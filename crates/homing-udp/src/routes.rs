@@ -4,6 +4,7 @@
 //! a private network may have no default route at all. So the way is lost only while a default route
 //! that should be there is missing, and a send has been refused for want of it.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -70,9 +71,13 @@ impl Family {
 
 /// Connecting a UDP socket looks its route up, and sends nothing. There is no answer while the
 /// machine lacks `from`: a floating address may be given back only to a node that is ready.
+/// Nor is there one if a route rejects `to`, as a list of reserved networks does.
 fn has_route(from: IpAddr, to: IpAddr) -> Option<bool> {
     let socket = UdpSocket::bind((from, 0)).ok()?;
-    Some(socket.connect(SocketAddr::new(to, 9)).is_ok())
+    match socket.connect(SocketAddr::new(to, 9)) {
+        Ok(()) => Some(true),
+        Err(error) => (error.kind() == ErrorKind::NetworkUnreachable).then_some(false),
+    }
 }
 
 #[cfg(test)]
