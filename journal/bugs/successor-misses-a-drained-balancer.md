@@ -13,3 +13,6 @@ heeds unknown names only while it hears no worker (`homing-fleet/src/balancer/fo
 Listing every balancer in `fleet.balancers` avoids it.
 
 **Test.** `faults/run successor-misses-a-drained-balancer` shows it.
+
+**It is a regression.** The independent test of that fix showed it with two nodes against four too, in three runs of three, where release 0.2 ended no session in five.
+It suggests that such a successor judge only the workers that it has heard, unless it hears a majority. That has not been tried.

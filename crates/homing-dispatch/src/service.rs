@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     /// NATS has refused the latest request for JetStream's streams.
     pub may_not_list: AtomicBool,
     pub is_stopping: AtomicBool,
+    pub is_hurried: AtomicBool,
 }
 
 #[derive(Clone, Debug)]
@@ -105,6 +106,7 @@ impl Dispatch {
             unkept: 0.into(),
             may_not_list: false.into(),
             is_stopping: false.into(),
+            is_hurried: false.into(),
         });
 
         courier.serve_until(Some(Instant::now()));
@@ -178,6 +180,12 @@ impl Dispatch {
             tracing::warn!("waiting for NATS, to publish the events that are kept");
         }
         self.0.published().await;
+    }
+
+    /// From now on, no event waits for a JetStream stream that is in trouble. Call it early enough
+    /// in a drain for NATS to take what has been held.
+    pub fn hurry(&self) {
+        self.0.is_hurried.store(true, Relaxed);
     }
 
     /// Hands this backend's shards to the others and publishes what is queued, within a second.

@@ -112,7 +112,9 @@ impl Streams {
     }
 
     fn has_given_up(&self) -> bool {
-        self.is_stopping() || self.waiting.is_some_and(|it| it.elapsed() >= PATIENCE)
+        let is_hurried = self.shared.is_hurried.load(Relaxed);
+        self.is_stopping()
+            || (self.waiting).is_some_and(|it| is_hurried || it.elapsed() >= PATIENCE)
     }
 
     /// A backend that stops gives its last second to the subscribers that are there.

@@ -214,6 +214,9 @@ async fn a_backend_that_stops_publishes_what_waited_for_a_stream() {
     until("the backend to reconnect", is_back).await;
     rig.send(1..2).await;
     drop(rig.phone);
+    let began = std::time::Instant::now();
     backend.signal(Signal::SIGTERM);
     while json(&next(&mut photos).await)["delivery"] != "1" {}
+    // The drain's 30 s must leave time for a backlog, which the last second does not.
+    assert!(began.elapsed() < Duration::from_secs(29));
 }
