@@ -11,11 +11,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
+- [A balancer with an empty disk trusts itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [After a balancer's drain of under a second, its successor at a new address rotates no key](short-drain-leaves-its-name.md)
 - [After every balancer has drained, one at a new address can end living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 
@@ -177,6 +180,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
+- [A balancer that was told to drop reserved networks stayed isolated with its default route back](late-bogon-route-isolates-a-balancer.md)
 - [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
@@ -304,6 +308,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
+- [A stopping backend idled through its drain, and then dropped events that had waited for a stream](stop-drops-a-large-held-backlog.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
