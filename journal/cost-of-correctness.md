@@ -1,11 +1,12 @@
 # What the fixes after release 0.2.0 cost
 
-At 4f5419b, [the newest commit measured](#measured-again-at-4f5419b), the close after a backend is killed takes twice as long, and a lone photo on MinIO half as long again.
-The HTTP/3 gateway serves a third fewer small requests. Uploads through gateways are 12 to 19% slower, and 64 phones store 9 to 18% fewer photos.
-Handovers are as quick as they were, and any change in the packet path's cores is lost in the noise. No run of that commit broke a promise.
+At 49beba2, [the newest commit measured](#measured-again-at-a403972-and-49beba2), 64 phones store half as many photos in a folder, and 61% fewer on MinIO.
+A lone photo takes about three times as long in a folder, and four times on MinIO. The close after a backend is killed takes about twice as long.
+**All three simulations of that commit broke promises,** and so did two of the release's three. The host withheld much CPU from those five, so the packet path's cost is not known.
 
-The sections before the last measure earlier commits. There the packet path took about 3% more cores, one run of three broke P8 once,
-and a ping's way to dispatch took over twice as long. Dispatch and Garage were not measured again.
+The other sections measure earlier commits. At 4f5419b handovers were as quick as the release's and no run broke a promise, but the HTTP/3 gateway served a third fewer small requests,
+and uploads through gateways were 12 to 19% slower. Before that, the packet path took about 3% more cores, one run of three broke P8 once,
+and a ping's way to dispatch took over twice as long. Gateways, dispatch and Garage were not measured again.
 
 ## Method
 
@@ -154,3 +155,49 @@ The folder's bare client slowed too, so the backend's share of its rate fell onl
 Nothing was profiled, so we do not know why a small request by HTTP/3 takes half as much CPU again.
 
 On the virtual clock, `backend-killed.toml` closed in 613 ms at p99 and reconnected in 730 ms, and broke no promise.
+
+## Measured again at a403972 and 49beba2
+
+Each commit took turns with release 0.2.0, by the same method. Both ran the two photo commands with `folder minio`, and 49beba2 also played `pelican-slice.toml`.
+The fall in photos comes from 71b00c8, since which a receipt waits for the balancers, and for the proven store to show the photo.
+
+| Photos a second | 0.2.0 | a403972 |
+|---|---|---|
+| Folder, 64 phones | 3,625; 3,295; 3,554 | **2,077; 1,837; 1,847** |
+| MinIO, 64 phones | 1,279; 1,111; 964 | **488, 451, 448** |
+| Folder, one phone | 267, 250, 239 | **88, 88, 88** |
+| MinIO, one phone | 113, 104, 103 | **25, 32, 26** |
+
+For 49beba2 and its turns of the release, only `homing-cli` and `homing-store` were built, as `bench/store/run.py` builds them.
+
+| | Figure | 0.2.0 | 49beba2 |
+|---|---|---|---|
+| All | CPU seconds that the host withheld | 2, 322, 326 | 608, 115, 160 |
+| Folder | Photos a second | 3,937; 3,756; 3,187 | **1,184; 2,085; 1,863** |
+| | The bare client's | 6,183; 5,182; 4,127 | 3,516; 4,612; 4,122 |
+| | Backend's CPU, ms a photo | 2.08, 1.51, 1.73 | 2.73, 1.89, 2.08 |
+| | One phone's photos a second | 262, 220, 237 | **88, 87, 87** |
+| | Backend's CPU for those, ms a photo | 2.28, 2.75, 2.51 | **5.77, 5.41, 5.89** |
+| MinIO | Photos a second | 1,051; 1,232; 1,052 | **366, 420, 413** |
+| | The bare client's | 1,050; 992; 794 | 840, 956, 889 |
+| | Backend's CPU, ms a photo | 1.22, 1.11, 1.30 | **3.49, 3.52, 3.35** |
+| | One phone's photos a second | 105, 111, 94 | **25, 27, 30** |
+| | Backend's CPU for those, ms a photo | 1.36, 1.35, 1.71 | **9.43, 7.45, 7.42** |
+| Packets | The simulator's worst lateness, ms | 34; 2,830; 2,701 | 11,469; 8,495; 2,107 |
+| | Share of the load that it offered | 100%, 94%, 94% | 64%, 64%, 96% |
+| | Cores of backends | 5.00, 5.65, 6.14 | 5.30, 6.91, 6.22 |
+| | Cores of balancers | 2.87, 3.36, 3.52 | 2.99, 3.81, 3.53 |
+| | Backend bytes a session | 4,429; 4,817; 4,766 | 10,141; 5,340; 4,916 |
+| | Balancers' growth in memory, MB | 0, 2.1, 2.4 | 3.1, 3.4, 3.0 |
+| | Handover excess p99.9, ms | 148, 244, 254 | Unfinished; 1,072; 217 |
+| | The worst excess, ms | 376; 1,095; 1,002 | Unfinished; 2,527; 1,141 |
+| | Handovers left unfinished | 0, 0, 0 | 36,034; 0; 0 |
+| | Median photo, ms | 669; 1,040; 957 | 833; 2,390; 764 |
+| | Photos left unfinished | 0, 0, 0 | 32,823; 0; 0 |
+| | Explicit close p99, ms | 319, 358, 355 | **16,319; 652; 636** |
+| | The slowest close, ms | 366; 7,881; 2,796 | 27,263; 986; 690 |
+| | Promises seen broken | None; P8; P8 | At least P2 and P4; P8; P8 |
+
+No session broke. The numbers of violations and the traces were not kept. Only the release had a quiet run, so the simulations show neither a cost nor its absence.
+The third run of 49beba2 is much like the release's two disturbed runs. But the second was far worse, though the host withheld less over that whole turn,
+so the product is not cleared. The scenario needs playing again on a quiet machine.
