@@ -245,6 +245,33 @@ def one_lost_request_holds_every_receipt(control: bool) -> None:
 
 
 @case()
+def anchor_renewal_holds_every_receipt(control: bool) -> None:
+    """The copy that renews an anchor finds its step gone, and the second try is never answered. In the control it is."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    tries: list[str] = []
+    is_lost = threading.Event()
+
+    def route(key: str) -> Objects:
+        is_new_anchor = key.endswith("/0") and key not in service.objects
+        if is_new_anchor:
+            tries.append(key)
+        return {} if tries == [key] else service.objects
+
+    def hold(method: str, key: str) -> None:
+        if method == "PUT" and key in tries[1:2]:
+            is_lost.set()
+            time.sleep(0 if control else 600)
+
+    service.route, service.hold = route, hold
+    for n in range(32):
+        upload(fleet, f"driver{n}", "parcel", 100)
+    need(is_lost.wait(60), "no anchor is renewed")
+    app = upload(fleet, "bob", "parcel", 5000)
+    expect(have_receipts([app], 20), "another photo has no receipt in 20 s")
+
+
+@case()
 def versioned_bucket_slows_with_every_photo(control: bool) -> None:
     """A backend stores 100 photos, and a bucket that keeps versions would list every copy that it has deleted. The control stores 20."""
     service, fleet = Service(), running_fleet()

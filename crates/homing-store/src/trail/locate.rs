@@ -3,8 +3,10 @@
 //! The service copies the photo into a directory that holds the trail's *anchor*, which is a copy
 //! of a step. Each of the two is made by one request, so only one store has it. A listing that shows
 //! both therefore comes from the trail's store, and the copy is of that store's photo.
+//! The exception is a backup that was taken since the anchor was made, and so has it too.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,8 +14,9 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use md5::{Digest, Md5};
 use object_store::{ObjectStoreExt, PutPayload};
+use tokio::time::timeout;
 
-use super::{Trail, broken};
+use super::{TRY_EVERY, Trail, broken};
 use crate::StoreError;
 use crate::claims::Storage;
 use crate::layout::{self, CHECKS};
@@ -66,7 +69,7 @@ impl Trail {
         is_same.then_some(()).ok_or(StoreError::Conflict)
     }
 
-    /// No photo waits for another's anchor, whose request may be lost.
+    /// An anchor's request may be lost, so it holds other photos up for at most [`TRY_EVERY`].
     async fn anchor(&self, objects: &Objects) -> io::Result<Arc<Anchor>> {
         let begun = {
             let mut state = self.state.lock();
@@ -86,8 +89,15 @@ impl Trail {
         let key = match copy_last_step().await {
             // The step may just have been made into the next one.
             Err(error) if error.get_ref().is_some_and(|it| it.is::<Astray>()) => {
-                let _turn = self.turn.lock().await;
-                copy_last_step().await?
+                let turn = self.turn.lock().await;
+                let mut copy = pin!(copy_last_step());
+                // Steps wait no longer than for a lost request of their own. The copy may only be slow.
+                let prompt = timeout(TRY_EVERY, &mut copy).await;
+                drop(turn);
+                match prompt {
+                    Ok(key) => key?,
+                    Err(_) => copy.await?,
+                }
             }
             key => key?,
         };
