@@ -205,6 +205,20 @@ def address_alternates_between_stores(control: bool) -> None:
 
 
 @case()
+def copied_anchor_gives_false_receipts(control: bool) -> None:
+    """A photo's write, copy and listing reach a backup that is one receipt old, and its step does not. In the control none does."""
+    service, fleet = Service(), running_fleet()
+    need(have_receipts([upload(fleet, "bob", "parcel", 5000)], 30), "no receipt")
+    with service.lock:
+        backup = service.objects if control else dict(service.objects)
+        anchors = [key.removesuffix("/0") for key in backup if key.endswith("/0")]
+    give_a_receipt(fleet)
+    astray = (PHOTO, *anchors)
+    service.route = lambda key: backup if key.startswith(astray) else service.objects
+    expect_no_second_receipt(fleet)
+
+
+@case()
 def restore_under_way_gives_receipts(control: bool) -> None:
     """A copy that keeps write times has brought all but the photos. In the control it has given them new times."""
     service = Service()
