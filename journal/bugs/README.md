@@ -5,6 +5,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
+- [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [After a dead zone and a move, a few connections still wait long for a paused balancer](dead-zone-move-still-waits.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
@@ -24,6 +25,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Partly fixed
 
+- [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
@@ -77,8 +79,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
-- [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
+- [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)

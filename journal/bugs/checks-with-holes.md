@@ -26,3 +26,10 @@ These holes are left. **No case shows them,** since they are faults of the check
 - The simulator asks for no verdict from a fleet that has scaled down once any balancer has restarted, though one that keeps its disk remembers who drained.
 - `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.
 - `bounded_memory` samples once a second. A balancer that had grown by 2.7 MiB and then stayed level failed its 4 MiB in `keys`, by a peak of one sample just after a reload.
+
+Independent readers found these looser than they were, or than the manual allows. None has been mended.
+
+- `a_busy_fleet_leaves_few_objects_behind` allows two more objects for each recent receipt, where it allowed 40 in all.
+- `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read` ends before the upload that is being read could be reset, so that half proves little.
+- `replaying_the_ids_of_forgotten_workers_undoes_no_majority` first lets ten votes lapse, and `backend-outside-the-network` expects service only once the network is right.
+- The audit's `nodes_stay_up` gives a backend without dispatch 5.5 s even if its store is well, and `rotates_by_itself` takes any fault of a backend for silence.
