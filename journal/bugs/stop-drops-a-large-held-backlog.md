@@ -6,8 +6,6 @@ The independent test of the second fixes for JetStream found it. With a stream l
 
 **Cause.** The backend gave up on the stream only in its last second, and each batch takes a round trip.
 
-**Fix.** It gives up halfway through its drain (`Dispatch::hurry`). Streams that are well are still waited for. The same run then lost none of 19,992.
+**Fix.** At first it gave up halfway through its drain. Now [no event waits for a stream](../streams.md).
 
-**Test.** `a_backend_that_stops_publishes_what_waited_for_a_stream` now needs the event before the drain's end.
-
-**Cost.** A stream that returns in the second half of a drain misses what was held, which is counted.
+**Test.** `a_backend_that_stops_waits_for_a_stream_and_its_subscribers_do_not`.

@@ -5,7 +5,6 @@ use std::time::UNIX_EPOCH;
 
 use async_nats::header::NATS_MESSAGE_ID;
 use async_nats::{HeaderMap, HeaderName};
-use bytes::Bytes;
 use homing_courier::{Activity, ActivityKind, Relay, Visit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -38,12 +37,24 @@ pub struct Kept {
     numbers: [u64; 3],
     /// Phones keep their pings until this has passed them.
     relay: Arc<Relay>,
+    /// How many pings have come.
+    taken: u64,
     /// How many dropped pings it has been told of.
     reported_drops: u64,
 }
 
 /// An [`Event`] in postcard's encoding, which takes little more room than its body.
+#[derive(Clone)]
 pub struct Record(Box<[u8]>);
+
+/// The kinds of event that are kept apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Class {
+    Ping,
+    Photo,
+    /// An arrival or a departure, which may not be published twice.
+    Visit,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Event<'a> {
@@ -72,8 +83,27 @@ impl Record {
         Self(record.expect("a Vec takes any write").as_slice().into())
     }
 
-    pub fn is_ping(&self) -> bool {
-        matches!(self.event().kind, Kind::Ping { .. })
+    pub fn class(&self) -> Class {
+        match self.event().kind {
+            Kind::Ping { .. } => Class::Ping,
+            Kind::Photo { .. } => Class::Photo,
+            Kind::Arrived | Kind::Departed => Class::Visit,
+        }
+    }
+
+    pub fn subject(&self, prefix: &Prefix) -> String {
+        let event = self.event();
+        let stream = match event.kind {
+            Kind::Ping { .. } => "ping",
+            Kind::Arrived => "arrived",
+            Kind::Departed => "departed",
+            Kind::Photo { .. } => "photo",
+        };
+        prefix.join(format_args!("{stream}.{}", escape(event.driver)))
+    }
+
+    pub fn body(&self) -> &[u8] {
+        self.event().body
     }
 
     fn event(&self) -> Event<'_> {
@@ -90,6 +120,11 @@ impl Weigh for Record {
 impl Kept {
     pub fn len(&self) -> usize {
         self.events.len() + self.pings.len() + self.lent
+    }
+
+    /// How many pings came before those that wait.
+    pub fn pings_before(&self) -> u64 {
+        self.taken.saturating_sub(self.pings.len() as u64)
     }
 
     /// Takes out the oldest. Call [`Self::settle`] before the next.
@@ -110,21 +145,25 @@ impl Kept {
 
     /// Ends a loan, of which NATS may or may not have the `doubtful`. Pings and photos go again,
     /// since they may repeat. An arrival or a departure may not, so it counts as dropped.
-    pub fn settle(&mut self, doubtful: Vec<Record>) {
+    ///
+    /// If a stream is owed pings, `owed_after` says how many came before. Phones keep the rest.
+    pub fn settle(&mut self, doubtful: Vec<Record>, owed_after: Option<u64>) {
         self.lent = 0;
         for record in doubtful.into_iter().rev() {
-            match record.event().kind {
-                Kind::Ping { .. } => self.pings.put_back(record),
-                Kind::Photo { .. } => self.events.put_back(record),
-                Kind::Arrived | Kind::Departed => self.events.dropped += 1,
+            match record.class() {
+                Class::Ping => self.pings.put_back(record),
+                Class::Photo => self.events.put_back(record),
+                Class::Visit => self.events.dropped += 1,
             }
         }
         self.report_room();
-        self.relay.pass_all_but(self.pings.len());
+        let passed = self.pings_before().min(owed_after.unwrap_or(u64::MAX));
+        self.relay.pass_all_but((self.taken - passed) as usize);
     }
 
     fn take_ping(&mut self, record: Record) {
         self.pings.put(record);
+        self.taken += 1;
         self.relay.take();
         self.report_room();
     }
@@ -185,28 +224,23 @@ impl Events {
         self.filled.notify_one();
     }
 
-    /// The subject, headers and body. JetStream drops repeats by `Nats-Msg-Id`, so one driver's
-    /// must not match another's.
-    pub fn message(&self, record: &Record) -> (String, HeaderMap, Bytes) {
+    /// JetStream drops repeats by `Nats-Msg-Id`, so one driver's must not match another's.
+    pub fn headers(&self, record: &Record) -> HeaderMap {
         let (event, mut headers) = (record.event(), HeaderMap::new());
-        let driver = escape(event.driver);
-        let stream = match event.kind {
+        match event.kind {
             Kind::Ping { time_ms, mark } => {
                 headers.insert(TIME, time_ms.to_string());
                 if let Some((instance, sequence)) = mark {
+                    let driver = escape(event.driver);
                     headers.insert(NATS_MESSAGE_ID, format!("{driver}.{instance:x}.{sequence}"));
                 }
-                "ping"
             }
-            Kind::Arrived => "arrived",
-            Kind::Departed => "departed",
             Kind::Photo { number } => {
                 headers.insert(NATS_MESSAGE_ID, format!("{}.{number}", self.backend));
-                "photo"
             }
-        };
-        let subject = self.prefix.join(format_args!("{stream}.{driver}"));
-        (subject, headers, Bytes::copy_from_slice(event.body))
+            Kind::Arrived | Kind::Departed => {}
+        }
+        headers
     }
 }
 
@@ -219,7 +253,7 @@ pub fn unix_micros() -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
     use crate::allowance::MOST_BYTES;
 
@@ -229,7 +263,15 @@ mod tests {
         Record(record.unwrap().into())
     }
 
-    fn ping(body: &[u8]) -> Record {
+    pub fn arrival() -> Record {
+        record(Kind::Arrived, b"arrived")
+    }
+
+    pub fn photo(body: &[u8]) -> Record {
+        record(Kind::Photo { number: 1 }, body)
+    }
+
+    pub fn ping(body: &[u8]) -> Record {
         let (time_ms, mark) = (unix_micros() / 1000, Some((u64::MAX, 100_000)));
         record(Kind::Ping { time_ms, mark }, body)
     }
@@ -237,7 +279,7 @@ mod tests {
     #[test]
     fn a_flood_of_pings_is_bounded_and_leaves_a_photo_first() {
         let mut kept = Kept::default();
-        kept.events.put(record(Kind::Photo { number: 1 }, b"photo"));
+        kept.events.put(photo(b"photo"));
         (0..=255).for_each(|_| kept.pings.put(ping(&[0; 65_536])));
         (0..=255).for_each(|number| kept.pings.put(ping(&[number; 65_536])));
         assert!(kept.pings.bytes <= 16 << 20);
@@ -257,14 +299,14 @@ mod tests {
     #[test]
     fn what_is_in_doubt_goes_again_in_order_or_is_counted() {
         let mut kept = Kept::default();
-        kept.events.put(record(Kind::Arrived, b"arrived"));
-        kept.events.put(record(Kind::Photo { number: 1 }, b"photo"));
+        kept.events.put(arrival());
+        kept.events.put(photo(b"photo"));
         kept.pings.put(ping(b"1"));
         kept.pings.put(ping(b"2"));
         let batch = kept.lend(true, MOST_BYTES);
         kept.pings.put(ping(b"3"));
         assert_eq!(kept.len(), 5);
-        kept.settle(batch);
+        kept.settle(batch, None);
         let again = kept.lend(true, MOST_BYTES);
         let bodies = Vec::from_iter(again.iter().map(|it| it.event().body));
         assert_eq!(bodies, [&b"photo"[..], b"1", b"2", b"3"]);

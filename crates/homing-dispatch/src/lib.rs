@@ -7,6 +7,7 @@
 mod agent;
 mod allowance;
 mod backlog;
+mod debts;
 mod events;
 mod follower;
 mod heirs;

@@ -1,10 +1,11 @@
 //! Writes to NATS: letters at once, events in batches that it sees arrive, and who is online.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_nats::header::NATS_EXPECTED_STREAM;
 use async_nats::{Client, PublishError, Subscriber};
+use bytes::Bytes;
 use futures_util::StreamExt;
 use homing_courier::Courier;
 use serde_json::json;
@@ -13,10 +14,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::agent::PAGE;
 use crate::allowance::Allowance;
-use crate::events::session;
+use crate::debts::Ticket;
+use crate::events::{Record, session};
 use crate::outbox::Weigh;
 use crate::service::Shared;
-use crate::streams::{Fate, Streams};
+use crate::streams;
 
 /// Batches begin at least this far apart, which bounds what their echoes cost NATS.
 const PACE: Duration = Duration::from_millis(10);
@@ -24,6 +26,8 @@ const PACE: Duration = Duration::from_millis(10);
 const LOOK: Duration = Duration::from_millis(50);
 /// An echo that is this late is followed by another, which shows whether it was lost.
 const ECHO_AGAIN: Duration = Duration::from_secs(1);
+/// No stream can have this name, so a stream refuses a message that expects it.
+const NO_STREAM: &str = "not.yet";
 
 pub async fn letters(client: Client, shared: Arc<Shared>) {
     loop {
@@ -36,18 +40,37 @@ pub async fn letters(client: Client, shared: Arc<Shared>) {
     }
 }
 
-/// An event is kept until a message that followed it on the same connection has come back,
-/// and any stream that is set to keep it has it.
+/// An event is kept until a message that followed it on the same connection has come back.
+/// What a stream has yet to acknowledge is kept apart, and fills the room that batches have left.
 ///
 /// `has_spare` says that the settings name more than one server.
 pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
     let events = &shared.events;
     let mut echo = Echo::new(client.clone(), Arc::clone(&shared)).await;
-    let mut streams = Streams::new(&client, Arc::clone(&shared)).await;
+    let acks = streams::follow(&client, &shared).await;
+    let publish = async |subject: String, record: &Record, ticket: Option<Ticket>| {
+        let (mut headers, body) = (
+            events.headers(record),
+            Bytes::copy_from_slice(record.body()),
+        );
+        let Some(Ticket { number, is_early }) = ticket else {
+            return report(client.publish_with_headers(subject, headers, body).await);
+        };
+        if is_early {
+            headers.insert(NATS_EXPECTED_STREAM, NO_STREAM);
+        }
+        let reply = format!("{acks}{number}");
+        report((client.publish_with_reply_and_headers(subject, reply, headers, body)).await);
+    };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
+    let mut owes = false;
     loop {
         while events.kept.lock().len() == 0 {
-            events.filled.notified().await;
+            if !owes {
+                events.filled.notified().await;
+            } else if timeout(LOOK, events.filled.notified()).await.is_err() {
+                break;
+            }
         }
         while !shared.is_connected() {
             sleep(LOOK).await;
@@ -64,43 +87,43 @@ pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
         }
         if std::mem::replace(&mut measured_on, connection) != connection {
             allowance = Allowance::default();
-            streams.wait_anew();
-        }
-        if !streams.are_ready_on(connection).await {
-            continue;
         }
         // What must not be sent twice is written only to a connection that has just proved to work.
         let has_events = events.kept.lock().events.len() > 0;
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
-        let batch = events.kept.lock().lend(has_events, allowance.bytes);
-        let lent = Instant::now();
+        let (after, batch) = {
+            let mut kept = events.kept.lock();
+            (kept.pings_before(), kept.lend(has_events, allowance.bytes))
+        };
+        let (lent, first) = (Instant::now(), shared.debts.lock().next_number());
+        let mut bytes = batch.iter().map(Weigh::weight).sum();
+        let repeats = (shared.debts.lock()).repeats(allowance.bytes.saturating_sub(bytes));
+        for (number, record) in repeats {
+            bytes += record.weight();
+            let (subject, is_early) = (record.subject(&events.prefix), false);
+            publish(subject, &record, Some(Ticket { number, is_early })).await;
+        }
         for record in &batch {
-            let (subject, headers, body) = events.message(record);
-            report(match streams.add(&subject) {
-                Some(reply) => {
-                    (client.publish_with_reply_and_headers(subject, reply, headers, body)).await
-                }
-                None => client.publish_with_headers(subject, headers, body).await,
-            });
+            let subject = record.subject(&events.prefix);
+            let ticket = shared.debts.lock().add(&subject, record, after);
+            publish(subject, record, ticket).await;
         }
-        let has_arrived = echo.returns_on(connection).await;
-        if has_arrived {
-            allowance.carried(batch.iter().map(Weigh::weight).sum(), lent.elapsed());
-        }
-        let fates = streams.settle(has_arrived).await;
-        let (mut doubtful, mut has_gap) = (Vec::new(), false);
-        for (record, fate) in batch.into_iter().zip(fates) {
-            // Pings come last, and leave in order: phones are told how many have left.
-            if fate == Fate::Doubtful || has_gap {
-                has_gap = record.is_ping();
-                doubtful.push(record);
-            } else if fate == Fate::Unkept {
-                shared.unkept.fetch_add(1, Relaxed);
-            }
-        }
-        events.kept.lock().settle(doubtful);
+        let doubtful = if echo.returns_on(connection).await {
+            allowance.carried(bytes, lent.elapsed());
+            shared.debts.lock().review(Instant::now());
+            Vec::new()
+        } else {
+            shared.debts.lock().take_back(first);
+            batch
+        };
+        let owed_after = {
+            let debts = shared.debts.lock();
+            owes = debts.len() > 0;
+            debts.pings_before()
+        };
+        events.kept.lock().settle(doubtful, owed_after);
         sleep_until(began + PACE).await;
     }
 }

@@ -15,6 +15,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 
 use crate::agent::{Agent, Figures};
+use crate::debts::Debts;
 use crate::events::Events;
 use crate::link::Link;
 use crate::message::{BackendId, Verdict};
@@ -42,6 +43,7 @@ pub struct Dispatch(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub events: Events,
+    pub debts: Mutex<Debts>,
     pub outbox: Outbox,
     pub censuses: mpsc::Sender<Census>,
     pub answers: [AtomicU64; Verdict::ALL.len()],
@@ -53,12 +55,8 @@ pub(crate) struct Shared {
     /// It is asked for its state, since it drops the events that it has no room for.
     client: OnceLock<Client>,
     pub overruns: AtomicU64,
-    /// Events that a stream should have kept, and has not acknowledged.
-    pub unkept: AtomicU64,
     /// NATS has refused the latest request for JetStream's streams.
     pub may_not_list: AtomicBool,
-    pub is_stopping: AtomicBool,
-    pub is_hurried: AtomicBool,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +92,7 @@ impl Dispatch {
         let shared = Arc::new(Shared {
             outbox: Outbox::default(),
             censuses,
+            debts: Mutex::new(Debts::new(settings.prefix.clone())),
             events: Events::new(backend, settings.prefix, courier.relay()),
             answers: Default::default(),
             figures: Mutex::default(),
@@ -103,10 +102,7 @@ impl Dispatch {
             stopped: watch::Sender::new(false),
             client: OnceLock::new(),
             overruns: 0.into(),
-            unkept: 0.into(),
             may_not_list: false.into(),
-            is_stopping: false.into(),
-            is_hurried: false.into(),
         });
 
         courier.serve_until(Some(Instant::now()));
@@ -173,8 +169,8 @@ impl Dispatch {
         let _ = until.wait_for(|&it| it > Some(Instant::now())).await;
     }
 
-    /// Waits until NATS has every event so far, however long it is away. Give this the rest of a
-    /// drain's grace.
+    /// Waits until NATS and its streams have every event so far, however long they are away. Give
+    /// this the rest of a drain's grace.
     pub async fn published(&self) {
         if !self.0.is_connected() && self.0.events.kept.lock().len() > 0 {
             tracing::warn!("waiting for NATS, to publish the events that are kept");
@@ -182,20 +178,20 @@ impl Dispatch {
         self.0.published().await;
     }
 
-    /// From now on, no event waits for a JetStream stream that is in trouble. Call it early enough
-    /// in a drain for NATS to take what has been held.
-    pub fn hurry(&self) {
-        self.0.is_hurried.store(true, Relaxed);
-    }
-
     /// Hands this backend's shards to the others and publishes what is queued, within a second.
     /// It logs how much is left.
     pub async fn stop(&self) {
-        self.0.is_stopping.store(true, Relaxed);
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
         if self.0.is_connected() {
             let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
+        }
+        let events = self.0.debts.lock().len();
+        if events > 0 {
+            tracing::error!(
+                events,
+                "stopping with events that JetStream has not acknowledged; `homing photos list --since` shows the photos"
+            );
         }
         let kept = self.0.events.kept.lock();
         if kept.len() > 0 {
@@ -212,6 +208,7 @@ impl Dispatch {
         let (shared, figures) = (&self.0, *self.0.figures.lock());
         let connected = self.is_connected();
         let (letters, kept) = (shared.outbox.letters.lock(), shared.events.kept.lock());
+        let debts = shared.debts.lock();
         let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
         Stats {
             connected,
@@ -219,13 +216,13 @@ impl Dispatch {
             kept_drivers: figures.hints,
             revocations: figures.revocations,
             roll_calls: figures.roll_calls,
-            queued_bytes: letters.bytes + kept.events.bytes + kept.pings.bytes,
+            queued_bytes: letters.bytes + kept.events.bytes + kept.pings.bytes + debts.bytes(),
             answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
             dropped: vec![
                 ("request", letters.dropped),
                 ("event", kept.events.dropped),
                 ("ping", kept.pings.dropped),
-                ("stream", shared.unkept.load(Relaxed)),
+                ("stream", debts.unkept),
                 ("incoming", shared.overruns.load(Relaxed)),
             ],
         }
@@ -243,7 +240,8 @@ impl Shared {
     }
 
     async fn published(&self) {
-        while self.events.kept.lock().len() + self.outbox.bytes() > 0 {
+        let is_kept = || self.events.kept.lock().len() > 0;
+        while is_kept() || self.debts.lock().len() > 0 || self.outbox.bytes() > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }

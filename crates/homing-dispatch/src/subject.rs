@@ -22,6 +22,19 @@ pub(crate) fn unescape(tokens: &str) -> Result<Name, String> {
     name.parse().map_err(|error| format!("{error}"))
 }
 
+/// Whether a subject is among those that a pattern with wildcards names.
+pub(crate) fn matches(pattern: &str, subject: &str) -> bool {
+    let mut tokens = subject.split('.');
+    for wanted in pattern.split('.') {
+        match tokens.next() {
+            Some(_) if wanted == ">" => return true,
+            Some(token) if wanted == "*" || wanted == token => {}
+            _ => return false,
+        }
+    }
+    tokens.next().is_none()
+}
+
 /// What all of one fleet's subjects start with.
 #[derive(Clone, Debug, PartialEq, serde::Deserialize)]
 #[serde(try_from = "String")]
@@ -76,6 +89,21 @@ mod tests {
                     .all(|b| b.is_ascii_alphanumeric() || b == b'%')
             );
             assert_eq!(unescape(&token).unwrap().as_str(), name);
+        }
+    }
+
+    #[test]
+    fn a_stream_keeps_only_the_subjects_that_it_names() {
+        for kept in ["homing.ping.*", "homing.*.ann", "homing.ping.>", "homing.>"] {
+            assert!(matches(kept, "homing.ping.ann"), "{kept}");
+        }
+        for other in [
+            "homing.ping.bob",
+            "homing.*",
+            "homing.ping.ann.>",
+            "*.photo.*",
+        ] {
+            assert!(!matches(other, "homing.ping.ann"), "{other}");
         }
     }
 

@@ -203,20 +203,12 @@ impl Service for Backend {
     async fn drain(&self, config: &Config) {
         let grace = tokio::time::sleep(config.backend.drain);
         self.server.drain(config.backend.drain);
-        let mut done = std::pin::pin!(async {
-            let _ = self.server.stopped().await;
-            if let Some(dispatch) = self.courier.dispatch() {
-                tokio::select! {
-                    () = dispatch.published() => {}
-                    () = grace => {}
-                }
+        let _ = self.server.stopped().await;
+        if let Some(dispatch) = self.courier.dispatch() {
+            tokio::select! {
+                () = dispatch.published() => {}
+                () = grace => {}
             }
-        });
-        // The second half is for NATS to take what has been held for a stream.
-        let half = tokio::time::timeout(config.backend.drain / 2, &mut done);
-        if half.await.is_err() {
-            self.courier.dispatch().inspect(|it| it.hurry());
-            done.await;
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use async_nats::{Client, Request};
+use async_nats::{Client, Request, Subscriber};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -78,11 +78,47 @@ impl Rig {
 
     /// The stream drops repeats, so it holds one ping and one photo's event for each number.
     async fn expect(&self, count: u32) {
+        self.holds("E", 2 * count).await;
+    }
+
+    async fn holds(&self, stream: &str, count: u32) {
         until("the stream to have every event", async || {
-            let info = try_api(&self.dispatcher.0, "STREAM.INFO.E", &json!({})).await;
-            info["state"]["messages"] == 2 * count
+            let call = format!("STREAM.INFO.{stream}");
+            try_api(&self.dispatcher.0, &call, &json!({})).await["state"]["messages"] == count
         })
         .await;
+    }
+
+    async fn leader(&self, stream: &str) -> usize {
+        let call = format!("STREAM.INFO.{stream}");
+        let info = api(&self.dispatcher.0, &call, json!({})).await;
+        let name = info["cluster"]["leader"].as_str().unwrap();
+        name[1..].parse().unwrap()
+    }
+
+    /// Sends the first events, leaves only one of three servers, and subscribes there.
+    async fn lose_quorum(&mut self, subject: &'static str) -> Subscriber {
+        self.send(0..1).await;
+        let backend = self.fleet.nodes(Role::Backend).remove(0);
+        let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
+        until("the stream to acknowledge", has_no_debts).await;
+        for server in 0..3 {
+            self.nats.kill(server).await;
+        }
+        self.nats.start_again(0).await;
+        Dispatcher::connect(&self.nats).await.follow(subject).await
+    }
+
+    async fn regain_quorum(&mut self) {
+        for server in 1..3 {
+            self.nats.start_again(server).await;
+        }
+    }
+
+    async fn restart_backend(&mut self) {
+        let backend = self.fleet.nodes(Role::Backend).remove(0);
+        self.fleet.kill(&backend).await;
+        self.fleet.start_again(&backend).await;
     }
 
     async fn unkept(&self) -> f64 {
@@ -110,9 +146,7 @@ async fn what_is_kept_through_an_outage_waits_for_the_streams_leader() {
     let is_back = async || backend.metric("homing_dispatch_connected").await == 1.0;
     until("the backend to reconnect", is_back).await;
     rig.send(10..20).await;
-    for server in 1..3 {
-        rig.nats.start_again(server).await;
-    }
+    rig.regain_quorum().await;
     rig.expect(20).await;
     assert_eq!(rig.unkept().await, 0.0);
 }
@@ -123,9 +157,7 @@ async fn what_comes_while_a_stream_elects_a_leader_goes_again() {
     let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
     rig.send(0..1).await;
     rig.expect(1).await;
-    let info = api(&rig.dispatcher.0, "STREAM.INFO.E", json!({})).await;
-    let leader = info["cluster"]["leader"].as_str().unwrap()[1..].parse();
-    rig.nats.kill(leader.unwrap()).await;
+    rig.nats.kill(rig.leader("E").await).await;
     rig.send(1..10).await;
     rig.expect(10).await;
 }
@@ -157,66 +189,70 @@ async fn a_user_that_may_not_list_streams_still_publishes_and_is_told_the_remedy
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn subscribers_do_not_wait_for_good_with_a_stream_that_has_no_quorum() {
+async fn subscribers_do_not_wait_with_a_stream_which_gets_its_events_in_order_when_it_is_back() {
     let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
-    rig.send(0..1).await;
-    rig.expect(1).await;
-    for server in 0..3 {
-        rig.nats.kill(server).await;
-    }
-    rig.nats.start_again(0).await;
-    let dispatcher = Dispatcher::connect(&rig.nats).await;
-    let mut pings = dispatcher.follow("homing.ping.*").await;
-    rig.send(1..2).await;
-    tokio::time::sleep(Duration::from_secs(55)).await;
-    while next(&mut pings).await.payload != "1" {}
-    until("the count", async || rig.unkept().await >= 2.0).await;
-}
-
-#[tokio::test]
-#[ignore = "needs nats-server"]
-async fn a_stream_that_acknowledges_does_not_begin_another_wait_for_the_rest() {
-    let mut stream = of_pings_and_photos();
-    stream["num_replicas"] = 1.into();
-    let mut rig = Rig::start(3, "", stream).await;
-    rig.send(0..1).await;
-    rig.expect(1).await;
-    let info = api(&rig.dispatcher.0, "STREAM.INFO.E", json!({})).await;
-    let leader = &info["cluster"]["leader"];
-    for server in (0..3).filter(|it| *leader != format!("n{it}")) {
-        rig.nats.kill(server).await;
-    }
-    let dispatcher = Dispatcher::connect(&rig.nats).await;
-    let mut pings = dispatcher.follow("homing.ping.*").await;
-    // A backend that has had to change its server waits once.
-    rig.send(1..2).await;
-    tokio::time::sleep(Duration::from_secs(55)).await;
-    for number in 2..5 {
+    let mut pings = rig.lose_quorum("homing.ping.*").await;
+    for number in 1..5 {
         rig.send(number..number + 1).await;
         while next(&mut pings).await.payload != number.to_string() {}
+        // The later ones come after the first is known to be missed.
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
+    rig.regain_quorum().await;
+    rig.send(5..10).await;
+    rig.expect(10).await;
+    assert_eq!(rig.unkept().await, 0.0);
+    let mut kept = Vec::new();
+    for seq in 1..=20 {
+        let got = api(&rig.dispatcher.0, "STREAM.MSG.GET.E", json!({"seq": seq})).await;
+        if got["message"]["subject"] == "homing.ping.ann" {
+            kept.push(got["message"]["data"].clone());
+        }
+    }
+    let digits_in_base64 = ["MA", "MQ", "Mg", "Mw", "NA", "NQ", "Ng", "Nw", "OA", "OQ"];
+    assert_eq!(kept, digits_in_base64.map(|it| format!("{it}==")));
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_backend_that_stops_publishes_what_waited_for_a_stream() {
+async fn a_lost_stream_costs_another_nothing() {
+    let stream = json!({"subjects": ["homing.ping.*"], "num_replicas": 1});
+    let mut rig = Rig::start(3, "", stream).await;
+    let lost = rig.leader("E").await;
+    let stream = json!({"name": "F", "subjects": ["homing.photo.*"], "num_replicas": 3});
+    api(&rig.dispatcher.0, "STREAM.CREATE.F", stream).await;
+    // A backend that starts now is sure to find both.
+    rig.restart_backend().await;
+    rig.nats.kill(lost).await;
+    rig.send(0..5).await;
+    rig.holds("F", 5).await;
+    rig.nats.start_again(lost).await;
+    rig.holds("E", 5).await;
+    assert_eq!(rig.unkept().await, 0.0);
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_ping_that_a_stream_is_owed_outlives_its_backend() {
+    let mut rig = Rig::start(3, "", json!({"subjects": ["homing.ping.*"]})).await;
+    let mut pings = rig.lose_quorum("homing.ping.*").await;
+    // So many draw the word that lets a phone forget them.
+    rig.send(1..100).await;
+    while next(&mut pings).await.payload != "99" {}
+    rig.restart_backend().await;
+    rig.send(100..101).await;
+    rig.regain_quorum().await;
+    rig.holds("E", 101).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_backend_that_stops_waits_for_a_stream_and_its_subscribers_do_not() {
     let mut rig = Rig::start(3, "", of_pings_and_photos()).await;
-    rig.send(0..1).await;
-    rig.expect(1).await;
-    for server in 0..3 {
-        rig.nats.kill(server).await;
-    }
-    rig.nats.start_again(0).await;
-    let dispatcher = Dispatcher::connect(&rig.nats).await;
-    let mut photos = dispatcher.follow("homing.photo.*").await;
-    let backend = rig.fleet.nodes(Role::Backend).remove(0);
-    let is_back = async || backend.metric("homing_dispatch_connected").await == 1.0;
-    until("the backend to reconnect", is_back).await;
+    let mut photos = rig.lose_quorum("homing.photo.*").await;
     rig.send(1..2).await;
-    drop(rig.phone);
-    let began = std::time::Instant::now();
-    backend.signal(Signal::SIGTERM);
+    rig.fleet.nodes(Role::Backend)[0].signal(Signal::SIGTERM);
     while json(&next(&mut photos).await)["delivery"] != "1" {}
-    // The drain's 30 s must leave time for a backlog, which the last second does not.
-    assert!(began.elapsed() < Duration::from_secs(29));
+    rig.regain_quorum().await;
+    rig.expect(2).await;
 }
