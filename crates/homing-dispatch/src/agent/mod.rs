@@ -408,6 +408,8 @@ impl<H: Host> Agent<H> {
         }
         if heartbeat.leaving {
             self.estates.left(from);
+            // A keeper that has heard of only a driver's dead session would send updates there.
+            self.tell_new_keepers();
         }
         let differs = heartbeat.revocations != self.revocations.digest();
         let has_any = heartbeat.caught_up || heartbeat.revocations != 0;

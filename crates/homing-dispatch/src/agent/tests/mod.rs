@@ -289,6 +289,30 @@ fn an_update_tries_the_older_session_when_the_newer_is_silent() {
 }
 
 #[test]
+fn the_heir_of_a_keeper_that_has_left_knows_of_the_newest_session_too() {
+    let mut fleet = Fleet::new(3, 2);
+    // The third backend's heartbeats fall between the others'.
+    (0..50).for_each(|_| fleet.step());
+    fleet.start();
+    fleet.run(2);
+    let drivers = Vec::from_iter((0..20).map(|number| format!("d{number}")));
+    for backend in [1, 2] {
+        drivers.iter().for_each(|it| fleet.connect(it, backend));
+        fleet.run(1);
+    }
+    fleet.silent.insert(fleet.agents[1].id);
+    fleet.agents[0].leave();
+    (0..20).for_each(|_| fleet.step());
+    fleet.agents.remove(0);
+    for _ in 0..100 {
+        drivers.iter().for_each(|it| _ = fleet.push(it, 0));
+        fleet.step();
+    }
+    assert!(fleet.answers.len() > 1500);
+    assert!(fleet.answers.values().all(|&it| it == Verdict::Read));
+}
+
+#[test]
 fn a_flood_of_updates_for_absent_drivers_shares_few_roll_calls() {
     let mut fleet = Fleet::new(4, 3);
     (0..20_000).for_each(|number| _ = fleet.push(&format!("d{number}"), 0));
