@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A rerun of the test of [`via` subjects](via-after-leaving.md) showed it once. The answer is allowed, but it took 5 s and a retry.
+Reruns of the test of [`via` subjects](via-after-leaving.md) showed it in 5 runs of 40. The answer is allowed, but it took 5 s and a retry.
 
 **Cause.** The driver had a dead session on one backend and a living one on another, and her keeper was the backend that left. Each of the two told the next keeper at its own next heartbeat.
 For up to a second that keeper could know of only the dead session, and it sent the update there with no other to try.
