@@ -15,13 +15,12 @@ A goodbye or a closed port still ends a vote at once. A balancer that has draine
 
 A balancer that restarts takes over the votes in the count that it is told, and the count names its balancers. A seed whose port is closed therefore no longer stands in for a silent balancer (dense seed 930008965).
 It learns of a recent drain from its state file (`faults/run restart-forgets-a-drained-balancer`), or from another balancer if its disk is empty (dense seed 901009265).
-Backends that start beyond the cut [keep their sessions](returning-nodes-are-outvoted.md).
+Backends that start beyond the cut [keep their sessions](returning-nodes-are-outvoted.md), even if the balancers on this side restart (dense seed 930227226).
 
 **What is left cannot be fixed.** A backend that was on the smaller side when the cut began is condemned, even if that side has since outgrown the other. Take two runs. In one, a balancer and a backend of five nodes lose power.
 In the other they are cut off, and three backends start beside them. Unless a phone of a new backend crosses over, the other three get the same packets in both. P2 demands a verdict in the first run.
 Sparing the backend would mean no verdict whenever any balancer is silent. `faults/run far-side-outgrows-unseen` shows it.
 Plain seed 913074569 is the same: two backends of seven nodes say goodbye, three of the remaining five are cut off, and the two start again on the other side. The verdict comes with no restart of a balancer too.
-Dense seed 930227226 is akin. Three backends of six nodes are killed as a cut begins, so a balancer and a backend are two of three. That balancer restarts, and condemns the new processes beyond the cut, which it cannot tell from ones that died before it started.
 
 **Rejected.** Counting the backends that crossing phones name as silent votes. Replayed IDs could then stop every verdict.
 

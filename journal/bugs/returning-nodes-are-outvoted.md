@@ -12,8 +12,7 @@ Refusing the verdict alone kept the sessions, but broke P4, since the two stayed
 
 Three more ways to it needed rules of their own:
 
-- One backend still ran on the balancers' side. A balancer that has run for 200 s has seen every worker that a phone can name, so any other began out of its sight. While a balancer is lost, it gives no verdict on such a worker,
-  and tells the younger balancers beside it not to.
+- One backend still ran on the balancers' side. A balancer now [judges only the incarnations that its side has heard](../whom-a-new-balancer-judges.md).
 - The two had heard one of the backends (dense 714028137). A side with no worker now counts the backends that ended in the last ten minutes as silent, since they may have started again.
 - Every balancer restarted while a backend was silent, which dropped its vote, and three nodes of six passed for three of five (dense 720037932). The nodes of a remembered count now vote like any that were lost.
 

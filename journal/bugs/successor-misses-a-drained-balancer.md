@@ -1,18 +1,20 @@
-# After every balancer has drained, one at a new address can end living sessions beyond a cut
+# After every balancer had drained, one at a new address ended living sessions beyond a cut
 
-Status: open
+Status: fixed
 
-The work on [restarting balancers](wiped-balancer-forgets-restarting-seeds.md) found it. The only balancer drains, and starts again beyond a cut. A new one that does not list it condemns the other side's backend.
+The work on [restarting balancers](wiped-balancer-forgets-restarting-seeds.md) found it, and the independent test of that fix showed it to be a regression, even with two nodes against four.
+The only balancer drained, and started again beyond a cut. A new one that did not list it condemned the other side's backends.
 
-**Cause.** The new one never learns the old one's address, so it seems to hear every balancer. The workers' count names the drained ones, but a balancer at a new address
-heeds unknown names only while it hears no worker (`homing-fleet/src/balancer/footing.rs`, dense seed 902020513).
+**Cause.** The new one never learns the old one's address, so it seemed to hear every balancer. The workers' count names the drained ones, but a balancer at a new address ignored unknown names once it heard a worker.
+Separately, the count took such a balancer for one that had been killed, since it compared only their numbers.
 
-**Tried.** Waiting for every such name. A fleet whose balancers drained and came back at new addresses, with fewer of its backends, tells its new balancers just the same. It then
-[gave no verdict, with no fault at all](new-balancer-addresses-never-whole.md).
+**Fix.** A successor that has once heard a majority, with the drained ones counted against it, treats them like any that may be restarting. One that has not presumes them gone, so that it can rotate keys and judge the workers that it hears.
+It then marks its count, and every node that gets the count forgets [the incarnations that earlier balancers heard](../whom-a-new-balancer-judges.md). So no stranger gets a verdict on silence, even after a restart (`homing-fleet/src/balancer/footing.rs`).
+A balancer that a count does not name adds to that count.
 
-Listing every balancer in `fleet.balancers` avoids it.
+**Tried.** Waiting for every such name. A fleet whose balancers came back at new addresses, with fewer of its backends, then [gave no verdict, with no fault at all](new-balancer-addresses-never-whole.md).
 
-**Test.** `faults/run successor-misses-a-drained-balancer` shows it.
+**Test.** `faults/run successor-misses-a-drained-balancer`, and the four tests of successors in `homing-fleet/tests/fleet/strangers.rs`.
 
-**It is a regression.** The independent test of that fix showed it with two nodes against four too, in three runs of three, where release 0.2 ended no session in five.
-It suggests that such a successor judge only the workers that it has heard, unless it hears a majority. That has not been tried.
+**Cost.** If the successor has no majority, the stock phones of backends that were lost before it started get no close until `homing forget-absent` is run.
+A small fleet that loses a backend in the successor's first 12 s [waits as after any drain](drain-blocks-verdicts-in-a-small-fleet.md).

@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod acquaintances;
 pub mod admin;
 pub mod balancer;
 mod epoch;

@@ -106,8 +106,8 @@ pub(crate) struct Tail {
     pub is_veteran: bool,
     /// From a balancer: how many others are draining, or have drained and not yet been seen to stay away.
     pub restarting: u32,
-    /// The sender started from a state file of release 0.2 or earlier.
-    pub is_upgraded: bool,
+    /// Some incarnations that balancers have heard.
+    pub acquaintances: Vec<u32>,
     /// From a balancer: it has lost its route to phones.
     pub cannot_reply: bool,
 }

@@ -9,6 +9,7 @@ use homing_route::tunnel::{Header, Kind, TunnelKeys};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+use crate::acquaintances::Acquaintances;
 use crate::epoch::Epoch;
 use crate::keys::Keys;
 use crate::message::{Beat, Body, Extras, Message, Stamp, Tail};
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     /// The latest time that any other node has echoed.
     pub reached: Option<Time>,
     pub told: Hearsay,
+    pub acquaintances: Acquaintances,
     state: State,
     /// The fleet has retired the newest secret that this node holds.
     pub is_retired: bool,
@@ -99,6 +101,7 @@ impl Node {
             rng,
             reached: None,
             told: Hearsay::remembered(stored.later.roll),
+            acquaintances: Acquaintances::new(now, is_balancer, &stored.later.acquaintances),
             serial: 0,
             outbox: VecDeque::new(),
             events: damage.into_iter().collect(),
@@ -199,7 +202,6 @@ impl Node {
             extras: Extras::default(),
             tail: Some(Tail {
                 roll: self.told.retold(now),
-                is_upgraded: self.is_upgraded,
                 secret_holds: self.secret_holds.news(now),
                 ..Tail::default()
             }),
@@ -212,6 +214,10 @@ impl Node {
         let Some(tail) = &beat.tail else { return };
         (self.secret_holds).merge(now, &self.keys.secrets, &tail.secret_holds);
         if let Some(told) = tail.roll {
+            if told.roll.is_presumed && self.told.roll.is_none_or(|it| !it.is_presumed) {
+                // Those may live on beside a balancer that this count leaves out.
+                self.acquaintances.clear();
+            }
             self.told.take(now, told);
         }
     }

@@ -25,8 +25,9 @@ pub(crate) struct Roll {
     pub names: Names,
     /// The balancers that have begun to drain, and have not yet been seen to stay away.
     pub restarting: Names,
-    /// It was first taken, under 200 s ago, by nodes that had no memory of any fleet.
-    pub is_blank: bool,
+    /// It was first taken, under 200 s ago, by a balancer that had no majority and presumed that
+    /// those before it had drained for good.
+    pub is_presumed: bool,
 }
 
 /// A set of addresses in a fixed size. In a large one, others may seem to be included too.
@@ -112,7 +113,7 @@ impl Hearsay {
             balancers: last.balancers.max(roll.balancers),
             names: Names(last.names.0 | roll.names.0),
             restarting: Names(last.restarting.0 | roll.restarting.0),
-            is_blank: last.is_blank || roll.is_blank,
+            is_presumed: last.is_presumed || roll.is_presumed,
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {
             (self.roll, self.confirmed) = (Some(roll), Some(now));

@@ -1,5 +1,6 @@
 //! What a node keeps on disk. All of it can be learnt again from other nodes.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use aws_lc_rs::hmac;
@@ -38,6 +39,8 @@ pub(crate) struct Later {
     pub greatest_note: Option<Note>,
     /// The secret that it was using. Beyond a cut, nothing else would say that the fleet has moved.
     pub in_use: Option<Fingerprint>,
+    /// Incarnations that balancers have heard.
+    pub acquaintances: BTreeSet<u32>,
 }
 
 impl Stored {

@@ -23,7 +23,7 @@ impl Floor {
 
     /// In votes. Nodes that have joined since the count stand in for none that it included, and
     /// those of it that have been seen to die are not beyond a cut.
-    pub fn votes(&mut self, told: Roll, balancers: u32, members: &Members) -> u64 {
+    pub fn votes(&mut self, told: Roll, new_balancers: u32, members: &Members) -> u64 {
         // A worker that has lost its disk does not know that it was counted. Another count than
         // the one that is told shows nothing, since the worker may have died between the two.
         let known = Some(&self.counted).filter(|it| it.nodes == told.nodes);
@@ -43,7 +43,7 @@ impl Floor {
         let (of, most) = self.most_heard;
         let most = if of == told { most.max(heard) } else { heard };
         self.most_heard = (told, most);
-        let nodes = u64::from(told.nodes) + u64::from(balancers.saturating_sub(told.balancers));
+        let nodes = u64::from(told.nodes) + u64::from(new_balancers);
         (VOTE * nodes + new).saturating_sub(most.saturating_sub(old))
     }
 }

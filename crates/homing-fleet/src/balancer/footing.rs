@@ -31,8 +31,9 @@ pub(super) const PAUSE: Duration = Duration::from_millis(800);
 /// others hear.
 #[derive(Default)]
 pub(super) struct Footing {
-    /// Since when it has been in touch with the fleet. For that it hears more than half of it, or else
-    /// some node and every balancer that is not known to have stopped.
+    /// Since when it has heard some node, and every balancer that is not known to have stopped.
+    pub whole_since: Option<Time>,
+    /// Since when it has been in touch with the fleet. For that it is whole, or hears more than half.
     pub fit_since: Option<Time>,
     /// Since when it has counted silence: it is fit, and not just by a guess at the fleet's size.
     pub judging_since: Option<Time>,
@@ -43,9 +44,8 @@ pub(super) struct Footing {
     pub may_be_stale: bool,
     /// It hears no worker and misses a balancer, beside which any number of them may have started.
     pub may_miss_every_worker: bool,
-    /// Since when a worker that has no vote here could not be a newcomer beyond a cut. While a balancer
-    /// is lost, a veteran takes it for one, since it has seen every earlier worker that a phone can name.
-    pub sees_newcomers_since: Option<Time>,
+    /// Since when that has not been so.
+    pub sees_workers_since: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
@@ -57,17 +57,18 @@ pub(super) struct Footing {
     proposed: Option<(u64, Time)>,
     pub absent: Absent,
     pub turnover: Turnover,
-    /// The fleet that it joined had no memory, so it may be one side of a cut that has lost every disk.
-    is_blank: bool,
+    /// The count that it joined presumes that drained balancers are gone. They may be serving the
+    /// workers that it has never heard.
+    pub is_presumed: bool,
+    /// It has heard enough of the fleet to need no such presumption.
+    had_majority: bool,
     /// The balancers that had lately drained when this one started, by a count that no running
     /// balancer has taken. It may not know their addresses.
     drained_before: Names,
     /// When an operator last said that the absent nodes are gone.
-    forgot: Option<Time>,
+    pub forgot: Option<Time>,
     /// It has heard a node of release 0.2 or earlier, which tells no size of the fleet.
     pub among_older: bool,
-    /// It has heard a node that started from a state file of such a release.
-    pub hears_an_upgrade: bool,
     /// The latest time at which something that it sent is known to have reached another node.
     /// It lags by a tick, so that an inquiry made after a cut heals is answered before a verdict.
     pub reached: Option<Time>,
@@ -87,14 +88,6 @@ impl Footing {
         if self.forgot < Some(heard) {
             self.absent.give_up(now, worker, share(report));
         }
-    }
-
-    /// Whether this balancer has itself counted `worker`. A blank fleet's disks hold only its own side.
-    pub fn has_counted(&self, worker: SocketAddrV4, before_restart: &Counted) -> bool {
-        self.absent.includes(worker)
-            || self.is_blank
-                && !self.may_miss_every_worker
-                && before_restart.workers.contains(&worker)
     }
 
     /// How the votes that are `heard` compare with the silent ones. Newcomers tip no balance.
@@ -137,36 +130,42 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
-        let (balancers, _) = self.peers.count(true);
-        let floor = remembered.map_or(0, |it| self.floor.votes(it, balancers, &self.members));
+        let floor = remembered.map_or(0, |it| {
+            self.floor
+                .votes(it, self.peers.joined_since(it), &self.members)
+        });
         let all = known.max(floor);
         let is_sure =
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
         let informed = self.state() != State::Starting && heard > VOTE;
         let least = if knew_fleet { firsthand } else { told };
-        let unseen = self.unseen_restarting(now, remembered);
-        let whole = informed
-            && unseen == 0
-            && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
-            && least.map_or(knew_fleet || hears_a_worker, |it| {
-                self.peers.make_up(now, it, witnessed || !hears_a_worker)
-            });
         let half = informed && self.footing.weigh(heard, all).is_eq();
         let most = informed && self.is_majority(now, heard, all);
 
         // A drain is also how a restart begins, so those balancers may be serving the silent.
-        let mut restarting =
-            VOTE * (u64::from(self.peers.seen_restarting(now)) + u64::from(unseen));
+        let mut restarting = VOTE * u64::from(self.peers.seen_restarting(now));
         if !hears_a_worker {
             restarting += VOTE * self.backends_that_ended(now);
         }
-        let is_safe = all - heard < ROUNDING || 2 * heard > all + restarting + ROUNDING;
+        let is_safe = |unseen: u32| {
+            all - heard < ROUNDING
+                || 2 * heard > all + restarting + VOTE * u64::from(unseen) + ROUNDING
+        };
+        let hears_all_known = informed
+            && self.peers.are_all_accounted_for(now, |it| it.is_heard(now))
+            && least.map_or(knew_fleet || hears_a_worker, |it| {
+                self.peers.make_up(now, it, witnessed || !hears_a_worker)
+            });
+        let outvotes = |unseen| most && is_safe(unseen);
+        let unseen = self.unseen_restarting(now, remembered, hears_all_known, outvotes);
+        let whole = hears_all_known && unseen == 0;
 
         let footing = &mut self.footing;
+        footing.whole_since = whole.then(|| footing.whole_since.unwrap_or(now));
         footing.fit_since = (whole || most).then(|| footing.fit_since.unwrap_or(now));
         // A node that has retired every secret that this balancer holds seems silent to it.
         let can_hear = !self.node.is_retired && !self.needs.is_behind;
-        footing.judging_since = (can_hear && (whole || most && is_sure && is_safe))
+        footing.judging_since = (can_hear && (whole || most && is_sure && is_safe(unseen)))
             .then(|| footing.judging_since.unwrap_or(now));
         let is_calm = can_hear && hears_a_worker && all - heard < footing.absent.votes() + ROUNDING;
         footing.calm_since = is_calm.then(|| footing.calm_since.unwrap_or(now));
@@ -190,19 +189,11 @@ impl Balancer {
             let (_, known) = self.votes(now, false, |_| true);
             (self.footing.absent).inherit(now, known, floor.min(size.unwrap_or(floor)));
         }
-        if !knew_fleet {
-            let has_memory = is_sure || self.node.is_upgraded || self.footing.hears_an_upgrade;
-            self.footing.is_blank = told.map_or(!has_memory, |it| it.is_blank);
-        }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
-        let may_miss_newcomers = self.footing.may_miss_every_worker
-            || self.footing.is_blank
-            || self.peers.any_lost(now)
-                && (self.is_veteran(now) || self.peers.hears_a_veteran(now));
         let footing = &mut self.footing;
-        footing.sees_newcomers_since =
-            (!may_miss_newcomers).then(|| footing.sees_newcomers_since.unwrap_or(now));
+        footing.sees_workers_since =
+            (!footing.may_miss_every_worker).then(|| footing.sees_workers_since.unwrap_or(now));
         footing.count = count;
         footing.agreed = footing.agreed.or(knows_fleet.then_some(known));
         footing.reached = footing.reached_next;
@@ -215,7 +206,13 @@ impl Balancer {
     }
 
     /// How many balancers may be starting again at addresses that this one does not know.
-    fn unseen_restarting(&mut self, now: Time, remembered: Option<Roll>) -> u32 {
+    fn unseen_restarting(
+        &mut self,
+        now: Time,
+        remembered: Option<Roll>,
+        hears_all_known: bool,
+        outvotes: impl Fn(u32) -> bool,
+    ) -> u32 {
         let (footing, told, own) = (&mut self.footing, &self.node.told, self.node.address);
         let watched = footing.judging_since.into_iter().chain(footing.calm_since);
         if watched.min().is_some_and(|it| now - it >= SILENT_VERDICT)
@@ -224,14 +221,26 @@ impl Balancer {
             footing.drained_before = Names::default();
         } else if let Some(roll) = remembered {
             let ran_here = roll.names.contains(own) || roll.restarting.contains(own);
-            // A successor that hears a worker may never learn the addresses of those that it replaces.
-            let is_successor = !ran_here && self.members.any_reporting(now);
-            let applies = !is_successor && told.firsthand(now).is_none();
-            footing.drained_before = if applies {
+            let is_first = told.firsthand(now).is_none();
+            let unknown = self.peers.all().lacks(roll.restarting);
+            footing.had_majority |= outvotes(unknown);
+            // A successor may never learn the addresses of those that it replaces, nor get a majority.
+            let presumes = is_first
+                && hears_all_known
+                && unknown > 0
+                && !ran_here
+                && !footing.had_majority
+                && self.members.any_reporting(now);
+            footing.drained_before = if is_first && !presumes {
                 roll.restarting
             } else {
                 Names::default()
             };
+            if presumes && !roll.is_presumed {
+                // Those may live on beside a balancer that it presumes gone.
+                self.node.acquaintances.clear();
+            }
+            footing.is_presumed = presumes || roll.is_presumed;
         }
         let unknown = self.peers.all().lacks(footing.drained_before);
         self.peers.unseen_restarting(now).max(unknown)
@@ -306,7 +315,7 @@ impl Balancer {
         }
         self.peers.dismiss_unheard(now);
         (self.footing.absent, self.footing.drained_before) = Default::default();
-        (self.footing.forgot, self.footing.is_blank) = (Some(now), false);
+        (self.footing.forgot, self.footing.is_presumed) = (Some(now), false);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
         self.footing.count = Some(self.count(now, known));
@@ -326,7 +335,7 @@ impl Balancer {
             balancers,
             names,
             restarting: self.peers.restarting(stays),
-            is_blank: self.footing.is_blank
+            is_presumed: self.footing.is_presumed
                 && !self.is_veteran(now)
                 && !self.peers.hears_a_veteran(now),
         }

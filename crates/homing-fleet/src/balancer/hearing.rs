@@ -9,6 +9,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::footing::PAUSE;
 use super::{Balancer, Sightings, TICK};
+use crate::acquaintances;
 use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Beat, Body, Message, Tail};
@@ -165,6 +166,7 @@ impl Balancer {
         let (report, Role::Worker { incarnation, .. }) = (beat.report, beat.report.role) else {
             return;
         };
+        self.strangers.joined.get_or_insert(now);
         self.learn(now, beat);
         for &address in &beat.balancers {
             self.peers.hear_of(now, address);
@@ -225,11 +227,13 @@ impl Balancer {
     fn learn(&mut self, now: Time, beat: &Beat) {
         self.node.learn(now, beat);
         self.footing.among_older |= beat.tail.is_none();
-        self.footing.hears_an_upgrade |= beat.tail.as_ref().is_some_and(|it| it.is_upgraded);
+        if let Some(tail) = &beat.tail {
+            self.meet_acquaintances(now, &tail.acquaintances);
+        }
     }
 
     /// What it says to workers and balancers alike.
-    fn beat(&self, now: Time) -> Beat {
+    fn beat(&self, now: Time, acquaintances: Vec<u32>) -> Beat {
         let mut beat = self.node.beat(now, self.own_report());
         let publics = self.config.publics.iter().take(MAX_PUBLICS);
         beat.extras.publics = Some(publics.copied().collect());
@@ -242,6 +246,7 @@ impl Balancer {
             misses_a_worker: self.readiness.misses_a_worker,
             cannot_reply: self.readiness.cannot_reply.is_some(),
             awaits_a_peer: self.needs.awaits_a_peer,
+            acquaintances,
             ..beat.tail.unwrap_or_default()
         });
         beat
@@ -325,7 +330,7 @@ impl Balancer {
         let beat = Beat {
             balancers: self.gossip(newcomer),
             urgent,
-            ..self.beat(now)
+            ..self.beat(now, acquaintances::page(now, &self.strangers.heard))
         };
         self.node.send(now, address, echo, Body::Beat(beat.into()));
     }
@@ -340,7 +345,11 @@ impl Balancer {
         let echo = member
             .map(|member| member.contact.stamp)
             .unwrap_or_default();
-        let mut beat = self.beat(now);
+        // A heartbeat to one that is starting may be full already.
+        let started = member.filter(|it| it.report.is_some_and(|it| it.state != State::Starting));
+        let page = (started.and_then(|it| it.incarnation()))
+            .map(|it| acquaintances::page_for(now, &self.strangers.heard, it));
+        let mut beat = self.beat(now, page.unwrap_or_default());
         if let Some(member) = member.filter(|_| self.is_ready()) {
             let random = self.node.rng.next_u32();
             beat.extras.outlook = Some(self.directory.outlook(worker, member, random));

@@ -208,7 +208,7 @@ impl Doubt {
         {
             return false;
         }
-        self.next_inquiry = self.next_inquiry.min(now + TICK);
+        (self.next_inquiry, self.had_relay) = (self.next_inquiry.min(now + TICK), true);
         (self.relay.replace((witness, heard))).is_none_or(|(relay, _)| relay != witness)
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct Doubt {
     pub port_closed: Option<Time>,
     /// A balancer that hears it, and when that one last did.
     pub relay: Option<(SocketAddr, Time)>,
+    /// It has had one.
+    pub had_relay: bool,
     /// When the first and the latest of a run of probes left that came home by way of a worker.
     roundabout: Option<(Time, Time)>,
     pub next_inquiry: Time,
@@ -177,6 +179,13 @@ impl Member {
         self.report.is_some() || !self.named.is_empty()
     }
 
+    /// Whether this balancer has heard that incarnation, or has relayed to this worker.
+    pub fn has_heard(&self, incarnation: u32) -> bool {
+        self.incarnations.contains(&incarnation)
+            || self.named.contains(&incarnation)
+            || self.doubt.as_ref().is_some_and(|it| it.had_relay)
+    }
+
     /// Whether that settles a doubt, or is its first sign of life.
     pub fn hear(&mut self, at: Time) -> bool {
         let news = !self.is_heard();
@@ -193,6 +202,7 @@ impl Member {
             asking_since: now,
             port_closed: None,
             relay: None,
+            had_relay: false,
             roundabout: None,
             next_inquiry: now,
         })

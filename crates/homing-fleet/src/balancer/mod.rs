@@ -19,6 +19,7 @@ mod readiness;
 mod retired;
 mod rotation;
 mod secrets;
+mod strangers;
 mod verdict;
 mod view;
 mod way_out;
@@ -87,6 +88,7 @@ pub struct Balancer {
     started: Time,
     footing: Footing,
     floor: floor::Floor,
+    strangers: strangers::Strangers,
     outrun: Outrun,
     ways_out: way_out::WaysOut,
     next_retired_log: Time,
@@ -149,6 +151,7 @@ impl Balancer {
             )),
             footing: Footing::default(),
             floor: floor::Floor::new(remembered.later.counted),
+            strangers: strangers::Strangers::default(),
             outrun: Outrun::default(),
             ways_out: way_out::WaysOut::default(),
             next_retired_log: now,
@@ -362,6 +365,7 @@ impl Balancer {
         self.changed |= self.loads_changed;
         self.choose_secret(now);
         self.rotate_if_due(now);
+        let acquaintances = self.review_acquaintances(now);
         for address in self.peers.addresses() {
             self.beat_peer(now, address, self.state() == State::Starting);
         }
@@ -371,6 +375,7 @@ impl Balancer {
             drained: self.peers.drained(),
             settled_on: self.needs.settled_on,
             greatest_note: self.directory.greatest_ever.clone(),
+            acquaintances,
             ..Later::default()
         };
         self.node.store(now, self.peers.to_remember(), later);

@@ -238,6 +238,14 @@ impl Peers {
         self.name(stays, Peer::is_counted)
     }
 
+    /// How many belong in a count, this one included, that `roll` leaves out.
+    pub fn joined_since(&self, roll: Roll) -> u32 {
+        let counted = self.iter().filter(|(_, it)| it.is_counted());
+        let all = counted.map(|(address, _)| address).chain([self.own]);
+        let unnamed = all.filter(|it| !roll.names.contains(*it)).count() as u32;
+        unnamed.max(self.count(true).0.saturating_sub(roll.balancers))
+    }
+
     /// Those that have begun to drain and may start again. This one is among them unless it `stays`.
     pub fn restarting(&self, stays: bool) -> Names {
         self.name(!stays, |it| it.is_leaving() && !it.written_off).1

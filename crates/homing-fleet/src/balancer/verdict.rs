@@ -5,8 +5,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use homing_quic::Time;
 use homing_route::Owner;
 
-use super::footing::Footing;
-use super::members::Member;
+use super::members::{Doubt, Member};
 use super::{Balancer, TICK};
 use crate::message::{Body, Finding, PAGE};
 use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, NEXT_BEAT, OVERDUE, SILENT_VERDICT, UNHEARD};
@@ -51,7 +50,7 @@ impl Balancer {
 
     /// Runs every tick: opens doubts, reaches verdicts, and asks about the rest.
     pub(super) fn judge(&mut self, now: Time) {
-        let (mut late, mut verdicts) = (Vec::new(), Vec::new());
+        let mut late = Vec::new();
         for (&worker, member) in &mut self.members.by_address {
             let silence = member.heard.map(|heard| now - heard);
             if member.doubt.is_none() && silence >= Some(OVERDUE) {
@@ -66,19 +65,10 @@ impl Balancer {
             let lapsed = doubt.relay.take_if(|(_, heard)| now - *heard >= OVERDUE);
             self.changed |=
                 lapsed.is_some() || silence >= Some(UNHEARD) && self.view.is_direct(worker);
-            let is_known =
-                member.is_identified() || self.footing.has_counted(worker, &self.floor.counted);
-            let found = member.verdicts(now, &self.footing, self.started, is_known);
-            let found = found.filter(|(it, _)| !self.members.outsiders.includes(now, *it));
-            verdicts.extend(found.map(|(incarnation, cause)| {
-                let owner = Owner {
-                    worker,
-                    incarnation,
-                };
-                (owner, cause)
-            }));
         }
-        self.announce(now, verdicts);
+        let members = self.members.by_address.iter();
+        let verdicts = members.flat_map(|(worker, member)| self.verdicts(now, *worker, member));
+        self.announce(now, verdicts.collect());
         // Most often only a heartbeat was lost, which need trouble no other balancer.
         late.into_iter().for_each(|worker| self.prod(now, worker));
         self.inquire(now);
@@ -162,48 +152,62 @@ impl Balancer {
                 || deaths.contains_key(&Owner { worker, ..named })
         });
         // A contact outlasts its worker for as long as a recorded heartbeat could pass as fresh.
+        let may_lapse = self
+            .footing
+            .judging_since
+            .and(self.footing.sees_workers_since);
         self.members.by_address.retain(|_, member| {
+            // No verdict is coming on a stranger that has had none for so long.
+            let has_lapsed = |doubt: &Doubt| {
+                !member.is_identified()
+                    && may_lapse.is_some_and(|since| now - since.max(doubt.asking_since) >= MEMORY)
+            };
             member.is_heard()
                 || member.is_deaf(now)
-                || (member.doubt.as_ref()).is_some_and(|doubt| !doubt.silent_since.is_empty())
+                || (member.doubt.as_ref())
+                    .is_some_and(|doubt| !doubt.silent_since.is_empty() && !has_lapsed(doubt))
                 || (member.contact.heard).is_some_and(|heard| now - heard <= FRESH)
         });
     }
-}
 
-impl Member {
-    /// The incarnations that are dead beyond doubt.
+    /// The incarnations of `worker` that are dead beyond doubt.
     fn verdicts(
         &self,
         now: Time,
-        footing: &Footing,
-        started: Time,
-        is_known: bool,
-    ) -> impl Iterator<Item = (u32, Cause)> {
-        self.doubt.iter().flat_map(move |doubt| {
+        worker: SocketAddrV4,
+        member: &Member,
+    ) -> impl Iterator<Item = (Owner, Cause)> {
+        let footing = &self.footing;
+        member.doubt.iter().flat_map(move |doubt| {
             // An answer from another node tells a dead process from a firewall that refuses all.
             let closed = doubt.port_closed.is_some()
                 && footing.reached >= Some(doubt.asking_since + TICK / 2)
                 && doubt.relay.is_none()
-                && now >= self.speaks_by.max(started + NEXT_BEAT)
+                && now >= member.speaks_by.max(self.started + NEXT_BEAT)
                 && now - doubt.asking_since.max(footing.woke) >= CLOSED_VERDICT;
             let cause = if closed {
                 Cause::PortClosed
             } else {
                 Cause::Silence
             };
-            let watched = move |incarnation: &u32, mut since: Time| {
-                if footing.may_be_stale && !self.incarnations.contains(incarnation) {
+            let watched = move |incarnation: u32, mut since: Time| {
+                if footing.may_be_stale && !member.incarnations.contains(&incarnation) {
                     return None;
                 }
-                if !is_known {
-                    since = since.max(footing.sees_newcomers_since?);
+                if !member.has_heard(incarnation) {
+                    since = since.max(self.expected_since(now, incarnation)?);
                 }
                 Some(now - since.max(footing.judging_since?))
             };
-            (doubt.silent_since.iter())
-                .filter(move |(it, since)| closed || watched(it, **since) >= Some(SILENT_VERDICT))
-                .map(move |(incarnation, _)| (*incarnation, cause))
+            (doubt.silent_since.iter()).filter_map(move |(&incarnation, &since)| {
+                let owner = Owner {
+                    worker,
+                    incarnation,
+                };
+                let is_dead = closed || watched(incarnation, since) >= Some(SILENT_VERDICT);
+                (is_dead && !self.members.outsiders.includes(now, incarnation))
+                    .then_some((owner, cause))
+            })
         })
     }
 }

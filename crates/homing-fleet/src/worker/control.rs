@@ -12,6 +12,7 @@ use super::Worker;
 use super::impairment::Impairment;
 use super::presence::{Attendance, Presence};
 use super::secrets::Standing;
+use crate::acquaintances;
 use crate::admin::{Request, Response, Status};
 use crate::message::{Beat, Body, Message, Outlook, Stamp};
 use crate::node::Contact;
@@ -233,6 +234,9 @@ impl Worker {
     fn hear_beat(&mut self, now: Time, link: u16, stamp: Stamp, beat: &Beat) {
         let was_witnessed = self.node.told.witnessed;
         self.node.learn(now, beat);
+        if let Some(tail) = &beat.tail {
+            self.node.acquaintances.take(now, &tail.acquaintances);
+        }
         if self.node.told.witnessed && !was_witnessed {
             // A recent count may have been taken while it was dead, whatever its disk says.
             self.control.was_counted = std::mem::take(&mut self.node.told.is_counted);
@@ -320,10 +324,12 @@ impl Worker {
         for link in self.links.indexes() {
             self.beat_one(now, link);
         }
+        self.node.acquaintances.forget_old(now);
         let told = &self.node.told;
         let roll = (told.roll).filter(|_| told.is_counted || self.control.was_counted);
         let later = Later {
             roll,
+            acquaintances: self.node.acquaintances.all().collect(),
             ..Later::default()
         };
         self.node.store(now, self.links.proven(), later);
@@ -357,6 +363,8 @@ impl Worker {
         let tail = beat.tail.get_or_insert_default();
         tail.named = Some(self.listener.issuer().owner().worker);
         tail.formers = self.formers();
+        tail.acquaintances =
+            acquaintances::page(now, &Vec::from_iter(self.node.acquaintances.all()));
         tail.hears_a_sound_balancer = self.links.current(now).any(|it| it.is_sound);
         tail.is_uncounted = !self.node.told.is_counted;
         tail.is_impaired = self.state().is_serving() && self.control.impairment.is_on();

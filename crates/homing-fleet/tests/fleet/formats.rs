@@ -1,6 +1,6 @@
 //! What is stored or exchanged must open in every later release.
 
-use homing_fleet::admin::{DecodedId, decode_id};
+use homing_fleet::admin::{DecodedId, Request, decode_id};
 use homing_fleet::{
     Balancer, BalancerConfig, Event, SecretError, Secrets, State, StoredError, Time,
 };
@@ -117,18 +117,20 @@ fn a_damaged_or_foreign_state_file_is_reported_and_never_believed() {
 
 #[test]
 fn a_damaged_state_file_is_rebuilt_from_peers() {
-    let mut rig = Rig::new(2, 1);
-    (0..9).for_each(|_| rig.rotate(1));
-    let sound = rig.workers[0].files.last().unwrap().clone();
-    rig.workers[0].files.push(b"rubbish".into());
-    rig.start_worker(0, Disk::Kept);
-    rig.run(secs(1));
+    let [sound, rig] = [None, Some(b"rubbish".into())].map(|damage| {
+        let mut rig = Rig::new(2, 1);
+        (0..9).for_each(|_| rig.rotate(1));
+        rig.workers[0].files.extend(damage);
+        rig.start_worker(0, Disk::Kept);
+        rig.run(secs(2));
+        rig
+    });
     assert!(
         rig.events
             .contains(&(worker(0), Event::DamagedState(StoredError::Damaged)))
     );
     assert_eq!(rig.workers[0].core.state(), State::Ready);
-    assert_eq!(rig.workers[0].files.last(), Some(&sound));
+    assert_eq!(rig.workers[0].files.last(), sound.workers[0].files.last());
 }
 
 #[test]
@@ -147,6 +149,13 @@ fn a_fleet_that_starts_from_version_1_state_files_resets_a_lost_backends_phones(
         (0..2).for_each(|index| rig.start_balancer(index, balancers_disk));
         (1..3).for_each(|index| rig.start_worker(index, Disk::Kept));
         offer_ids(&mut rig, 0, &phones, 15);
+        if matches!(balancers_disk, Disk::Empty) {
+            // A balancer that none of these knows of may be serving them beyond a cut.
+            offer_ids(&mut rig, 0, &phones, 15);
+            assert!(rig.deaths().is_empty());
+            rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+            offer_ids(&mut rig, 0, &phones, 13);
+        }
         assert!(rig.deaths().contains(&worker(0)), "{balancers_disk:?}");
     }
 }

@@ -18,5 +18,6 @@ mod relays;
 mod resets;
 mod rig;
 mod secrets;
+mod strangers;
 mod successors;
 mod votes;
