@@ -372,3 +372,24 @@ fn a_revoked_driver_is_refused_before_a_welcome_is_written() {
     let is_welcome = |it: &PhoneEvent| matches!(it, PhoneEvent::Session(_, Event::Welcomed(_)));
     assert!(world.count(is_welcome) == 0 && world.seen.pings.is_empty());
 }
+
+#[test]
+fn a_phone_that_only_awaits_a_receipt_soon_notices_its_backends_death() {
+    for waited_ms in [500, 1900, 30_000] {
+        let mut world = connected(0);
+        let owner = world.owner().unwrap();
+        world.backends[owner].store_hangs = true;
+        world.send_photo(0, 5000, Persistence::UntilStored);
+        world.run(waited_ms);
+        assert!(world.outcomes().is_empty() && world.count(is_start) == 1);
+        world.kill(owner);
+        world.run(3000);
+        assert_eq!(world.outcomes().len(), 1, "after {waited_ms} ms");
+
+        // The first session is given up, and then the phone has no reason to send.
+        world.run(15_000);
+        let before = world.seen.datagrams;
+        world.run(60_000);
+        assert!(world.seen.datagrams - before <= 6);
+    }
+}

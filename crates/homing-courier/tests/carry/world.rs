@@ -54,6 +54,8 @@ pub struct Seen {
     pub pings: Vec<(Mark, Arc<[u8]>)>,
     pub stored: BTreeMap<Name, Vec<u8>>,
     pub faults: Vec<Fault>,
+    /// How many the phone has sent.
+    pub datagrams: u64,
     /// The most that a session has made at once.
     pub most_reports: usize,
 }
@@ -63,6 +65,7 @@ pub struct Backend {
     sessions: BTreeMap<u32, Served>,
     pub paused_until: Time,
     pub store_fails: bool,
+    pub store_hangs: bool,
     unstorable: Vec<Name>,
     stops_at: Option<Time>,
     inbox: Vec<(u32, Vec<u8>)>,
@@ -294,6 +297,7 @@ impl World {
         }
         let mut buffer = [0; MAX_DATAGRAM];
         while let Some((_, sent)) = dialer.poll_transmit(now, &mut buffer) {
+            self.seen.datagrams += 1;
             let takes = Duration::from_micros(sent.len as u64 * 8_000_000 / self.uplink_bits_per_s);
             let leaves_at = self.uplink_free_at.max(now) + takes;
             if leaves_at <= now + QUEUE && self.dice.below(100) >= self.loss_percent {
@@ -313,6 +317,7 @@ impl Backend {
             sessions: BTreeMap::new(),
             paused_until: Time::ZERO,
             store_fails: false,
+            store_hangs: false,
             unstorable: Vec::new(),
             stops_at: None,
             inbox: Vec::new(),
@@ -369,7 +374,7 @@ impl Backend {
             connection.close(now, fault.code(), "");
             seen.faults.push(fault);
         }
-        for stream in std::mem::take(&mut served.photos.whole) {
+        for stream in served.photos.whole.extract_if(.., |_| !self.store_hangs) {
             let (delivery, photo) = served.photos.partial.remove(&stream).unwrap();
             let fails = self.store_fails || self.unstorable.contains(&delivery);
             let outcome = (!fails).then(|| _ = seen.stored.insert(delivery, photo));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::paths::Questions;
 use crate::recovery::SentLog;
-use crate::{Time, TransportConfig};
+use crate::{Load, Time, TransportConfig};
 
 /// A dead backend's reset needs a packet to answer once the balancers have reached their verdict.
 /// If a client has sent none between these two times after an unacknowledged one, it sends one.
@@ -14,6 +14,9 @@ const RESET_WINDOW: (Duration, Duration) = (Duration::from_millis(650), Duration
 const SILENT_VERDICT: Duration = Duration::from_secs(13);
 /// A silence longer than this is an outage, and is left to the probe timeouts.
 pub(super) const OUTAGE: Duration = Duration::from_secs(2);
+/// How often a client that awaits an answer pings: as a rule, and while the fleet is busy or full.
+const AWAITING_GAP: Duration = Duration::from_secs(1);
+const LOADED_AWAITING_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Idle {
@@ -21,6 +24,7 @@ pub(super) struct Idle {
     keep_alive: Duration,
     since: Time,
     sent_since_receive: bool,
+    pub awaits_answer: bool,
     last_sent: Time,
     /// When it last sent from any other port than the active one.
     pub last_probe: Time,
@@ -42,6 +46,7 @@ impl Idle {
                 .unwrap_or(Duration::MAX),
             since: now,
             sent_since_receive: false,
+            awaits_answer: false,
             last_sent: now,
             last_probe: now,
             stall_check: Time::NEVER,
@@ -90,8 +95,15 @@ impl Idle {
         self.since + self.timeout.max(3 * probe_timeout)
     }
 
-    pub fn ping_at(&self) -> Time {
-        (self.last_sent + self.keep_alive).min(self.stall_check)
+    /// `load` gives what was known of the fleet's load at a time.
+    pub fn ping_at(&self, load: impl Fn(Time) -> Load) -> Time {
+        // A packet that is unanswered has timers of its own, which back off.
+        let gap = match self.awaits_answer && !self.sent_since_receive {
+            true if load(self.last_sent) == Load::Normal => AWAITING_GAP,
+            true => LOADED_AWAITING_GAP,
+            false => Duration::MAX,
+        };
+        (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check)
     }
 
     /// When a packet must leave for a dead backend's reset to answer. It need hold only padding:

@@ -27,6 +27,12 @@ impl Connection {
         self.ping();
     }
 
+    /// Client: says whether the application is waiting for the server. Only a packet can draw a dead
+    /// backend's reset, so a quiet session then pings every second, or every 5 s if the fleet is busy.
+    pub fn set_awaiting_answer(&mut self, is_awaiting: bool) {
+        self.idle.awaits_answer = is_awaiting && !self.paths.is_server();
+    }
+
     /// Asks the peer for an acknowledgement.
     pub(crate) fn ping(&mut self) {
         self.ping_owed |= self.confirmed;

@@ -168,7 +168,8 @@ impl Connection {
         }
         let challenge = self.paths.as_client().and_then(ClientPaths::open_challenge);
         let challenge = challenge.filter(|&sent| !self.is_crowded(sent));
-        (self.idle.ping_at()).min(self.idle.ping_after_challenge(challenge))
+        let keep_alive = self.idle.ping_at(|at| self.fleet_load(at));
+        keep_alive.min(self.idle.ping_after_challenge(challenge))
     }
 
     pub(super) fn follow_up_at(&self) -> Time {

@@ -21,6 +21,8 @@ pub(super) struct Link {
     pub probe: Option<u32>,
     /// Where the last answer to an update ends in the control stream.
     answers_end: u64,
+    /// What the transport was last told.
+    awaits_receipt: bool,
 }
 
 impl Link {
@@ -35,6 +37,7 @@ impl Link {
             has_unread: false,
             probe: None,
             answers_end: 0,
+            awaits_receipt: false,
         }
     }
 
@@ -62,6 +65,14 @@ impl Link {
 
     pub fn has_photos(&self) -> bool {
         self.protocol.unconfirmed().len() > 0
+    }
+
+    /// Has the transport watch the backend for as long as a receipt is owed.
+    pub fn watch_backend(&mut self, sessions: &mut impl Sessions) {
+        let awaits = self.has_photos();
+        if std::mem::replace(&mut self.awaits_receipt, awaits) != awaits {
+            sessions.with(self.session, |it| it.set_awaiting_answer(awaits));
+        }
     }
 
     /// Whether closing it would lose nothing that a newer session cannot do as well.

@@ -175,6 +175,7 @@ impl Phone {
         }
         (self.photos).advance(sessions, &mut self.links, now_us, &mut self.events);
         self.let_go_of_spent(sessions);
+        (self.links.iter_mut()).for_each(|link| link.watch_backend(sessions));
         std::mem::take(&mut self.events)
     }
 
