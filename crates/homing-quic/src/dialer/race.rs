@@ -18,6 +18,9 @@ const LONGEST_SILENT_PAUSE: Duration = Duration::from_secs(30);
 /// balancers hung, all five lead there once in a thousand races. The rest allow for an uneven hash.
 const QUICK_RACERS: u8 = 8;
 const QUICK_GAP: Duration = Duration::from_millis(110);
+/// So many races stand in for a session's search. With one of two balancers hung, all their ports
+/// lead there once in 65,000 searches.
+const SEEKING_RACES: u8 = 2;
 /// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
 const REPEAT_GAP: Duration = Duration::from_millis(375);
 /// A race keeps to one path for this long, before it gives the next a turn.
@@ -156,7 +159,10 @@ impl Dialer {
     }
 
     fn start_handshake(&mut self, now: Time, mut race: Race) {
-        if race.turn_ends <= now {
+        if self.is_seeking_port() && race.racers < QUICK_RACERS {
+            // These stand in for the session's search of the chosen path. Other paths come after.
+            (race.turn, race.turn_ends) = (0, now);
+        } else if race.turn_ends <= now {
             (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
         }
         let Some(path) = self.path_for_dial(race.turn) else {
@@ -265,10 +271,14 @@ impl Dialer {
         Some(self.backoff.answer_wait(least))
     }
 
-    /// Whether this is the client's very first race, or the first in place of a session's search.
+    /// Whether this is the client's very first race, or stands in for a session's search.
     fn is_quick(&self) -> bool {
-        let seeks_port = self.seeks_port && self.silent_since.is_some();
-        (self.backoff.is_blind() || seeks_port) && !self.backoff.has_failed()
+        (self.backoff.is_blind() && !self.backoff.has_failed()) || self.is_seeking_port()
+    }
+
+    /// Whether this race looks for a port of the chosen path, which the silent session lacks the IDs to do.
+    fn is_seeking_port(&self) -> bool {
+        self.seeks_port && self.silent_since.is_some() && self.backoff.turn() < SEEKING_RACES
     }
 
     /// Whether this is the first race after a session that ended or is draining.

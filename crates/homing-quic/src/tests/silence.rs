@@ -278,11 +278,11 @@ fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
 }
 
 /// Each dead network in turn is chosen, and the one before it stays up as the standby.
-fn outlasts_soft_moves(gap_ms: u64, loses_older: bool) -> bool {
+fn outlasts_soft_moves(silent_ms: u64, gap_ms: u64, loses_older: bool) -> bool {
     let mut fleet = Fleet::connect();
     fleet.loses = Box::new(|port, _| path_of(port) != 99);
     let finished = fleet.write(200);
-    fleet.run(6000);
+    fleet.run(silent_ms);
     let names: Vec<_> = (0..=16).chain([99]).collect();
     for at in 1..names.len() {
         fleet.dialer.migrate(fleet.now, path(names[at]));
@@ -299,23 +299,66 @@ fn outlasts_soft_moves(gap_ms: u64, loses_older: bool) -> bool {
 #[test]
 fn a_phone_with_a_standby_outlasts_sixteen_dead_paths() {
     for (gap_ms, loses_older) in [(300, false), (700, true), (2000, false), (2000, true)] {
-        let survives = outlasts_soft_moves(gap_ms, loses_older);
+        let survives = outlasts_soft_moves(6000, gap_ms, loses_older);
         assert!(survives, "{gap_ms} ms, {loses_older}");
     }
+}
+
+#[test]
+fn soft_moves_in_the_first_second_of_a_silence_cost_one_id_each() {
+    for silent_ms in [0, 200, 500] {
+        for gap_ms in [10, 50, 100, 300] {
+            for loses_older in [false, true] {
+                let survives = outlasts_soft_moves(silent_ms, gap_ms, loses_older);
+                assert!(survives, "{silent_ms} ms, {gap_ms} ms, {loses_older}");
+            }
+        }
+    }
+}
+
+/// The first `count` ports that cellular uses lead to a hung balancer, and Wi-Fi is dead.
+fn hang_ports(fleet: &mut Fleet, count: usize) {
+    let seen = RefCell::new(Vec::new());
+    fleet.loses = Box::new(move |port, _| {
+        let mut dead = seen.borrow_mut();
+        if path_of(port) == CELL && dead.len() < count && !dead.contains(&port) {
+            dead.push(port);
+        }
+        path_of(port) == WIFI || dead.contains(&port)
+    });
+}
+
+#[test]
+fn a_dead_network_that_stays_up_does_not_slow_the_search_for_a_port() {
+    for hung in 1..=16 {
+        let mut fleet = Fleet::connect();
+        hang_ports(&mut fleet, hung);
+        let finished = fleet.write(200);
+        fleet.run(6000);
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        let limit = if hung <= 8 { 1300 } else { 3000 };
+        assert!(fleet.await_event(limit, finished).is_some(), "{hung}");
+    }
+}
+
+#[test]
+fn a_search_for_a_port_of_a_dead_network_gives_the_old_one_its_turn() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, _| true);
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    fleet.run(6000);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.loses = Box::new(|port, _| path_of(port) == CELL);
+    let replaced = fleet.run_until(2000, |it| it.dialer.current() != FIRST);
+    assert!(replaced.is_some());
 }
 
 #[test]
 fn a_session_that_a_dead_zone_left_without_further_ports_gets_round_dead_ones() {
     for (dead_zone_ms, is_hard) in [(6000, true), (6000, false), (70_000, true), (120_000, true)] {
         let mut fleet = Fleet::connect();
-        let seen = RefCell::new(Vec::new());
-        fleet.loses = Box::new(move |port, _| {
-            let mut dead = seen.borrow_mut();
-            if path_of(port) == CELL && dead.len() < 5 && !dead.contains(&port) {
-                dead.push(port);
-            }
-            path_of(port) == WIFI || dead.contains(&port)
-        });
+        hang_ports(&mut fleet, 5);
         let finished = fleet.write(200);
         fleet.run(dead_zone_ms);
         if is_hard {

@@ -52,8 +52,8 @@ pub(crate) struct ClientPaths {
     standby: Option<Leg>,
     /// Legs that take over if they answer: further ports, and a move that the next one overtook.
     trials: Vec<Leg>,
-    /// A move that was overtaken in a silence. It sends nothing, and keeps its ID in case its path
-    /// is named as the standby next, so that no dead path costs two (P9).
+    /// A move that was overtaken. It sends nothing, and keeps its ID until the next answer in case its
+    /// path is named as the standby, so that no dead path costs two (P9).
     set_aside: Option<Leg>,
     /// The last path that was validated and used, and since when.
     shown: u32,
@@ -511,8 +511,7 @@ impl ClientPaths {
                 overtaken.rest(Time::NEVER);
                 overtaken.end_search();
                 self.trials.push(overtaken);
-            } else if self.silent
-                && !overtaken.is_unsent
+            } else if !overtaken.is_unsent
                 && self.choice.standby.is_some_and(|it| it != overtaken.path)
             {
                 self.set_aside = Some(overtaken);
@@ -675,10 +674,10 @@ impl ClientPaths {
         }
     }
 
-    /// In a silence no ID can be replaced, so a move that was overtaken on this path goes on with its own.
+    /// No ID can be replaced until an answer comes, so a move that was overtaken on this path goes on with its own.
     fn standby_leg(&mut self, now: Time, path: Path) -> Leg {
         let overtaken = self.set_aside.take_if(|leg| leg.path == path).or_else(|| {
-            let is_it = |leg: &Leg| self.silent && leg.path == path && leg.local == path.name;
+            let is_it = |leg: &Leg| leg.path == path && leg.local == path.name;
             let place = self.trials.iter().position(is_it)?;
             Some(self.trials.remove(place))
         });
@@ -686,6 +685,7 @@ impl ClientPaths {
             return Leg::on_trial(now, path);
         };
         leg.restart(now, now);
+        leg.width.is_on_trial = true;
         leg
     }
 
