@@ -5,7 +5,7 @@ import time
 from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
 from faults.rig.network import Device, cut
-from faults.rig.process import sh
+from faults.rig.process import run, sh
 from faults.rig.stock import (
     SOURCE,
     Stock,
@@ -144,6 +144,40 @@ def late_bogon_route_isolates_a_balancer(control: bool) -> None:
     sh(mend)
     expect(until(victim.is_ready, 10), "it stands aside with its route back")
     wait_served(phones)
+
+
+@case()
+def replaced_default_route_isolates_a_balancer(control: bool) -> None:
+    """A balancer loses its default route, and then gets a route to its phones alone. In the control the default route returns."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim = fleet.balancers[1]
+    wait_served(dial(fleet, 2, 3))
+    mend = refuse_routes(f"from {public(2)[0]}")
+    phones = dial(fleet, 2, 3)
+    need(until(lambda: not victim.is_ready(), 15), "it never stood aside")
+    sh(mend if control else f"ip rule add pref 5 to {SOURCE} lookup local")
+    expect(until(victim.is_ready, 10), "it stands aside with a route to its phones")
+    wait_served(phones)
+
+
+@case()
+def firewall_refuses_a_balancers_replies(control: bool) -> None:
+    """A balancer's own firewall drops its replies to phones. In the control it loses its route to them."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim, source = fleet.balancers[1], public(2)[0]
+    wait_served(dial(fleet, 2, 3))
+    if control:
+        refuse_routes(f"from {source}")
+    else:
+        chain = f"type filter hook output priority 0; ip saddr {source} ip daddr {SOURCE} drop;"
+        run("nft", f"table inet replies {{ chain out {{ {chain} }}; }}")
+    dial(fleet, 2, 3)
+    failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
+    need(until(lambda: victim.metric(failed), 15), "no reply was refused")
+    expect(until(lambda: not victim.is_ready(), 12), "ready while it cannot reply")
 
 
 @case()

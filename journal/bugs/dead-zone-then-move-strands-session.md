@@ -1,6 +1,6 @@
 # A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the clients found it, with a name whose IPv6 address led nowhere, and with one of two balancers paused. Up to 16 of 16 connections hung until the idle timeout.
 
@@ -14,6 +14,6 @@ its second session dialled 350 ms after the move, where the pause had grown to 3
 
 **What failed.** With races at their usual pace, 1 of 48 connections still had no port after 25 s, when half of the balancers were paused.
 
-**What remains.** After a soft move, [a few connections still wait for over 25 s](dead-zone-move-still-waits.md).
+Soft moves needed [a further fix](dead-zone-move-still-waits.md).
 
 **Test.** `a_session_that_a_dead_zone_left_without_further_ports_gets_round_dead_ones` in `homing-quic`.

@@ -7,15 +7,20 @@ The balancer stayed ready and served none of 24 phones. A backend with direct re
 
 **Cause.** A refused send was only counted.
 
-**Fix.** Twice a second a node looks up its default route (`homing-udp/src/routes.rs`). Its way to phones is lost while that route is missing, once a send has been refused for want of it.
+**Fix.** After a send is refused for want of a route, a node asks the kernel twice a second about three things (`homing-udp/src/routes.rs`). Its way to phones is lost while it has no default route,
+the refused phone still has no route, and one of the last eight addresses that it served has none either. The last test is left out if it has served nobody, and on a backend.
 A backend then replies through the balancers. A balancer tells the workers, which reply through another, and it stands aside after 3 s if another is sound.
-A balancer counts the route as missing only if it has seen one since it started, so a private network with no default route is not taken for the fault.
-One that starts without its route stays ready. The case `balancer-started-without-a-route-stays-ready` shows that, and is an expected failure.
-`HomingRepliesRefused` reports any other cause of refusals, such as a firewall or a lost route to some phones.
+It then sends nothing by which to see that it was wrong, so its verdict lapses five minutes after the last refusal.
 
-**Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-with-no-default-route-stays-isolated` and `direct-backend-cannot-reply`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.
+**What is left.** A firewall's refusal cannot be looked up without sending, so it is only reported, by `HomingRepliesRefused`. The case `firewall-refuses-a-balancers-replies` shows that.
+The same holds for a lost route to some phones beside a default route, and for a balancer that starts without its route and serves only a client on its own subnet.
 
-**Cost.** A heartbeat is 1 byte longer. Each look takes a few system calls.
+**Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-started-without-a-route-stays-ready`, `balancer-with-no-default-route-stays-isolated`, `replaced-default-route-isolates-a-balancer`
+and `direct-backend-cannot-reply`, the tests in `routes.rs`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.
 
-**Rejected.** Judging by the share of sends that fail would let forged sources take an idle balancer out of service. A balancer that stands aside also sends nothing by which to see that it has recovered.
+**Cost.** A heartbeat is 1 byte longer, and each batch of replies takes a lock that is seldom contended. A balancer whose route stays away is ready for about 4 s in every five minutes.
+One with no default route that has served nobody yet stands aside for a stray source, until it serves a phone or the verdict lapses.
+
+**Rejected.** Judging by the share of sends that fail would let forged sources take an idle balancer out of service.
 Expecting a route because another balancer has one was tried. The independent test of this fix showed that a balancer with policy routing, or on a private network, then stood aside for good after one refused reply.
+Judging by the default route alone, once it had been seen, missed a balancer that started without it, and kept one unready whose default route was replaced by narrower ones.

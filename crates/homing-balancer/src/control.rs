@@ -8,7 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use homing_fleet::{Event, Secrets, Shed, Sightings, Time};
-use homing_udp::{Class, DefaultRoutes, Envelope, SendBatch, Socket};
+use homing_udp::{Class, Envelope, Routes, SendBatch, Socket, Ways};
 
 use crate::pinning::{self, Pinning};
 use crate::shared::Shared;
@@ -16,6 +16,8 @@ use crate::state_file::StateFile;
 
 /// Inputs to take before the timers get a turn.
 const INPUTS_PER_TURN: usize = 1024;
+/// After this long with no reply refused, a balancer that stands aside tries phones again.
+const REFUSAL_LASTS: Duration = Duration::from_secs(300);
 
 /// The handle's owner ends a drain, by dropping the handle.
 const UNTIL_DROPPED: Duration = Duration::from_secs(u32::MAX as u64);
@@ -42,7 +44,7 @@ pub(crate) struct Control {
     tunnel: Arc<Socket>,
     outgoing: SendBatch,
     pinning: Option<Pinning>,
-    routes: DefaultRoutes,
+    routes: Routes,
     next_look_at_routes: Time,
 }
 
@@ -54,7 +56,7 @@ impl Control {
         pinning: Option<Pinning>,
     ) -> Self {
         let tunnel = shared.sockets.lock().tunnel.sockets[0].clone();
-        let routes = DefaultRoutes::from(shared.sockets.lock().public_addr().ip());
+        let routes = Routes::new(shared.sockets.lock().public_addr().ip(), REFUSAL_LASTS);
         Self {
             routes,
             next_look_at_routes: Time::ZERO,
@@ -116,18 +118,19 @@ impl Control {
         if now < self.next_look_at_routes {
             return;
         }
-        self.next_look_at_routes = now + DefaultRoutes::LOOK_EVERY;
-        let tallies = || self.shared.lanes.iter().map(|lane| &lane.tally.to_phone);
-        let unrouted = [0, 1].map(|family| tallies().map(|it| it.unrouted(family)).sum());
-        // Only a route that it has seen counts: a machine may reach phones well without one.
-        self.routes.look(unrouted, [false; 2]);
+        self.next_look_at_routes = now + Routes::LOOK_EVERY;
+        let mut ways = Ways::default();
+        for lane in self.shared.lanes.iter() {
+            ways += std::mem::take(&mut *lane.tally.ways.lock());
+        }
+        self.routes.look(ways);
         let is_lost = self.routes.is_lost();
         self.core.set_route_lost(now, is_lost);
         match (was_lost, is_lost) {
-            (false, true) => tracing::error!(
-                "replies to phones are refused: put this machine's default route back"
-            ),
-            (true, false) => tracing::info!("replies to phones have a route again"),
+            (false, true) => {
+                tracing::error!("replies to phones are refused: give this machine a route to them")
+            }
+            (true, false) => tracing::info!("replies to phones are no longer refused"),
             _ => {}
         }
     }

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::Discard;
-use homing_udp::{Class, Sent, Shedding};
+use homing_udp::{Class, Sent, Shedding, Ways};
+use parking_lot::Mutex;
 
 use crate::shared::Shared;
 
@@ -123,6 +124,8 @@ fn most_shed<'a>(tallies: impl Iterator<Item = &'a Tally> + Clone) -> [(&'static
 pub(crate) struct Tally {
     pub to_fleet: Direction,
     pub to_phone: Direction,
+    /// Where replies have gone since the routes were last looked at.
+    pub ways: Mutex<Ways>,
     pub resets: Counter,
     pub stale: Counter,
     pub control_queue_full: Counter,
@@ -166,7 +169,6 @@ pub(crate) struct Direction {
     packets: Counter,
     bytes: Counter,
     failed: Counter,
-    unrouted: [Counter; 2],
 }
 
 impl Direction {
@@ -174,13 +176,6 @@ impl Direction {
         self.packets.add(sent.datagrams);
         self.bytes.add(sent.bytes);
         self.failed.add(sent.failed);
-        if sent.failed > 0 {
-            (self.unrouted.iter().zip(sent.unrouted)).for_each(|(sum, count)| sum.add(count));
-        }
-    }
-
-    pub fn unrouted(&self, family: usize) -> u64 {
-        self.unrouted[family].0.load(Relaxed)
     }
 }
 

@@ -347,7 +347,11 @@ impl PacketThread {
 
     fn flush(&mut self, tally: &Tally) {
         tally.to_fleet.add(self.tunnel.flush());
-        tally.to_phone.add(self.public.flush());
+        let replies = self.public.flush();
+        tally.to_phone.add(replies);
+        if replies.datagrams + replies.failed > 0 {
+            *tally.ways.lock() += replies.ways;
+        }
     }
 
     fn report_closed_ports(&mut self, now: Time, tally: &Tally) {

@@ -1,40 +1,87 @@
 //! Whether this machine has lost its way to phones. Linux drops a static route when its link flaps.
 //!
 //! A refused send does not show that, since anyone can write from an address that has no route, and
-//! a private network may have no default route at all. So the way is lost only while a default route
-//! that should be there is missing, and a send has been refused for want of it.
+//! a private network may have no default route at all. So the way is lost only while there is no
+//! default route, the last refused phone still has none, and those served before do not all have one.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::ops::AddAssign;
+use std::time::{Duration, Instant};
+
+use crate::Envelope;
 
 /// One for IPv4 and one for IPv6.
-pub type ByFamily<T> = [T; 2];
+type ByFamily<T> = [T; 2];
 
 /// Addresses that are kept for documentation, so that only a default route leads to them.
 const NOWHERE: ByFamily<IpAddr> = [
     IpAddr::V4(Ipv4Addr::new(198, 51, 100, 251)),
     IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0xfffe, 0, 0, 0, 0, 1)),
 ];
+/// How many of the addresses that it has served are remembered, so that a nearby monitor is not the only one.
+const SERVED_KEPT: usize = 8;
 
-/// The default routes from one public address.
+/// What the kernel chooses a route by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Way {
+    from: Option<IpAddr>,
+    to: IpAddr,
+}
+
+/// Where the latest datagrams went, and the latest that had no route.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ways {
+    served: ByFamily<Option<Way>>,
+    refused: ByFamily<Option<Way>>,
+}
+
+impl Ways {
+    pub(crate) fn note(&mut self, Envelope { from, to, .. }: Envelope, has_route: bool) {
+        let (from, to) = (from.map(|it| it.to_canonical()), to.ip().to_canonical());
+        let ways = match has_route {
+            true => &mut self.served,
+            false => &mut self.refused,
+        };
+        ways[usize::from(to.is_ipv6())] = Some(Way { from, to });
+    }
+
+    /// Leaves out the datagrams that had a route, for a caller that a false alarm costs little.
+    pub fn refusals(self) -> Self {
+        let served = [None; 2];
+        Self { served, ..self }
+    }
+}
+
+impl AddAssign for Ways {
+    fn add_assign(&mut self, later: Self) {
+        self.served = [0, 1].map(|it| later.served[it].or(self.served[it]));
+        self.refused = [0, 1].map(|it| later.refused[it].or(self.refused[it]));
+    }
+}
+
+/// The routes from one public address.
 #[derive(Debug)]
-pub struct DefaultRoutes {
+pub struct Routes {
     sources: ByFamily<Option<IpAddr>>,
     families: ByFamily<Family>,
+    patience: Duration,
 }
 
 #[derive(Debug, Default)]
 struct Family {
-    is_expected: bool,
-    is_lost: bool,
-    unrouted: u64,
+    served: VecDeque<Way>,
+    /// The latest refusal and its time, for as long as the way is lost.
+    refused: Option<(Way, Instant)>,
 }
 
-impl DefaultRoutes {
+impl Routes {
     pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-    pub fn from(public: IpAddr) -> Self {
+    /// A node that stands aside sends nothing by which to see that it was wrong, so a refusal
+    /// counts only for `patience`.
+    pub fn new(public: IpAddr, patience: Duration) -> Self {
         let sources = match public.to_canonical() {
             ip @ IpAddr::V4(_) => [Some(ip), None],
             ip => [
@@ -42,30 +89,43 @@ impl DefaultRoutes {
                 Some(ip),
             ],
         };
-        let families = Default::default();
-        Self { sources, families }
-    }
-
-    /// Asks the kernel, which takes a few system calls. `unrouted` is the sum so far of
-    /// [`Sent::unrouted`](crate::Sent::unrouted). A route is expected once it has been seen, or if `expected` says so.
-    pub fn look(&mut self, unrouted: ByFamily<u64>, expected: ByFamily<bool>) {
-        for (index, family) in self.families.iter_mut().enumerate() {
-            let route = self.sources[index].and_then(|it| has_route(it, NOWHERE[index]));
-            family.is_expected |= expected[index];
-            family.note(route, unrouted[index]);
+        Self {
+            sources,
+            families: Default::default(),
+            patience,
         }
     }
 
-    pub fn is_lost(&self) -> bool {
-        self.families.iter().any(|it| it.is_lost)
+    /// Takes the ways since the last look. After a refusal it asks the kernel, in a few system calls.
+    pub fn look(&mut self, ways: Ways) {
+        let lacks = |from, to| has_route(from, to) == Some(false);
+        self.judge(Instant::now(), ways, lacks);
     }
-}
 
-impl Family {
-    fn note(&mut self, route: Option<bool>, unrouted: u64) {
-        let is_refused = std::mem::replace(&mut self.unrouted, unrouted) != unrouted;
-        self.is_expected |= route == Some(true);
-        self.is_lost = route == Some(false) && self.is_expected && (self.is_lost || is_refused);
+    pub fn is_lost(&self) -> bool {
+        self.families.iter().any(|it| it.refused.is_some())
+    }
+
+    fn judge(&mut self, now: Instant, ways: Ways, lacks_route: impl Fn(IpAddr, IpAddr) -> bool) {
+        for (index, Family { served, refused }) in self.families.iter_mut().enumerate() {
+            let Some(source) = self.sources[index] else {
+                continue;
+            };
+            if let Some(way) = ways.served[index] {
+                served.retain(|it| *it != way);
+                served.push_front(way);
+                served.truncate(SERVED_KEPT);
+            }
+            let is_cut = |way: &Way| lacks_route(way.from.unwrap_or(source), way.to);
+            let latest = ways.refused[index].map(|way| (way, now)).or(*refused);
+            *refused = latest.filter(|&(way, at)| {
+                let to = NOWHERE[index];
+                now - at < self.patience
+                    && is_cut(&Way { to, ..way })
+                    && is_cut(&way)
+                    && (served.is_empty() || served.iter().any(is_cut))
+            });
+        }
     }
 }
 
@@ -84,23 +144,59 @@ fn has_route(from: IpAddr, to: IpAddr) -> Option<bool> {
 mod tests {
     use super::*;
 
-    fn lost_after(looks: &[(Option<bool>, u64)]) -> bool {
-        let mut family = Family::default();
-        (looks.iter()).for_each(|&(route, unrouted)| family.note(route, unrouted));
-        family.is_lost
+    const PHONE: u8 = 1;
+    const STRAY: u8 = 2;
+    const MONITOR: u8 = 3;
+    /// The last byte of the address that tests the default route.
+    const DEFAULT: u8 = 251;
+    const ALL: &[u8] = &[PHONE, STRAY, MONITOR, DEFAULT];
+
+    /// Looks are a second apart. Each has the hosts with a route, and those that were sent to.
+    fn lost_after(looks: &[(&[u8], &[u8])]) -> bool {
+        let mut routes = Routes::new([192, 0, 2, 1].into(), Duration::from_secs(3));
+        let mut now = Instant::now();
+        for (routed, sent) in looks {
+            let mut ways = Ways::default();
+            for host in *sent {
+                let envelope = Envelope::to(([10, 0, 0, *host], 1).into());
+                ways.note(envelope, routed.contains(host));
+            }
+            now += Duration::from_secs(1);
+            routes.judge(
+                now,
+                ways,
+                |_, to| !matches!(to, IpAddr::V4(to) if routed.contains(&to.octets()[3])),
+            );
+        }
+        routes.is_lost()
     }
 
     #[test]
-    fn the_way_is_lost_from_a_refusal_without_the_route_until_the_route_is_back() {
-        let (there, gone) = (Some(true), Some(false));
-        assert!(lost_after(&[(there, 0), (gone, 1), (gone, 1)]));
-        assert!(!lost_after(&[(there, 0), (gone, 1), (there, 2)]));
-        assert!(!lost_after(&[(there, 5), (gone, 5)]), "no phone needs it");
-        assert!(!lost_after(&[(there, 0), (there, 1000)]), "some have none");
-        assert!(!lost_after(&[(gone, 0), (gone, 1000)]), "a private network");
-        assert!(
-            !lost_after(&[(there, 0), (None, 1)]),
-            "the address has moved"
-        );
+    fn the_way_is_lost_from_a_refusal_without_a_default_route() {
+        assert!(lost_after(&[(ALL, &[PHONE]), (&[], &[STRAY]), (&[], &[])]));
+        assert!(lost_after(&[(&[], &[PHONE])]), "it started without one");
+        assert!(lost_after(&[(&[PHONE], &[PHONE]), (&[], &[PHONE])]));
+        let near: &[u8] = &[MONITOR];
+        let both: &[u8] = &[PHONE, MONITOR];
+        assert!(lost_after(&[(ALL, &[PHONE]), (near, both), (near, near)]));
+        assert!(!lost_after(&[(ALL, &[PHONE]), (&[], &[])]), "none needs it");
+    }
+
+    #[test]
+    fn a_stray_source_does_not_count_against_a_machine_that_reaches_its_phones() {
+        let private: &[u8] = &[PHONE];
+        assert!(!lost_after(&[(&[DEFAULT], &[STRAY])]));
+        assert!(!lost_after(&[(private, &[PHONE]), (private, &[STRAY])]));
+        assert!(!lost_after(&[(ALL, &[PHONE]), (private, &[STRAY])]));
+        assert!(!lost_after(&[(private, &[STRAY]), (private, &[PHONE])]));
+    }
+
+    #[test]
+    fn the_loss_ends_with_any_route_to_the_phone_or_else_lapses() {
+        let lost: (&[u8], &[u8]) = (&[], &[PHONE]);
+        assert!(!lost_after(&[(ALL, &[PHONE]), lost, (ALL, &[])]));
+        assert!(!lost_after(&[(ALL, &[STRAY]), lost, (&[PHONE], &[])]));
+        assert!(!lost_after(&[lost, (&[], &[]), (&[], &[]), (&[], &[])]));
+        assert!(lost_after(&[lost; 5]));
     }
 }

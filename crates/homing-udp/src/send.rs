@@ -8,7 +8,7 @@ use std::{io, ptr};
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
 use crate::sys::{self, Control, Name, check, in_addr};
-use crate::{ByFamily, Socket};
+use crate::{Socket, Ways};
 
 /// What every kernel with GSO accepts in one run.
 const MAX_RUN_DATAGRAMS: usize = 64;
@@ -50,8 +50,7 @@ pub struct Sent {
     pub bytes: u64,
     /// Datagrams that the kernel refused: too large, no route, or no room.
     pub failed: u64,
-    /// How many of those had no route.
-    pub unrouted: ByFamily<u64>,
+    pub ways: Ways,
 }
 
 impl AddAssign for Sent {
@@ -59,7 +58,7 @@ impl AddAssign for Sent {
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
         self.failed += other.failed;
-        self.unrouted = [0, 1].map(|family| self.unrouted[family] + other.unrouted[family]);
+        self.ways += other.ways;
     }
 }
 
@@ -279,6 +278,9 @@ impl SendBatch {
                         sent.datagrams += run.count as u64;
                         sent.bytes += run.total_len as u64;
                     }
+                    if let Some(run) = runs[done..done + count].last() {
+                        sent.ways.note(run.envelope, true);
+                    }
                     done += count;
                 }
                 Err(error) if retried < retries_for(&error) => {
@@ -293,7 +295,7 @@ impl SendBatch {
                         run => {
                             sent.failed += run.count as u64;
                             if error.kind() == io::ErrorKind::NetworkUnreachable {
-                                sent.unrouted[usize::from(run.envelope.to.is_ipv6())] += 1;
+                                sent.ways.note(run.envelope, false);
                             }
                         }
                     }

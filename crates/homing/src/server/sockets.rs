@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use homing_fleet::{MAX_DATAGRAM, can_send_from};
 use homing_quic::Time;
-use homing_udp::{DefaultRoutes, Envelope, Options, SendBatch, Sent, Socket};
+use homing_udp::{Envelope, Options, Routes, SendBatch, Socket, Ways};
 
 use super::StartError;
 
@@ -22,8 +23,8 @@ struct Direct {
     public: SocketAddr,
     socket: Socket,
     batch: SendBatch,
-    sent: Sent,
-    routes: DefaultRoutes,
+    ways: Ways,
+    routes: Routes,
 }
 
 impl Sockets {
@@ -55,8 +56,8 @@ impl Sockets {
                 public,
                 socket,
                 batch: SendBatch::new(),
-                sent: Sent::default(),
-                routes: DefaultRoutes::from(public.ip()),
+                ways: Ways::default(),
+                routes: Routes::new(public.ip(), Duration::MAX),
             })
         });
         Ok(Self {
@@ -105,18 +106,18 @@ impl Sockets {
         if now < self.next_look_at_routes {
             return None;
         }
-        self.next_look_at_routes = now + DefaultRoutes::LOOK_EVERY;
+        self.next_look_at_routes = now + Routes::LOOK_EVERY;
         let mut has_changed = false;
         for Direct {
             public,
-            sent,
+            ways,
             routes,
             ..
         } in &mut self.direct
         {
             let was_lost = routes.is_lost();
-            // A false alarm costs only a detour, so a route need not have been seen.
-            routes.look(sent.unrouted, [true; 2]);
+            // A false alarm costs only a detour, so nothing counts against a refusal.
+            routes.look(std::mem::take(ways).refusals());
             match (was_lost, routes.is_lost()) {
                 (false, true) => {
                     tracing::warn!(%public, "replying through the balancers, until this machine has a default route")
@@ -135,7 +136,7 @@ impl Sockets {
         let mut failed = std::mem::take(&mut self.unsendable);
         for direct in &mut self.direct {
             let sent = direct.socket.send(&mut direct.batch);
-            direct.sent += sent;
+            direct.ways += sent.ways;
             failed += sent.failed;
         }
         failed + self.main.send(&mut self.batch).failed
