@@ -204,17 +204,43 @@ def address_alternates_between_stores(control: bool) -> None:
     expect_no_second_receipt(fleet)
 
 
+def is_step(key: str) -> bool:
+    return bool(re.fullmatch(r"v1/checks/\w+/\d{16}", key))
+
+
+def back_up(service: Service) -> Objects:
+    with service.lock:
+        return dict(service.objects)
+
+
 @case()
 def copied_anchor_gives_false_receipts(control: bool) -> None:
-    """A photo's write, copy and listing reach a backup that is one receipt old, and its step does not. In the control none does."""
+    """Every request but those for steps reaches a backup that is one receipt old. In the control none does."""
     service, fleet = Service(), running_fleet()
     need(have_receipts([upload(fleet, "bob", "parcel", 5000)], 30), "no receipt")
-    with service.lock:
-        backup = service.objects if control else dict(service.objects)
-        anchors = [key.removesuffix("/0") for key in backup if key.endswith("/0")]
+    backup = service.objects if control else back_up(service)
     give_a_receipt(fleet)
-    astray = (PHOTO, *anchors)
-    service.route = lambda key: backup if key.startswith(astray) else service.objects
+    service.route = lambda key: service.objects if is_step(key) else backup
+    expect_no_second_receipt(fleet)
+
+
+@case()
+def backup_lacks_another_backends_receipt(control: bool) -> None:
+    """An idle backend's requests reach a backup, but for its reads of the step of another's later receipt. In the control none does."""
+    service, fleet = Service(), running_fleet()
+    [idle] = fleet.backends
+    giver = fleet.backend(program=HOMING).start()
+    wait_for_store(giver)
+    # Both have posted their steps by then, and new phones pass over the one that is silent.
+    time.sleep(3)
+    idle.signal(signal.SIGSTOP)
+    time.sleep(2)
+    backup = service.objects if control else back_up(service)
+    give_a_receipt(fleet)
+    giver.process.kill()
+    later = {key for key in back_up(service) if is_step(key) and key not in backup}
+    service.route = lambda key: service.objects if key in later else backup
+    idle.signal(signal.SIGCONT)
     expect_no_second_receipt(fleet)
 
 
@@ -243,8 +269,7 @@ def one_lost_request_holds_every_receipt(control: bool) -> None:
     lost: list[str] = []
 
     def hold(method: str, key: str) -> None:
-        is_step = method == "GET" and re.fullmatch(r"v1/checks/\w+/\d{16}", key)
-        if is_step and len(lost) < 3:
+        if method == "GET" and is_step(key) and len(lost) < 3:
             lost.append(key)
             time.sleep(0 if control else 600)
 
@@ -260,17 +285,16 @@ def one_lost_request_holds_every_receipt(control: bool) -> None:
 
 @case()
 def anchor_renewal_holds_every_receipt(control: bool) -> None:
-    """The copy that renews an anchor finds its step gone, and the second try is never answered. In the control it is."""
+    """The copy that makes an anchor finds its step gone, and the second try is never answered. In the control it is."""
     service, fleet = Service(), running_fleet()
     give_a_receipt(fleet)
     tries: list[str] = []
     is_lost = threading.Event()
 
     def route(key: str) -> Objects:
-        is_new_anchor = key.endswith("/0") and key not in service.objects
-        if is_new_anchor:
+        if "/anchor-" in key and key not in service.objects and key not in tries:
             tries.append(key)
-        return {} if tries == [key] else service.objects
+        return {} if tries[:1] == [key] else service.objects
 
     def hold(method: str, key: str) -> None:
         if method == "PUT" and key in tries[1:2]:
@@ -278,11 +302,10 @@ def anchor_renewal_holds_every_receipt(control: bool) -> None:
             time.sleep(0 if control else 600)
 
     service.route, service.hold = route, hold
-    for n in range(32):
-        upload(fleet, f"driver{n}", "parcel", 100)
-    need(is_lost.wait(60), "no anchor is renewed")
-    app = upload(fleet, "bob", "parcel", 5000)
-    expect(have_receipts([app], 20), "another photo has no receipt in 20 s")
+    apps = [upload(fleet, f"driver{n}", "parcel", 100) for n in range(32)]
+    need(is_lost.wait(60), "no anchor is made")
+    apps.append(upload(fleet, "bob", "parcel", 5000))
+    expect(have_receipts(apps, 20), "a photo has no receipt in 20 s")
 
 
 @case()
@@ -298,14 +321,14 @@ def versioned_bucket_slows_with_every_photo(control: bool) -> None:
 
     def anchors() -> int:
         with service.lock:
-            return sum(key.endswith("/0") for key in service.objects)
+            return sum("/anchor-" in key or "/copy-" in key for key in service.objects)
 
     service.hold = count
     for turn in range(2 if control else 10):
         apps = [upload(fleet, f"driver{n}", f"parcel{turn}", 100) for n in range(10)]
         need(have_receipts(apps, 60), "no receipt")
     expect(max(copies.values()) <= 50, "one listing walks the copies of over 50 photos")
-    expect(until(lambda: anchors() == 1, 30), "old anchors are left behind")
+    expect(until(lambda: not anchors(), 30), "old anchors are left behind")
 
     def has_skipped_old_steps() -> bool:
         return any(re.search(r"checks/\w+/\d{16}$", it[1]) for it in service.listed)

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, future};
+use md5::{Digest, Md5};
 use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
 
@@ -82,6 +83,16 @@ impl Objects {
         };
         let written = object.meta.last_modified.into();
         Ok(Some((object.bytes().await?, written)))
+    }
+
+    /// In hex. The object is never held in memory.
+    pub async fn md5(&self, key: &str) -> io::Result<Option<String>> {
+        let Some(object) = self.open(key).await? else {
+            return Ok(None);
+        };
+        let add = |hash: Md5, piece| future::ok(hash.chain_update(piece));
+        let hash = object.into_stream().try_fold(Md5::new(), add).await?;
+        Ok(Some(hex::encode(hash.finalize())))
     }
 
     pub async fn exists(&self, key: &str) -> io::Result<bool> {

@@ -82,12 +82,12 @@ impl Health {
 
     /// Runs the write that ends a photo, and learns from it how the store does. If it `can_repeat`,
     /// and the store jams before it has a place, it is dropped and gives `None`.
-    pub async fn time(
+    pub async fn time<T>(
         &self,
-        write: impl Future<Output = Result<(), StoreError>>,
+        write: impl Future<Output = Result<T, StoreError>>,
         can_repeat: bool,
         mut place: Place,
-    ) -> Option<Result<(), StoreError>> {
+    ) -> Option<Result<T, StoreError>> {
         let (progress, pace) = (Arc::new(Notify::new()), &self.pace);
         let mut write = pin!(PROGRESS.scope(progress.clone(), self.suspect(write)));
         let mut slow = pin!(sleep(SLOW));

@@ -196,6 +196,11 @@ impl Proof {
         (self.heard.as_ref()).is_some_and(|step| self.found.contains(step))
     }
 
+    /// The step that this backend has announced, and the latest that it has heard of.
+    pub fn latest_steps(&self) -> Vec<Step> {
+        Vec::from_iter(self.note.step().into_iter().chain(self.heard.clone()))
+    }
+
     /// Remembers the latest step that the others speak of. It asks nothing of the store.
     pub async fn hear(&mut self, peers: Option<&Peers>, now: Instant) {
         let others = Others::of(peers);
@@ -614,8 +619,8 @@ impl Proof {
         let posted = trail.post(shelf, acceptance.is_some()).await?;
         let note = Note::new(Standing::Proven, Some(&posted));
         // A backend of an earlier release stops if it cannot find the marks of the proven ones.
-        let keys = [posted.key(), note.mark()];
-        try_join_all(keys.iter().map(|key| shelf.touch(key))).await?;
+        let mark = note.mark();
+        tokio::try_join!(posted.leave(shelf), shelf.touch(&mark))?;
         (self.unannounced, self.wants_to_post, self.news) = (Some(note), false, Some(now));
         self.posted = acceptance.map(|_| now).or(self.posted);
         Ok(())

@@ -17,6 +17,7 @@ use crate::proof::{self, Doubt};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
 use crate::trail::Trail;
+use crate::trail::locate::Sample;
 use crate::trail::step::{self, Acceptance};
 use crate::{Races, StoreError, Upload};
 
@@ -33,36 +34,38 @@ pub(crate) struct Inner {
 }
 
 impl Inner {
-    /// Ends a photo with `pieces`, and returns once the proven store has it, or has another.
+    /// Ends a photo with `pieces`. What a backend writes to a bucket is settled only by its sample.
     pub async fn commit(
         &self,
         identity: Identity,
         names: &(String, String),
         draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Option<Sample>, StoreError> {
         let outcome = (self.shelf.commit(identity, names, draft, pieces.clone())).await;
-        let is_answer = !matches!(outcome, Err(StoreError::Io(_)));
-        if !is_answer || self.shelf.folder.is_some() {
-            return outcome;
+        if matches!(outcome, Err(StoreError::Io(_))) || self.shelf.folder.is_some() {
+            return outcome.map(|()| None);
         }
         let (objects, key) = (&self.shelf.objects, layout::key(&names.0, &names.1));
-        if self.trail.has_begun() {
-            self.trail.locate(objects, &key, pieces.clone()).await?;
-            let two = |_| io::Error::other("the store has given two photos for one delivery");
-            outcome.map_err(two)?;
-        } else {
-            outcome?;
+        if outcome.is_ok() {
+            objects.keep_twin(&key).await?;
         }
-        Ok(objects.keep_twin(names, pieces).await?)
+        if !self.trail.has_begun() {
+            return outcome.map(|()| None);
+        }
+        let sample = self.trail.sample(objects, &key, &pieces, outcome.is_err());
+        Ok(Some(sample.await?))
     }
 
     /// Runs a write, and gives its receipt or conflict only if the store is still the fleet's.
     pub async fn answer(
         &self,
-        write: impl Future<Output = Result<(), StoreError>>,
+        write: impl Future<Output = Result<Option<Sample>, StoreError>>,
     ) -> Result<(), StoreError> {
-        let outcome = self.trail.answer(write).await;
+        let outcome = match self.trail.answer(write).await {
+            Ok((Some(sample), anchors)) => anchors.locate(&self.shelf, sample).await,
+            outcome => outcome.map(drop),
+        };
         if let Err(StoreError::Io(_)) = outcome {
             self.health.suspicion.notify_one();
         }
@@ -242,7 +245,8 @@ impl PhotoStore {
         layout::path(&key)?;
         self.in_proven_store(async move |it| {
             let answered = detached(async move {
-                let write = async { Ok(it.0.shelf.write(&key, Bytes::new()).await?) };
+                let write =
+                    async { Ok(it.0.shelf.write(&key, Bytes::new()).await.map(|()| None)?) };
                 it.0.answer(write).await
             });
             answered.await.map_err(|error| match error {

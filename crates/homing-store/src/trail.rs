@@ -4,7 +4,7 @@
 //! has everything that this backend has answered for, and no earlier state of the store has it.
 //! The [watch](crate::watch) takes the step, and lets the write be answered once the fleet knows of it.
 
-mod locate;
+pub(crate) mod locate;
 pub(crate) mod memory;
 pub(crate) mod origin;
 pub(crate) mod step;
@@ -26,7 +26,7 @@ use crate::health::Trouble;
 use crate::layout;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
-use locate::Anchor;
+use locate::Anchors;
 use memory::Memory;
 use origin::Origin;
 use step::Step;
@@ -55,23 +55,25 @@ struct State {
     /// How many trails have been begun. A tool's handle has none, and its answers need no step.
     begun: u64,
     written: Batch,
-    /// This trail's anchor in a bucket, and how many photos have asked for one.
-    anchor: Option<Arc<Anchor>>,
-    located: u64,
+    /// Where a bucket's photos are copied to now, and how many have been.
+    directory: String,
+    samples: u64,
     /// Every new step has a greater number.
     floor: u64,
 }
 
 /// Writes that have ended and wait for their answer. They fail if it is dropped.
 #[derive(Debug, Default)]
-pub(crate) struct Batch(Vec<oneshot::Sender<Result<(), Trouble>>>);
+pub(crate) struct Batch(Vec<oneshot::Sender<Result<Arc<Anchors>, Trouble>>>);
 
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn answer(self, verdict: Result<(), Trouble>) {
+    /// A batch that passes is given the latest steps, of this backend and of the others.
+    pub fn answer(self, verdict: Result<Vec<Step>, Trouble>) {
+        let verdict = verdict.map(|steps| Arc::new(Anchors::new(steps)));
         (self.0.into_iter()).for_each(|write| _ = write.send(verdict.clone()));
     }
 }
@@ -162,7 +164,7 @@ impl Trail {
         let mut memory = self.turn.lock().await;
         (memory.keep(&first, &shelf.location.to_string(), true)).await;
         let mut state = self.state.lock();
-        (state.identity, state.anchor) = (Some(identity), None);
+        state.identity = Some(identity);
         (state.last, state.is_open, state.begun) = (Some(first), true, state.begun + 1);
     }
 
@@ -182,18 +184,18 @@ impl Trail {
     }
 
     /// Runs a write, and gives its receipt or conflict only once its [`Batch`] is answered.
-    pub async fn answer(
+    pub async fn answer<T>(
         &self,
-        write: impl Future<Output = Result<(), StoreError>>,
-    ) -> Result<(), StoreError> {
+        write: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<(T, Arc<Anchors>), StoreError> {
         let begun = self.state.lock().begun;
         if begun == 0 {
-            return write.await;
+            return Ok((write.await?, Arc::default()));
         }
         self.state.lock().expect(begun)?;
         let outcome = write.await;
-        if let Err(StoreError::Io(_)) = outcome {
-            return outcome;
+        if let Err(StoreError::Io(error)) = outcome {
+            return Err(error.into());
         }
         let (sender, verdict) = oneshot::channel();
         {
@@ -202,9 +204,9 @@ impl Trail {
             state.written.0.push(sender);
         }
         self.has_written.notify_one();
-        (verdict.await.map_err(|_| broken())?).map_err(io::Error::from)?;
+        let anchors = (verdict.await.map_err(|_| broken())?).map_err(io::Error::from)?;
         self.state.lock().expect(begun)?;
-        outcome
+        Ok((outcome?, anchors))
     }
 
     /// Runs a read, and gives its result only if the store is still the proven one.
@@ -222,7 +224,7 @@ impl Trail {
         Ok(value)
     }
 
-    /// Takes a step, and names one to be written beside it, which stays for other backends to find.
+    /// Takes a step, and names one to be [left](Step::leave) beside it, which stays for other backends to find.
     /// A listing could miss the step that moves.
     pub async fn post(&self, shelf: &Shelf, durable: bool) -> io::Result<Step> {
         let mut memory = self.turn.lock().await;
@@ -260,17 +262,22 @@ impl Trail {
             let copied = shelf.objects.copy(&last.key(), &next.key()).await;
             copied.map(|()| next)
         };
-        let mut tries = FuturesUnordered::new();
-        let next = loop {
-            tries.push(copy(last.numbered(self.next_number())));
-            if let Ok(Some(outcome)) = timeout(TRY_EVERY, tries.next()).await {
-                break outcome?;
-            }
-        };
+        let next = insist(|| copy(last.numbered(self.next_number()))).await?;
         // What is left goes when later steps are posted.
         let (objects, last) = (shelf.objects.clone(), last.key());
         tokio::spawn(async move { objects.delete(&last).await });
         Ok(next)
+    }
+}
+
+/// Gives the outcome of the first try to end, and begins another every [`TRY_EVERY`].
+async fn insist<F: Future>(mut request: impl FnMut() -> F) -> F::Output {
+    let mut tries = FuturesUnordered::new();
+    loop {
+        tries.push(request());
+        if let Ok(Some(outcome)) = timeout(TRY_EVERY, tries.next()).await {
+            return outcome;
+        }
     }
 }
 

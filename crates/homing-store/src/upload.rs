@@ -15,6 +15,7 @@ use crate::budget::{BLOCK_BYTES, Grant, Share};
 use crate::shelf::{Draft, Identity};
 use crate::store::Inner;
 use crate::threads::{RUNTIME, detached};
+use crate::trail::locate::Sample;
 use crate::{PhotoStore, StoreError};
 
 /// A photo of up to this many blocks reaches the store in one step, if it arrives quickly.
@@ -226,7 +227,7 @@ impl Job {
         pieces: Vec<Bytes>,
         mut place: Option<OwnedSemaphorePermit>,
         mut dropped: oneshot::Receiver<()>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Option<Sample>, StoreError> {
         let store @ Inner { shelf, health, .. } = &*self.store.0;
         let (mut draft, pieces) = shelf.unspool(draft, pieces).await?;
         loop {

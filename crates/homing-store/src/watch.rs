@@ -154,7 +154,9 @@ impl Checker {
         }
         self.proof.set_errand(errand);
         let verdict = self.prove(store, fleet).await;
-        self.answers.end_round(verdict.as_ref().err());
+        if let Some(batch) = self.answers.end_round(verdict.as_ref().err()) {
+            batch.answer(Ok(self.proof.latest_steps()));
+        }
         let readable = match verdict.as_ref().map_err(|trouble| trouble.cause) {
             Err(Cause::Full | Cause::Failed) => self.may_read(store, fleet).await.ok().flatten(),
             _ => None,

@@ -6,7 +6,6 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::PutPayload;
 
 use crate::StoreError;
 use crate::claims::Storage;
@@ -50,15 +49,12 @@ impl Objects {
         }
     }
 
-    /// Call it once the delivery is known to have this photo, and before the receipt.
-    pub async fn keep_twin(&self, names: &(String, String), photo: Vec<Bytes>) -> io::Result<()> {
-        let Some(twin) = listed_key(TWINS, names) else {
-            return Ok(());
-        };
-        let photo = PutPayload::from_iter(photo);
-        match self.holds(&twin, &photo).await? {
-            Some(true) => Ok(()),
-            _ => self.put(&twin, photo).await,
+    /// Call it between a photo's write and its receipt. The service makes the copy, so whichever
+    /// store is reached gets a twin of its own photo.
+    pub async fn keep_twin(&self, key: &str) -> io::Result<()> {
+        match twin_of(key) {
+            Some(twin) => self.copy(key, &twin).await,
+            None => Ok(()),
         }
     }
 
@@ -139,10 +135,8 @@ mod tests {
             Bytes::from("a porch"),
         );
         let objects = &source.0.shelf.objects;
-        objects
-            .keep_twin(&names, vec![photo.clone()])
-            .await
-            .unwrap();
+        let twin = listed_key(TWINS, &names).unwrap();
+        objects.put(&twin, photo.clone().into()).await.unwrap();
 
         let outcomes = futures_util::StreamExt::map(target.import_all(&source).unwrap(), |it| it.1);
         assert_eq!(

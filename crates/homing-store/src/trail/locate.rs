@@ -1,138 +1,161 @@
 //! Shows that a bucket's photo is in the same store as a trail, though each request may have reached another.
 //!
-//! The service copies the photo into a directory that holds the trail's *anchor*, which is a copy
-//! of a step. Each of the two is made by one request, so only one store has it. A listing that shows
-//! both therefore comes from the trail's store, and the copy is of that store's photo.
-//! The exception is a backup that was taken since the anchor was made, and so has it too.
+//! The service copies the photo into a directory. Once the fleet knows of the step that followed, it
+//! also copies that step there, and the latest of any other backend's. These are the *anchors*.
+//! Each copy is made by one request, so only one store has it. A listing that shows them all
+//! therefore comes from a store that has the photo and both steps, which no backup does.
 
+use std::collections::HashMap;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
 use md5::{Digest, Md5};
-use object_store::{ObjectStoreExt, PutPayload};
-use tokio::time::timeout;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use super::{TRY_EVERY, Trail, broken};
+use super::step::{Acceptance, Step};
+use super::{Trail, insist};
 use crate::StoreError;
 use crate::claims::Storage;
 use crate::layout::{self, CHECKS};
 use crate::objects::Objects;
+use crate::shelf::Shelf;
 
-/// As a step's name, it is kept for a year and dates nothing.
-const ANCHOR: &str = "0";
 /// A bucket that keeps versions walks every copy that a directory ever held when it lists it.
-const PHOTOS_PER_ANCHOR: u64 = 32;
+const PHOTOS_PER_DIRECTORY: u64 = 32;
 /// MinIO hangs up after it refuses a write, so a request can fail at once on several idle connections.
 const TRIES: u32 = 8;
 const RETRY_FOR: Duration = Duration::from_secs(5);
 
-/// It is deleted once a newer one has taken its place, and the last photo beside it is located.
+/// The service's copy of whatever photo a delivery had, just after a write.
 #[derive(Debug)]
-pub(super) struct Anchor(Leftover);
+pub(crate) struct Sample {
+    copy: Leftover,
+    directory: String,
+    /// The MD5 of the photo that was written, in hex.
+    digest: String,
+    /// The write found that the delivery has another.
+    was_conflict: bool,
+}
 
-impl Anchor {
-    fn directory(&self) -> &str {
-        self.0.1.rsplit_once('/').map_or("", |it| it.0)
-    }
+/// The steps that a batch's photos must lie beside. Photos with one directory share its listing.
+#[derive(Debug, Default)]
+pub(crate) struct Anchors {
+    steps: Vec<Step>,
+    listings: Mutex<HashMap<String, Arc<OnceCell<Vec<ObjectMeta>>>>>,
 }
 
 impl Trail {
-    /// Gives the answer that this trail's store has for `photo`, which has just been written to `key`.
-    pub async fn locate(
+    /// Call it after `photo` has been written to `key`, and before the write joins a batch.
+    pub async fn sample(
         &self,
         objects: &Objects,
         key: &str,
-        photo: Vec<Bytes>,
-    ) -> Result<(), StoreError> {
-        let anchor = self.anchor(objects).await?;
-        let directory = anchor.directory();
-        let copy = copy_once(objects, key, |fresh| format!("{directory}/copy-{fresh}")).await?;
-        let _leftover = Leftover(objects.clone(), copy.clone());
-        let listing = objects.0.list(Some(&layout::path(directory)?));
-        let listed: Vec<_> = listing.try_collect().await.map_err(io::Error::from)?;
-        let find = |key: &str| listed.iter().find(|it| it.location.as_ref() == key);
-        let (Some(_), Some(copied)) = (find(&format!("{directory}/{ANCHOR}")), find(&copy)) else {
-            self.state
-                .lock()
-                .anchor
-                .take_if(|it| Arc::ptr_eq(it, &anchor));
-            return Err(astray().into());
-        };
-        // Most services tag an object with its MD5, which saves reading it.
-        let digest = hex::encode(photo.iter().fold(Md5::new(), Md5::chain_update).finalize());
-        let is_same = (copied.e_tag.as_ref()).is_some_and(|it| it.trim_matches('"') == digest)
-            || (objects.holds(&copy, &PutPayload::from_iter(photo)).await?).ok_or_else(astray)?;
-        is_same.then_some(()).ok_or(StoreError::Conflict)
-    }
-
-    /// An anchor's request may be lost, so it holds other photos up for at most [`TRY_EVERY`].
-    async fn anchor(&self, objects: &Objects) -> io::Result<Arc<Anchor>> {
-        let begun = {
+        photo: &[Bytes],
+        was_conflict: bool,
+    ) -> io::Result<Sample> {
+        let directory = {
             let mut state = self.state.lock();
-            state.located += 1;
-            match &state.anchor {
-                Some(it) if !state.located.is_multiple_of(PHOTOS_PER_ANCHOR) => {
-                    return Ok(it.clone());
-                }
-                _ => state.begun,
+            if state.samples.is_multiple_of(PHOTOS_PER_DIRECTORY) {
+                state.directory = format!("{CHECKS}/{}", layout::fresh_name());
             }
+            state.samples += 1;
+            state.directory.clone()
         };
-        let copy_last_step = async || {
-            let last = self.last().filter(|_| self.is_open()).ok_or_else(broken)?;
-            let name = |fresh| format!("{CHECKS}/{fresh}/{ANCHOR}");
-            copy_once(objects, &last.key(), name).await
-        };
-        let key = match copy_last_step().await {
-            // The step may just have been made into the next one.
-            Err(error) if error.get_ref().is_some_and(|it| it.is::<Astray>()) => {
-                let turn = self.turn.lock().await;
-                let mut copy = pin!(copy_last_step());
-                // Steps wait no longer than for a lost request of their own. The copy may only be slow.
-                let prompt = timeout(TRY_EVERY, &mut copy).await;
-                drop(turn);
-                match prompt {
-                    Ok(key) => key?,
-                    Err(_) => copy.await?,
-                }
-            }
-            key => key?,
-        };
-        let anchor = Arc::new(Anchor(Leftover(objects.clone(), key)));
-        let mut state = self.state.lock();
-        state.expect(begun)?;
-        Ok(state.anchor.insert(anchor).clone())
+        let copy = copy_once(objects, key, &format!("{directory}/copy")).await?;
+        Ok(Sample {
+            copy: copy.ok_or_else(astray)?,
+            directory,
+            digest: hex::encode(photo.iter().fold(Md5::new(), Md5::chain_update).finalize()),
+            was_conflict,
+        })
     }
 }
 
-/// Copies `from` to a key that `name` makes of a fresh name, and gives that key. Each try has its own.
-async fn copy_once(
-    objects: &Objects,
-    from: &str,
-    name: impl Fn(String) -> String,
-) -> io::Result<String> {
+impl Anchors {
+    pub fn new(steps: Vec<Step>) -> Self {
+        Self {
+            steps,
+            ..Self::default()
+        }
+    }
+
+    /// Gives the answer that the store with these steps has for the photo.
+    pub async fn locate(&self, shelf: &Shelf, sample: Sample) -> Result<(), StoreError> {
+        let (directory, key) = (&sample.directory, &sample.copy.1);
+        let listing = (self.listings.lock().entry(directory.clone()).or_default()).clone();
+        let listed = listing.get_or_try_init(|| self.list_beside(shelf, directory));
+        let copy = find(listed.await?, key)?;
+        // Most services tag an object with its MD5, which saves reading it.
+        let is_same = (copy.e_tag.as_ref()).is_some_and(|it| it.trim_matches('"') == sample.digest)
+            || shelf.objects.md5(key).await?.ok_or_else(astray)? == sample.digest;
+        match (is_same, sample.was_conflict) {
+            (false, _) => Err(StoreError::Conflict),
+            (true, false) => Ok(()),
+            _ => Err(io::Error::other("the store has given two photos for one delivery").into()),
+        }
+    }
+
+    async fn list_beside(&self, shelf: &Shelf, directory: &str) -> io::Result<Vec<ObjectMeta>> {
+        let (stem, path) = (format!("{directory}/anchor"), layout::path(directory)?);
+        let anchors = try_join_all(self.steps.iter().map(|it| anchor(shelf, it, &stem))).await?;
+        let listed: Vec<_> = insist(|| shelf.objects.0.list(Some(&path)).try_collect()).await?;
+        for anchor in anchors.iter().flatten() {
+            find(&listed, &anchor.1)?;
+        }
+        Ok(listed)
+    }
+}
+
+fn find<'a>(listed: &'a [ObjectMeta], key: &str) -> io::Result<&'a ObjectMeta> {
+    let found = listed.iter().find(|it| it.location.as_ref() == key);
+    found.ok_or_else(astray)
+}
+
+/// Copies `step`, or a later one of its trail. It gives `None` if the store may do without that step.
+async fn anchor(shelf: &Shelf, step: &Step, stem: &str) -> io::Result<Option<Leftover>> {
+    let objects = &shelf.objects;
+    let copy = async |key: String| insist(|| copy_once(objects, &key, stem)).await;
+    if let Some(anchor) = copy(step.key()).await? {
+        return Ok(Some(anchor));
+    }
+    let mut later = step.fellows(objects).await?;
+    later.retain(|&it| it >= step.number);
+    later.sort_unstable();
+    // The last one moves, and the earliest are being removed.
+    for &number in later.iter().rev().take(3) {
+        if let Some(anchor) = copy(step.numbered(number).key()).await? {
+            return Ok(Some(anchor));
+        }
+    }
+    let is_excused = step.may_be_swept() || step.number <= Acceptance::of(shelf).await?.excuses;
+    is_excused.then_some(None).ok_or_else(astray)
+}
+
+/// Copies `from`, unless it is absent, to a fresh key that begins with `stem`. Each try has its own.
+async fn copy_once(objects: &Objects, from: &str, stem: &str) -> io::Result<Option<Leftover>> {
     let (from, began) = (layout::path(from)?, Instant::now());
     let mut tries_left = TRIES;
     loop {
-        let to = name(layout::fresh_name());
-        match objects.1.copy(&from, &layout::path(&to)?).await {
-            Ok(()) => return Ok(to),
-            Err(object_store::Error::NotFound { .. }) => return Err(astray()),
+        let to = Leftover(objects.clone(), format!("{stem}-{}", layout::fresh_name()));
+        match objects.1.copy(&from, &layout::path(&to.1)?).await {
+            Ok(()) => return Ok(Some(to)),
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
             Err(_) if tries_left > 0 && began.elapsed() < RETRY_FOR => tries_left -= 1,
             Err(error) => return Err(error.into()),
         }
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the store lacks what was just written: see that its address leads to one store")]
-struct Astray;
-
 fn astray() -> io::Error {
-    io::Error::other(Astray)
+    io::Error::other(
+        "the store lacks what was just written: see that its address leads to one store",
+    )
 }
 
 /// Deletes an object in the background. What a failure leaves goes with the marks of dead backends.

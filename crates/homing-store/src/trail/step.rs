@@ -62,8 +62,21 @@ impl Step {
         Ok(latest(&shelf.objects).await? > Some(self.time()))
     }
 
+    /// Puts a posted step into the store. A write could reach any bucket, but a copy of the step
+    /// that was just taken only the one that has that.
+    pub async fn leave(&self, shelf: &Shelf) -> io::Result<()> {
+        if shelf.folder.is_some() {
+            return shelf.touch(&self.key()).await;
+        }
+        let taken = self.numbered(self.number + 1).key();
+        match shelf.objects.copy(&taken, &self.key()).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(super::broken()),
+            copied => copied,
+        }
+    }
+
     /// The steps of its trail that the store has.
-    async fn fellows(&self, objects: &Objects) -> io::Result<Vec<u64>> {
+    pub(super) async fn fellows(&self, objects: &Objects) -> io::Result<Vec<u64>> {
         let names = objects.names(&format!("{CHECKS}/{}", self.trail)).await?;
         Ok(names.iter().filter_map(|it| it.parse().ok()).collect())
     }

@@ -45,16 +45,25 @@ impl Answers {
         (!self.batch.is_empty()).then(|| Errand::ANSWER[self.done])
     }
 
+    /// Gives a batch that has passed all its rounds, and refuses one that has met a doubt.
     /// After a request has failed the batch begins again, since a phone would only send its photo anew.
-    pub fn end_round(&mut self, trouble: Option<&Trouble>) {
+    #[must_use]
+    pub fn end_round(&mut self, trouble: Option<&Trouble>) -> Option<Batch> {
         self.is_interrupted = trouble.is_some_and(|it| it.cause != Cause::Unproven);
         self.done += 1;
         let is_over =
             trouble.is_some() || self.batch.is_empty() || self.done == Errand::ANSWER.len();
-        if is_over && !self.is_interrupted {
-            self.done = 0;
-            std::mem::take(&mut self.batch).answer(trouble.cloned().map_or(Ok(()), Err));
+        if !is_over || self.is_interrupted {
+            return None;
         }
+        self.done = 0;
+        let batch = std::mem::take(&mut self.batch);
+        match trouble {
+            Some(doubt) => batch.answer(Err(doubt.clone())),
+            None if !batch.is_empty() => return Some(batch),
+            None => {}
+        }
+        None
     }
 
     /// Returns when a round is wanted. None is while the store fails.
@@ -97,7 +106,9 @@ mod tests {
             for (errand, trouble) in Errand::ANSWER.into_iter().cycle().zip(rounds) {
                 assert!((&mut write).now_or_never().is_none());
                 assert_eq!(answers.begin_round(trail, 1), Some(errand));
-                answers.end_round(trouble.as_ref());
+                if let Some(batch) = answers.end_round(trouble.as_ref()) {
+                    batch.answer(Ok(Vec::new()));
+                }
             }
             assert_eq!(write.now_or_never().unwrap().is_ok(), is_answered);
         }

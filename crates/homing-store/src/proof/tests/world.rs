@@ -351,7 +351,10 @@ impl World {
         while let Some(errand) = answers.begin_round(&trail, 1) {
             self.check(index, Some(errand)).await;
             let is_refused = !self.giving_receipts().contains(&index);
-            answers.end_round(is_refused.then(|| Cause::Unproven.because("")).as_ref());
+            let doubt = is_refused.then(|| Cause::Unproven.because(""));
+            if let Some(batch) = answers.end_round(doubt.as_ref()) {
+                batch.answer(Ok(Vec::new()));
+            }
         }
         if answer.await.is_ok() {
             // Each receipt before the last was in the bucket that gave the last.
