@@ -187,11 +187,18 @@ def service_overwrites_a_racer(control: bool) -> None:
     busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
     busy.signal(signal.SIGTERM)
     need(until(lambda: "draining" in busy.process.log(), 30), "there is no drain")
-    give_a_receipt(fleet)
+    app = upload(fleet, "ann", "parcel", 5001)
+    need(until(lambda: app.child.poll() is not None, 30), "there is no answer")
+    stored = service.objects[PHOTO][0]
     service.refuses_overwrites = control
     may_land.set()
     until(lambda: rival.child.poll() is not None, 20)
-    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
+    receipts = [
+        size for size, it in ((5000, rival), (5001, app)) if it.child.poll() == 0
+    ]
+    expect(len(receipts) < 2, "one delivery has receipts for two photos")
+    expect(service.objects[PHOTO][0] == stored, "a stored photo is replaced")
+    expect(receipts == [len(stored)], "the stored photo has no receipt")
 
 
 @case()

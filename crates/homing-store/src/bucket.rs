@@ -9,7 +9,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, PutMode, PutPayload, RetryConfig};
 
 use crate::StoreError;
-use crate::claims::{self, Storage};
+use crate::claims;
 use crate::client::Clients;
 use crate::layout::{self, CLAIMS, LABEL};
 use crate::shelf::Objects;
@@ -41,9 +41,9 @@ impl fmt::Debug for Credentials {
 /// is made when the store is created, and every backend reads it from the label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Races {
-    /// One write, which the service refuses if the key exists.
+    /// The service refuses a write if the key exists. Claims come first, in case it stops doing so.
     CreateIfAbsent,
-    /// Two writes, for a service that ignores that condition.
+    /// Claims alone, which stay, for a service that ignores that condition.
     Claims,
 }
 
@@ -118,23 +118,8 @@ impl Races {
         photo: PutPayload,
     ) -> Result<(), StoreError> {
         let key = layout::key(driver, delivery);
-        if self == Self::Claims {
-            let claims = layout::under(CLAIMS, driver, delivery);
-            return claims::put(objects, &key, &claims, photo).await;
-        }
-        // A service that has stopped keeping to the condition must not take a stored photo's place.
-        if let Some(is_same) = objects.holds(&key, &photo).await? {
-            return is_same.then_some(()).ok_or(StoreError::Conflict);
-        }
-        let failure = match objects.create(&key, photo.clone()).await {
-            Ok(true) => return Ok(()),
-            // S3 also refuses a write while another of the same key is unfinished.
-            Ok(false) => io::Error::other("another write of this delivery is under way"),
-            // A service may refuse a repeat by hanging up, or because it is full.
-            Err(error) => error,
-        };
-        let is_same = objects.holds(&key, &photo).await?.ok_or(failure)?;
-        is_same.then_some(()).ok_or(StoreError::Conflict)
+        let claims = layout::under(CLAIMS, driver, delivery);
+        claims::put(objects, self, &key, &claims, photo).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! One photo for each delivery, on a service that cannot refuse to overwrite.
+//! One photo for each delivery in a bucket, whether or not its service refuses to overwrite.
 //!
 //! All that is asked of the service is that a confirmed write shows in every later read and list.
 //! Writers choose the photo by numbered ballots, as in Disk Paxos, and each step is a write to a key
@@ -11,6 +11,9 @@
 //! A higher ballot that the writer did not see was opened after its claim was confirmed, so it finds
 //! that claim and carries the same photo on. Only one photo is ever copied, however long a writer
 //! pauses, and a later writer finishes the work of any that died. No clock takes part in that.
+//!
+//! In a store that is labelled for create-if-absent, release 0.2 makes no claims. So the chosen photo
+//! is put in place on that condition, which only that release depends on, and the claims are then deleted.
 
 mod names;
 
@@ -18,14 +21,17 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use object_store::PutPayload;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::StoreError;
+use crate::{Races, StoreError};
 pub(crate) use names::longest_name;
 use names::{Ballot, Digest, Listing, VOID};
 
 const ROUNDS: u64 = 10;
+/// An answer waits this long for claims to be deleted, since they take room, and a tool may exit.
+const CLEARING: Duration = Duration::from_secs(2);
 
 /// The calls that claims are made of. A write that fails may still take effect, at any later time.
 ///
@@ -40,6 +46,14 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
     /// Reads `from` and puts it once at `to`, unless it is absent. Unlike a copy, it is safe with
     /// a source whose write may yet be undone.
     fn relay(&self, from: &str, to: &str) -> impl Future<Output = io::Result<bool>> + Send;
+    /// Puts the photo of `claim` at `key` unless that exists, and says whether it did.
+    /// The claim is read only if its `bytes` are not given.
+    fn create_from(
+        &self,
+        claim: &str,
+        bytes: Option<PutPayload>,
+        key: &str,
+    ) -> impl Future<Output = io::Result<bool>> + Send;
     fn get(&self, key: &str) -> impl Future<Output = io::Result<Option<Bytes>>> + Send;
     /// Whether the object has these bytes, if there is one. It is never held in memory.
     fn holds(
@@ -55,12 +69,49 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
 /// Stores `photo` at `key`, unless the delivery has another. Its claims go under `claims`.
 pub(crate) async fn put(
     storage: &impl Storage,
+    races: Races,
+    key: &str,
+    claims: &str,
+    photo: PutPayload,
+) -> Result<(), StoreError> {
+    if races == Races::Claims {
+        return contend(storage, races, key, claims, photo).await;
+    }
+    let is_same = match storage.holds(key, &photo).await? {
+        Some(is_same) => is_same,
+        None => match contend(storage, races, key, claims, photo.clone()).await {
+            Ok(()) => true,
+            // A writer without claims may have won, and a service may refuse a repeat by hanging up.
+            Err(failure) => match (storage.holds(key, &photo).await?, failure) {
+                (Some(is_same), _) => is_same,
+                (None, StoreError::Io(error)) => return Err(error.into()),
+                (None, _) => return Err(io::Error::other("a stored photo has gone").into()),
+            },
+        },
+    };
+    let clearing = tokio::spawn(clear(storage.clone(), claims.to_owned()));
+    _ = timeout(CLEARING, clearing).await;
+    is_same.then_some(()).ok_or(StoreError::Conflict)
+}
+
+/// Only for a delivery that has its photo. What a failure leaves goes at the next repeat.
+async fn clear(storage: impl Storage, claims: String) -> io::Result<()> {
+    let names = storage.names(&claims).await?;
+    let keys = Vec::from_iter(names.iter().map(|name| format!("{claims}/{name}")));
+    let deletions = Vec::from_iter(keys.iter().map(|key| storage.delete(key)));
+    try_join_all(deletions).await.map(drop)
+}
+
+async fn contend(
+    storage: &impl Storage,
+    races: Races,
     key: &str,
     claims: &str,
     photo: PutPayload,
 ) -> Result<(), StoreError> {
     let mut writer = Writer {
         storage,
+        races,
         key,
         claims,
         digest: Digest::of(&photo),
@@ -87,6 +138,7 @@ pub(crate) async fn put(
 
 struct Writer<'a, S> {
     storage: &'a S,
+    races: Races,
     key: &'a str,
     claims: &'a str,
     photo: PutPayload,
@@ -124,11 +176,11 @@ impl<S: Storage> Writer<'_, S> {
             _ = self.storage.put(&(claim + VOID), PutPayload::new()).await;
             return Ok(false);
         }
-        // Reading the photo after the list lets an operator delete the claims of stored photos.
+        // Reading the photo after the list lets anyone delete the claims of stored photos.
         if self.is_stored().await? && digest != self.digest {
             return Ok(false);
         }
-        self.storage.copy(&claim, self.key).await?;
+        self.settle_on(&claim, digest).await?;
         (digest == self.digest)
             .then_some(true)
             .ok_or(StoreError::Conflict)
@@ -148,8 +200,23 @@ impl<S: Storage> Writer<'_, S> {
         // The claim stays, since a try at the copy that timed out may still be reading it.
         let claim = self.place(self.seen.name_claim(self.digest, ballot));
         self.storage.put_once(&claim, self.photo.clone()).await?;
-        self.storage.copy(&claim, self.key).await?;
+        self.settle_on(&claim, self.digest).await?;
         Ok(true)
+    }
+
+    /// Puts the photo of a claim in place.
+    async fn settle_on(&self, claim: &str, digest: Digest) -> io::Result<()> {
+        if self.races == Races::Claims {
+            return self.storage.copy(claim, self.key).await;
+        }
+        let own = (digest == self.digest).then(|| self.photo.clone());
+        match self.storage.create_from(claim, own, self.key).await? {
+            true => Ok(()),
+            // S3 also refuses a write while another of the same key is unfinished.
+            false => Err(io::Error::other(
+                "another write of this delivery is under way",
+            )),
+        }
     }
 
     async fn look(&mut self) -> io::Result<()> {

@@ -130,6 +130,22 @@ impl Storage for Objects {
         }
     }
 
+    async fn create_from(
+        &self,
+        claim: &str,
+        bytes: Option<PutPayload>,
+        key: &str,
+    ) -> io::Result<bool> {
+        if let Some(bytes) = bytes {
+            return self.create(key, bytes).await;
+        }
+        let _turn = RELAYS.acquire().await;
+        match self.get(claim).await? {
+            Some(bytes) => self.create(key, bytes.into()).await,
+            None => Ok(false),
+        }
+    }
+
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
         Ok(self.get_dated(key).await?.map(|it| it.0))
     }

@@ -34,7 +34,7 @@ impl Races {
             Ok(()) if !is_labelled => Self::CreateIfAbsent,
             outcome => return outcome,
         };
-        races.try_longest_key(objects).await?;
+        Self::try_longest_key(objects).await?;
         match races {
             Self::Claims => objects.put(LABEL, races.label().into()).await,
             // A trial that ran beside this one may have found a fault, and its label stands.
@@ -43,13 +43,10 @@ impl Races {
     }
 
     /// A service limits a key's length, and the store's prefix uses some of that.
-    async fn try_longest_key(self, objects: &Objects) -> io::Result<()> {
+    async fn try_longest_key(objects: &Objects) -> io::Result<()> {
         // No name has these bytes, since they are not UTF-8.
         let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
-        let key = match self {
-            Self::CreateIfAbsent => format!("{CHECKS}/{names}"),
-            Self::Claims => format!("{CHECKS}/{names}/{}", claims::longest_name()),
-        };
+        let key = format!("{CHECKS}/{names}/{}", claims::longest_name());
         let fault = |error| {
             let remedy = "if the service finds it too long, give the store a shorter prefix";
             io::Error::other(format!(

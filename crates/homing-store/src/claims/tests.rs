@@ -21,6 +21,8 @@ struct Model {
     is_stormy: bool,
     /// A planted fault: lists miss confirmed writes too.
     lists_lag: bool,
+    /// A write that arrives shows in every read, as it does where creates are refused.
+    is_atomic: bool,
 }
 
 /// One writer's view. Its requests still arrive after it has died.
@@ -71,6 +73,7 @@ impl Client {
     async fn write(&self, key: &str, bytes: Bytes, may_erase: bool) -> io::Result<()> {
         let key = key.to_owned();
         self.request(move |model, confirmed| {
+            let confirmed = confirmed || model.is_atomic;
             if may_erase && !confirmed && fastrand::bool() {
                 model.objects.remove(&key);
                 return;
@@ -103,6 +106,11 @@ impl Storage for Client {
     async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
         let bytes = self.get(from).await?.ok_or(io::ErrorKind::NotFound)?;
         self.write(to, bytes, false).await
+    }
+
+    /// The service ignores the condition.
+    async fn create_from(&self, claim: &str, _: Option<PutPayload>, key: &str) -> io::Result<bool> {
+        self.copy(claim, key).await.map(|()| true)
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
@@ -144,7 +152,11 @@ impl Storage for Client {
 }
 
 async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
-    put(&client, PHOTO, "claims", photo.into()).await?;
+    let races = match client.model.lock().is_atomic {
+        true => Races::CreateIfAbsent,
+        false => Races::Claims,
+    };
+    put(&client, races, PHOTO, "claims", photo.into()).await?;
     let mut model = client.model.lock();
     model.receipts += 1;
     assert!(
@@ -228,6 +240,24 @@ fn only_one_photo_is_ever_written_however_writers_race_fail_and_die() {
         decided += photos;
     }
     assert!(decided > 10_000, "only {decided} races had a winner");
+}
+
+#[test]
+fn a_service_that_ignores_create_if_absent_is_sent_one_photo_though_claims_are_deleted() {
+    async fn on_condition(client: Client, photo: &'static str) -> Result<(), StoreError> {
+        client.model.lock().is_atomic = true;
+        store(client, photo).await
+    }
+    for seed in 0..10_000 {
+        seeded(seed, async {
+            let model = storm_of(on_condition, false, seed as usize % 5).await;
+            let last = on_condition(Client::new(&model), "d").await;
+            assert!(!matches!(last, Err(StoreError::Io(_))), "seed {seed}");
+            let model = model.lock();
+            assert_eq!(model.photos.len(), 1, "seed {seed}");
+            assert_eq!(Vec::from_iter(model.objects.keys()), [PHOTO], "seed {seed}");
+        });
+    }
 }
 
 #[test]
