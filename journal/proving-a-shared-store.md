@@ -57,7 +57,7 @@ store lacked. And the greatest silent note was chosen by standing, which hid a f
 
 **What no design can see.** A lone backend with no memory, on a copy, receives exactly what it would receive on the store, so it must either take both or refuse both.
 Refusing would make every fleet without lasting disks wait for an operator at each cold start. Likewise a backend learns of another's receipts only through a balancer
-that both reach. A photo and its step are two requests, since S3 has none that writes one key on the condition of another, so [a listing ties them together](bugs/address-alternates-between-stores.md). [A recent backup](bugs/copied-anchor-gives-false-receipts.md) still passes that test.
+that both reach. A photo and its step are two requests, since S3 has none that writes one key on the condition of another, so [a listing ties them together](bugs/address-alternates-between-stores.md). It shows the steps of the photo's own batch, so that [no backup passes](bugs/copied-anchor-gives-false-receipts.md).
 
 **Why a backend with no memory waits beside a silent one.** Take two histories. In the first, a machine is lost, and a new backend starts on the fleet's store.
 In the second, that machine is only cut off and goes on giving receipts, and the new backend starts on a snapshot that was taken just after the last heartbeat.

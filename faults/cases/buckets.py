@@ -7,10 +7,11 @@ import time
 from collections import Counter
 
 from faults.cases.store import have_receipts, upload, wait_for_store
+from faults.rig.bucket import PORT
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING
-from faults.rig.service import Objects, Request, Service
+from faults.rig.fleet import PUBLIC, Fleet, drain
+from faults.rig.process import HOMING, Probe, sh
+from faults.rig.service import Answer, Objects, Request, Service
 
 PHOTO = "v1/photos/ann/parcel"
 
@@ -266,6 +267,78 @@ def restore_under_way_gives_receipts(control: bool) -> None:
         }
     time.sleep(5)
     expect_no_second_receipt(fleet)
+
+
+@case()
+def create_accepts_half_a_copy(control: bool) -> None:
+    """`homing photos create` is run on a copy that has yet to get a photo. In the control it has it."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    drain(*fleet.backends)
+    # The label's time has whole seconds.
+    time.sleep(1)
+    service.objects = {
+        key: (body, time.time())
+        for key, (body, _) in back_up(service).items()
+        if control or key != PHOTO
+    }
+    fleet.homing("photos", "create")
+    wait_for_store(fleet.backends[0].start())
+    expect_no_second_receipt(fleet)
+
+
+@case()
+def old_hidden_photo_is_not_listed(control: bool) -> None:
+    """MinIO has a photo of the driver `bob__XLDIR__` as release 0.2 left it, with no pointer or twin. In the control it has both."""
+    fleet = Fleet(on_minio=True).start(1, 1, PUBLIC, HOMING)
+    driver = "bob__XLDIR__"
+    need(have_receipts([upload(fleet, driver, "parcel", 5000)], 60), "no receipt")
+    if not control:
+        sh("cd minio/photos/v1; rm -r hidden twins")
+    listed = fleet.homing("photos", "list", "--driver", driver).stdout
+    need("parcel" in listed, "the driver's own listing lacks the photo")
+    expect(driver in fleet.homing("photos", "list").stdout, "a photo is not listed")
+
+
+@case()
+def photo_needs_room_twice(control: bool) -> None:
+    """A bucket has room for 3 MB, and a photo has 2 MB. In the control it has room for 5 MB."""
+
+    class Small(Request):
+        def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+            answer = super().act(objects, key, body)
+            used = sum(len(it[0]) for it in objects.values())
+            if used <= (5_000_000 if control else 3_000_000):
+                return answer
+            del objects[key]
+            return 507, b"<Error><Code>StorageFull</Code></Error>"
+
+    Service().RequestHandlerClass = Small
+    app = upload(running_fleet(), "ann", "parcel", 2_000_000)
+    expect(have_receipts([app], 20), "a photo that fits gets no receipt in 20 s")
+
+
+@case()
+def slow_store_node_keeps_phones(control: bool) -> None:
+    """One backend's node of the store takes 3 s over each answer, and another's is prompt. In the control both are."""
+    is_slow = threading.Event()
+
+    class Node(Request):
+        def answer(self, status: int, body: bytes, written: float, tag: str) -> None:
+            if is_slow.is_set() and self.headers["host"].startswith("localhost"):
+                time.sleep(0 if control else 3)
+            super().answer(status, body, written, tag)
+
+    Service().RequestHandlerClass = Node
+    fleet = Fleet(on_service=True)
+    endpoint = f'courier.s3.endpoint="http://localhost:{PORT}"'
+    wait_for_store(*fleet.start(1, 1, PUBLIC, HOMING, [endpoint]).backends)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    app.do("ping", seconds=60)
+    wait_for_store(fleet.backend(program=HOMING).start())
+    is_slow.set()
+    is_stored = app.does("upload parcel", 35)
+    expect(is_stored, "its phone has no receipt in 35 s, beside a prompt backend")
 
 
 @case()

@@ -12,7 +12,7 @@ so only one store has it. The answer then follows from the copy: its tag is the 
 **Cost.** Each photo in a bucket takes a copy, a listing and a deletion more, and room for two for a moment. A service whose tags are not MD5s also sends each photo back.
 [The proof's page](../proving-a-shared-store.md) has the rates. Folders are not affected.
 
-**What is left.** A backup of the bucket has the copy of the step too, so an address that alternates with a recent backup [still gives false receipts](copied-anchor-gives-false-receipts.md).
+A backup of the bucket had the copy of the step too, until that was [made for each batch](copied-anchor-gives-false-receipts.md).
 
 **Mirrors cannot be told apart.** While a mirror keeps up, two services answer every test as one store does. Let it then fall behind, and send two photos for one delivery to one service each,
 along with every other request of their backends. Each backend sees a sound store in which it is first. A mirror that has the steps and lacks a photo is [a restore under way](restore-under-way-gives-receipts.md).

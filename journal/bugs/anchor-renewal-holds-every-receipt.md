@@ -11,4 +11,6 @@ Only a trail's first anchor could do this until [anchors were renewed](versioned
 
 **Cost.** Such a loss still holds the backend's receipts for 3 s, as a lost copy of a step does, and its own photo for 30 s.
 
+Anchors have since been [made from posted steps](copied-anchor-gives-false-receipts.md). They keep no step back, and a lost request for one is made again after 3 s.
+
 **Test.** `faults/run anchor-renewal-holds-every-receipt`.

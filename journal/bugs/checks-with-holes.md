@@ -16,6 +16,7 @@ These are mended too.
 - A reset in `client_cancels` could hide a last chunk that the trial's reader had buffered. Those bytes now count.
 - `rotates_by_itself` excused any number of early rotations while a balancer was missing, and its first bound was too wide to matter. It now excuses one for each node that falls silent.
 - A plant in `depot` ended the judging with an error if the last queued photo had not reached the store.
+- `a_busy_fleet_leaves_few_objects_behind` allowed 40 objects, and two for each recent receipt. It now counts those that outlast 14 s, and allows the 15 that the design keeps.
 - The audit's router ran out of addresses after 64,000 paths, which a full `crowd` reached on a busy machine.
 
 These holes are left. **No case shows them,** since they are faults of the checks.
@@ -29,7 +30,6 @@ These holes are left. **No case shows them,** since they are faults of the check
 
 Independent readers found these looser than they were, or than the manual allows. None has been mended.
 
-- `a_busy_fleet_leaves_few_objects_behind` allows two more objects for each recent receipt, where it allowed 40 in all.
 - `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read` ends before the upload that is being read could be reset, so that half proves little.
 - `replaying_the_ids_of_forgotten_workers_undoes_no_majority` first lets ten votes lapse, and `backend-outside-the-network` expects service only once the network is right.
 - The audit's `nodes_stay_up` gives a backend without dispatch 5.5 s even if its store is well, and `rotates_by_itself` takes any fault of a backend for silence.

@@ -1,19 +1,22 @@
 # An address that alternates with a backup of the bucket gives false receipts
 
-Status: open
+Status: fixed
 
 The independent test of the store's fixes found it. A bucket was copied to a second service, and one more receipt was given. A front then sent a photo's write, copy and listing to the backup,
 and the step to the store. One delivery got a second receipt, and another got a receipt for a photo that the store lacks.
 It shows in every run if the front times the switch. With one request in 30 sent astray at random it did not show in 577 receipts, since the watch noticed first.
 
-**Cause.** [A listing ties a photo to its trail](address-alternates-between-stores.md) by showing the trail's anchor, which only one store is taken to have. A backend keeps an anchor for 32 photos,
-however long they take, so a backup from that time has it too. See `trail/locate.rs`.
+**Cause.** [A listing ties a photo to its trail](address-alternates-between-stores.md) by showing the trail's anchor, which only one store was taken to have. A backend kept an anchor for 32 photos,
+however long they took, so a backup from that time had it too.
 
-**What a fix needs.** The listing must show something that was made from the last step, such as an anchor that is dropped whenever a step is taken. A backup that lacks a receipt of that backend then lacks the anchor.
-This has not been tried, because it is not safe by itself. Under load an anchor's copy often finds that its step has moved on, and its second try [keeps steps back](anchor-renewal-holds-every-receipt.md),
-so every batch could wait for several such tries. The step should instead make the next anchor, once for each batch. That costs a copy and a deletion for each batch,
-and leaves a deleted directory under `v1/checks/` for each, which [a bucket that keeps versions may walk](versioned-bucket-slows-with-every-photo.md). Both need measuring.
+**Fix.** Anchors are made for each batch, after its three rounds. One is a copy of the step that the batch posted, and the other of the latest step of any other backend.
+A posted step is itself a copy of the step that moves, where it was a plain write that any store would take. No anchor is made from a step that moves, so none keeps steps back. See `trail/locate.rs`.
 
-**Until then.** Never let the store's address lead to a copy of the bucket while backends run.
+**What was set aside.** An anchor from the backend's own step alone is not enough. A backup has the last step of an idle backend, and may lack another's later receipt.
 
-**Test.** `faults/run copied-anchor-gives-false-receipts` is an expected failure.
+**Cost.** A batch makes up to two more copies and deletions, and its photos share one listing. A receipt waits for one more request, and a photo's copy stays until its answer.
+
+**What is left, by reading.** Only the latest of the others' steps is an anchor, and earlier ones are looked for by requests of their own. So a front that knew which key each store holds
+could keep three backends' trails in two stores. That is [the mirror's case](address-alternates-between-stores.md).
+
+**Tests.** `faults/run copied-anchor-gives-false-receipts` and `backup-lacks-another-backends-receipt`.

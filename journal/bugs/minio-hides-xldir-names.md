@@ -7,7 +7,9 @@ not at all.
 
 The photo keeps its key, and a pointer to it is written first under `v1/hidden/`. A listing asks for each key that has a pointer, and for the key that
 it may be shown as. Escaping the name was rejected, since backends of two releases would then race for two keys and both give receipts. A photo that
-0.2.0 stored under such a name has no pointer until it is sent again, and S3 has no call that finds it.
+0.2.0 stored under such a name has no pointer until it is sent again, and S3 has no call that finds it without the driver's name.
+On MinIO, listings of `v1/photos/` and of its versions, with and without a delimiter, all left the driver out. Only a prefix with the whole name showed it.
+`faults/run old-hidden-photo-is-not-listed` is an expected failure.
 
 It costs one more request for each listing, and two for each such photo.
 

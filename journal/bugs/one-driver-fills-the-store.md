@@ -10,4 +10,6 @@ P10 holds, since a full store gives no false receipt. The threat model says that
 **Why none was added.** A backend cannot know a bucket's capacity, or how much a driver should send, so a quota needs a new setting and a count that all backends share.
 It would also refuse an honest driver's photo for good while there is room. An operator can revoke the driver, and photos that fit are [stored meanwhile](store-stays-full.md).
 
-**Test.** `faults/run one-driver-fills-the-store` shows it.
+**A bucket is also full one photo early.** A photo's claim, and then the copy that [ties it to its steps](address-alternates-between-stores.md), each need its room again for a moment. Both prevent false receipts.
+
+**Tests.** `faults/run one-driver-fills-the-store` and `photo-needs-room-twice` show them.

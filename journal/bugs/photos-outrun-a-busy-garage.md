@@ -15,4 +15,6 @@ Two earlier short runs failed with the same split among the drivers.
 
 **What would help.** Fewer requests for each receipt, such as longer batches at a slow store, and sending phones away from a backend whose store is ten times slower than the others'. Neither was tried.
 
-**Test.** `STORIES=depot audit/run full` showed it in both of two runs on a busy machine. It has no case in `faults/`, since no promise sets a rate.
+**Test.** `STORIES=depot audit/run full` showed it in both of two runs on a busy machine. No promise sets a rate.
+`faults/run slow-store-node-keeps-phones` shows the second cause, as an expected failure. Taking a slow store for a failed one would end sessions whenever a busy backend is slow beside idle ones,
+which [the rule](../whose-trouble.md) was made to prevent.

@@ -19,3 +19,6 @@ Keeping the time in the label was set aside, because release 0.2 could not read 
 from which an operator has deleted old photos. The manual allows that, and the fleet must go on serving from it. No request tells the two apart.
 Nor would a list of photos on the backends, since it would name the deleted ones too.
 The manual says to stop the backends for such a copy, or to copy the steps last. `faults/run restore-under-way-gives-receipts` shows it. Steps of release 0.2 have no origin.
+
+Nor can `homing photos create` tell that a copy is whole. One that has paused holds the same objects as a whole backup from which photos were deleted, which the command exists to accept.
+`faults/run create-accepts-half-a-copy` shows that.

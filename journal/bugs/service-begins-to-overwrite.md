@@ -1,6 +1,6 @@
 # A service that stopped keeping to create-if-absent got false receipts for five minutes
 
-Status: proven impossible
+Status: fixed
 
 It was left over from [the second pool](second-minio-pool-gives-two-receipts.md). With no outage, the service was tried again only every five minutes.
 
@@ -9,10 +9,20 @@ A service that fails only under a race is still found by the trial, since a race
 
 **Cost.** A busy backend makes one more request in 2 s, and each photo one more read. A repeat is no longer sent to the service.
 
-**What is left cannot be fixed in a store that is labelled for create-if-absent.** Two backends read that a key is absent, and one's write is held up on its way. The other stores its photo and gives a receipt.
+**A race was left.** Two backends read that a key is absent, and one's write is held up on its way. The other stores its photo and gives a receipt.
 The service then changes, and the held write lands. Its answer is the same as for a new key, and the first photo is gone before any backend can act.
 
-Only a label of claims does without the condition. Giving it to every bucket was set aside: backends of release 0.2 that follow the old label would not be safe beside it,
-every photo would be stored twice for good, and claims trust the service's listings in the same way.
+That was taken for a proof that nothing could be done. It shows only that two different photos must never be sent to one key.
 
-**Tests.** `faults/run service-begins-to-overwrite` and `service-overwrites-without-warning` show the fixes, and `service-overwrites-a-racer` what is left.
+**Second fix.** [Ballots](../ballots-for-claims.md) choose the photo on every service. Where the label says create-if-absent, the chosen photo is then written on that condition,
+which settles a race with release 0.2, and the claims are deleted. That is safe because a writer reads the photo's key after its last listing.
+
+**Its cost.** On such a service a new photo takes eight more requests, seven of them in a row, and is sent twice. A bucket that keeps versions needs a rule to expire those under `v1/claims/`.
+
+**What was set aside.** A conditional copy would save sending the photo again, but services differ in whether they keep to one. A claim without the photo's bytes could not be carried on,
+so a dead writer would block its delivery. Labelling every bucket for claims is not safe beside release 0.2.
+
+**What is left.** A backend of 0.2 makes no claims there, so its held write can still replace a photo if the service changes. Claims also trust the service's listings.
+
+**Tests.** `faults/run service-begins-to-overwrite`, `service-overwrites-without-warning` and `service-overwrites-a-racer`,
+and `a_service_that_ignores_create_if_absent_is_sent_one_photo_though_claims_are_deleted`.

@@ -446,22 +446,33 @@ async fn two_groups_that_began_on_different_stores_both_stop_until_one_is_accept
 
 #[tokio::test]
 async fn a_busy_fleet_leaves_few_objects_behind() {
-    use futures_util::StreamExt;
+    use futures_util::TryStreamExt;
+    const BACKENDS: usize = 3;
+    // The store has an acceptance, its origin and the key that tests refusals. Each backend keeps
+    // its mark, its posted step, the step that moves, and the posted step before.
+    const LASTING: usize = 3 + 4 * BACKENDS;
     let Story {
         mut world, store, ..
-    } = Story::new(1, 3).await;
-    let left = || store.shelf().objects.under(crate::layout::CHECKS).count();
-    // A receipt's step and mark linger, for the backends that hear of them late.
-    for _ in 0..43 {
+    } = Story::new(1, BACKENDS).await;
+    let list = async || -> HashSet<String> {
+        let listing = store.shelf().objects.under(crate::layout::CHECKS);
+        listing.map_ok(|it| it.key).try_collect().await.unwrap()
+    };
+    let mut earlier = list().await;
+    for turn in 0..45 {
+        world.has_phones = turn < 43;
         let before = world.receipts.len();
         world.run(14 * SECOND).await;
-        let (left, recent) = (left().await, world.receipts.len() - before);
-        assert!(recent > 0 && left < 40 + 2 * recent, "{left} {recent}");
+        let (left, recent) = (list().await, world.receipts.len() - before);
+        assert_eq!(recent > 0, world.has_phones);
+        // A post's step and mark linger, for the backends that hear of them late, but never this long.
+        let old = left.intersection(&earlier).count();
+        assert!(old <= LASTING, "{old}");
+        // A backend posts for each receipt, and at most once besides.
+        let most = LASTING + 2 * (recent + BACKENDS);
+        assert!(left.len() <= most, "{} {recent}", left.len());
+        earlier = left;
     }
-    world.has_phones = false;
-    world.run(14 * SECOND).await;
-    let left = left().await;
-    assert!(left < 40, "{left}");
 }
 
 #[tokio::test]
