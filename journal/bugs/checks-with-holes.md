@@ -18,6 +18,10 @@ These are mended too.
 - A plant in `depot` ended the judging with an error if the last queued photo had not reached the store.
 - `a_busy_fleet_leaves_few_objects_behind` allowed 40 objects, and two for each recent receipt. It now counts those that outlast 14 s, and allows the 15 that the design keeps.
 - The audit's router ran out of addresses after 64,000 paths, which a full `crowd` reached on a busy machine.
+- A test of a full gateway ended before the upload that was being read could have been reset. Its successors run for ten minutes of a still clock, and fail if progress does not restart the wait.
+- `a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read` failed on a busy machine. If the server's thread stood still for 600 ms, the upload stopped with quinn's congestion window full,
+  and quinn then never sends its close. A planted stall showed that at once. That client now has no congestion control, and passes with the same stall.
+  Real stalls of up to a second came as the gateway connected to the service, which could then also answer before it was asked. The upload now begins once the request has arrived.
 
 These holes are left. **No case shows them,** since they are faults of the checks.
 
@@ -30,6 +34,5 @@ These holes are left. **No case shows them,** since they are faults of the check
 
 Independent readers found these looser than they were, or than the manual allows. None has been mended.
 
-- `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read` ends before the upload that is being read could be reset, so that half proves little.
 - `replaying_the_ids_of_forgotten_workers_undoes_no_majority` first lets ten votes lapse, and `backend-outside-the-network` expects service only once the network is right.
 - The audit's `nodes_stay_up` gives a backend without dispatch 5.5 s even if its store is well, and `rotates_by_itself` takes any fault of a backend for silence.

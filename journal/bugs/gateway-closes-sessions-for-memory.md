@@ -12,7 +12,7 @@ with the streams that their service was reading.
 
 1. Near the limit their windows narrow, so buffers shrink as the service reads, and hyper gets one piece of a body at a time. The worker reports that it is busy.
 2. Where sessions used to be closed, the worker stops acknowledging what no reader is waiting for, and the gateway refuses streams that the service has not seen.
-3. A refused packet holds up its whole session, so that must not last. A stalled stream is reset while its client is over its share.
+3. A refused packet holds up its whole session, so that must not last. [The session's streams are held](held-back-session-starves-its-reader.md) where they are.
 
 The first version rationed a run of packets as one. A run can double many buffers at once, so near the limit each packet is rationed.
 Refused packets also leave gaps, and one wanted packet could then have a whole window zeroed for frames that lay beyond. Those frames now wait aside.
@@ -31,6 +31,6 @@ The worker stays ready, since a service that clogs one backend clogs all, and dr
 **Cost.** A worker can count 25 sixteenths of its budget, where it counted 22. A timer runs for each request and for each forwarded chunk that waits, and each stream takes the worker's lock once more.
 Each run of a gateway's packets has its session's streams added up.
 
-**Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room` and `a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read`.
+**Tests.** In `crates/homing-gateway/tests/gateways/memory.rs`: `a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_there_is_room`.
 The stale count shows in `what_a_gateways_session_is_sent_counts_before_the_worker_next_sends`, and showed now and then in `more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses`.
 Also `faults/run unread-uploads-close-sessions` and `faults/run many-clients-requests-close-sessions`.

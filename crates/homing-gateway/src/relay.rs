@@ -26,8 +26,8 @@ pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
 const LEAST_CHUNK_BYTES: usize = 8 * 1024;
 
-/// How long a socket may take nothing of what it is owed, once the peer has gone.
-const STALL: Duration = Duration::from_secs(180);
+/// How long a socket may take nothing of what it is owed, once the peer has gone or others wait for it.
+pub(crate) const STALL: Duration = Duration::from_secs(180);
 /// What a socket may write to a broken end while it takes nothing. Its writes then block. A reset
 /// would drop what it is owed, and it may be a reader that is only busy.
 const MOST_DISCARDED: usize = 4 << 20;
@@ -252,7 +252,7 @@ impl Socket {
                 return Ok(());
             }
             if let Some(tab) = tight {
-                tab.note_piece(chunk.len(), || queued(&self.tcp).is_ok_and(|it| it == 0));
+                tab.note_piece(recv.id(), is_behind(&self.tcp));
             }
             match (self.holding(recv.id(), &chunk, self.write_all(&chunk))).await? {
                 // The other end closed in good order, and what it sent first may still be unread.
@@ -377,9 +377,18 @@ impl Socket {
 
 /// What was written and is not yet acknowledged.
 pub(crate) fn queued(tcp: &TcpStream) -> io::Result<libc::c_int> {
+    count(tcp, libc::TIOCOUTQ)
+}
+
+/// Whether some of what was written has yet to be sent.
+pub(crate) fn is_behind(tcp: &TcpStream) -> bool {
+    count(tcp, libc::SIOCOUTQNSD as _).is_ok_and(|it| it > 0)
+}
+
+fn count(tcp: &TcpStream, request: libc::Ioctl) -> io::Result<libc::c_int> {
     let mut bytes = 0;
-    // SAFETY: The socket is open, and the request writes one `int`.
-    match unsafe { libc::ioctl(tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+    // SAFETY: The socket is open, and both requests write one `int`.
+    match unsafe { libc::ioctl(tcp.as_raw_fd(), request, &raw mut bytes) } {
         0 => Ok(bytes),
         _ => Err(io::Error::last_os_error()),
     }

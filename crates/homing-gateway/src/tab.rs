@@ -11,8 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use homing::quic::{Account, Connection};
 use homing::{Session, StreamId};
-use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::relay::STALL;
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
 const STEP_BYTES: usize = 4 << 10;
@@ -20,14 +21,8 @@ const STEP_BYTES: usize = 4 << 10;
 /// How often a session is asked about its worker's memory, by those who wait for a change.
 const MEMORY_CHECK: Duration = Duration::from_millis(200);
 
-/// A reader's buffers hide its progress until it has read much of them, and they may hold all that
-/// it has taken. So although its client is over its share, a stream may stand still for as long as
-/// that takes to read at this rate, within these bounds.
-const SLOWEST_BYTES_PER_SECOND: u64 = 4000;
-const LEAST_PATIENCE: Duration = Duration::from_secs(10);
-const MOST_PATIENCE: Duration = Duration::from_secs(180);
-/// A piece this large is likely to have more behind it.
-const BULK_BYTES: usize = 1000;
+/// A client that is still being refused after this long has not obeyed a hold.
+const HOLD_PATIENCE: Duration = Duration::from_secs(10);
 const STALL_CHECK: Duration = Duration::from_secs(1);
 
 /// The sum of a session's charges. Clones share it.
@@ -37,8 +32,6 @@ pub(crate) struct Tab(Arc<Sum>);
 struct Sum {
     session: Session,
     bytes: AtomicUsize,
-    /// When a service last had nothing left to take of an upload, while memory was tight.
-    starved: Mutex<Option<Instant>>,
 }
 
 /// Memory that counts until this is dropped.
@@ -58,15 +51,6 @@ pub(crate) struct Progress {
     pub delivery: Option<Range<u64>>,
 }
 
-impl Progress {
-    fn patience(&self) -> Duration {
-        let by_service = self.written.saturating_sub(self.queued as u64);
-        let by_client = self.delivery.as_ref().map_or(0, |it| it.start);
-        Duration::from_secs(by_service.max(by_client).div_ceil(SLOWEST_BYTES_PER_SECOND))
-            .clamp(LEAST_PATIENCE, MOST_PATIENCE)
-    }
-}
-
 struct Charged {
     bytes: Vec<u8>,
     _charge: Charge,
@@ -82,11 +66,7 @@ impl Tab {
             }
         });
         let bytes = AtomicUsize::new(0);
-        Self(Arc::new(Sum {
-            session,
-            bytes,
-            starved: Mutex::default(),
-        }))
+        Self(Arc::new(Sum { session, bytes }))
     }
 
     pub fn session(&self) -> &Session {
@@ -150,37 +130,28 @@ impl Tab {
         })
     }
 
-    /// Ends when a stream is to be given up: it has stood still for longer than a slow reader's would,
-    /// or has starved another, and its client is over its share. `progress` is `None` while the stream must be kept.
+    /// Ends when an upload is to be given up. A reader's buffers hide its progress, so standing still
+    /// is no reason by itself. But a client that keeps sending the upload's refused bytes may never get
+    /// to those that the service is waiting for. `progress` is `None` while the stream must be kept.
     pub async fn stall(&self, id: StreamId, progress: impl Fn() -> Option<Progress>) {
-        let (mut last, mut since) = (None, Instant::now());
+        let (mut last, mut since, mut first_refused) = (None, Instant::now(), None);
         loop {
             Box::pin(tokio::time::sleep(STALL_CHECK)).await;
             let now = progress();
             if now.is_none() || now != last {
-                (last, since) = (now, Instant::now());
-            } else if (now.is_some_and(|it| since.elapsed() >= it.patience())
-                || self.starves_another(id, since))
-                && self.refuses(|_| true)
+                (last, since, first_refused) = (now, Instant::now(), None);
+            } else if self.refuses(|it| it.holds_up_session(id))
+                && first_refused.get_or_insert_with(Instant::now).elapsed() >= HOLD_PATIENCE
+                && since.elapsed() >= STALL
             {
                 return;
             }
         }
     }
 
-    /// Whether a stream that has stood still `since` then holds up a service which is surely reading.
-    fn starves_another(&self, id: StreamId, since: Instant) -> bool {
-        let starved = *self.0.starved.lock();
-        since.elapsed() >= LEAST_PATIENCE
-            && starved.is_some_and(|it| it >= since + LEAST_PATIENCE / 2)
-            && self.session().with_connection(|it| it.holds_up_session(id))
-    }
-
     /// Comes before a piece of an upload is written to the service, while memory is tight.
-    pub fn note_piece(&self, bytes: usize, is_queue_empty: impl FnOnce() -> bool) {
-        if bytes >= BULK_BYTES && is_queue_empty() {
-            *self.0.starved.lock() = Some(Instant::now());
-        }
+    pub fn note_piece(&self, id: StreamId, is_service_behind: bool) {
+        (self.session()).with_connection(|it| it.set_reader_behind(id, is_service_behind));
     }
 
     pub fn should_wait(&self) -> bool {

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::{Buf, Bytes};
 use h3::error::StreamError;
 use h3::server::RequestStream;
+use homing::StreamId;
 use hyper::body::{Body, Frame};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -38,6 +39,7 @@ pub(super) struct Upload {
 struct Shared {
     reading: Mutex<Option<Reading>>,
     awaiting_client: AtomicBool,
+    id: StreamId,
     tab: Tab,
     /// The pieces that hyper holds, and who waits for it to let go of them.
     pieces: Mutex<(usize, Option<Waker>)>,
@@ -85,11 +87,12 @@ impl AsRef<[u8]> for Piece {
 }
 
 impl Upload {
-    pub fn new(stream: RequestStream<Receiver, Bytes>, tab: Tab) -> Self {
+    pub fn new(stream: RequestStream<Receiver, Bytes>, id: StreamId, tab: Tab) -> Self {
         let reader = Waker::noop().clone();
         let shared = Shared {
             reading: Mutex::new(Some(Reading { stream, reader })),
             awaiting_client: AtomicBool::new(false),
+            id,
             tab,
             pieces: Mutex::default(),
         };
@@ -228,7 +231,7 @@ impl Body for RequestBody {
         ready!(filled).inspect_err(|_| self.outlet.abandon())?;
         Poll::Ready(self.next.take().map(|bytes| {
             if self.shared.tab.is_tight() {
-                (self.shared.tab).note_piece(bytes.len(), || self.outlet.unsent() == 0);
+                (self.shared.tab).note_piece(self.shared.id, self.outlet.is_behind());
             }
             self.shared.pieces.lock().0 += 1;
             Ok(Frame::data(Bytes::from_owner(Piece {

@@ -44,7 +44,7 @@ enum Failure {
     Service(#[from] hyper::Error),
     #[error("the service stalled in the middle of its response")]
     Stalled,
-    #[error("it stood still while its client was over its share of memory")]
+    #[error("it stood still and held up its session while memory was full")]
     InTheWay,
 }
 
@@ -122,7 +122,7 @@ async fn pass_on(
     charge.add(HEAD_COPIES * head_bytes);
     let tab = charge.tab();
     let (mut send, recv) = stream.split();
-    let upload = Upload::new(recv, tab.clone());
+    let upload = Upload::new(recv, watch.id(), tab.clone());
     let heir = upload.outlet.heir();
     let mut upload_over = pin!(async {
         tokio::select! {

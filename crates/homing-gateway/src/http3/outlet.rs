@@ -93,7 +93,12 @@ impl Outlet {
         self.is_underway() || self.unsent() > 0
     }
 
-    pub fn unsent(&self) -> libc::c_int {
+    pub fn is_behind(&self) -> bool {
+        let socket = self.socket.lock().upgrade();
+        socket.is_some_and(|it| relay::is_behind(it.lock().inner()))
+    }
+
+    fn unsent(&self) -> libc::c_int {
         let socket = self.socket.lock().upgrade();
         socket.map_or(0, |it| queued(it.lock().inner()).unwrap_or(0))
     }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::clock::StillClock;
 use crate::http3::{Browser, Stream, read_until, response};
 use crate::rig::{Rig, contents, flood, soon};
-use crate::tcp;
+use crate::{stock, tcp};
 
 const LONG_GRACE: Duration = Duration::from_secs(600);
 
@@ -241,7 +241,7 @@ async fn flood_request(stream: &mut Stream) {
     let patience = Duration::from_millis(200);
     loop {
         let mut sending = std::pin::pin!(stream.send_data(block.clone()));
-        // One wait may be a stall of the machine, and quinn sends no close while its window is full.
+        // One wait may be a stall of the machine.
         let mut sent = timeout(patience, &mut sending).await;
         for _ in 0..2 {
             if sent.is_err() {
@@ -479,10 +479,12 @@ async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() 
             _ = sessions.send(session.clone());
             HttpGateway::new(service).serve(session)
         };
-        let mut browser = Browser::connect(Rig::start(HTTP3_ALPN, serve).await).await;
-        let mut stream = browser.begin("POST", &[], &[]).await;
-        flood_request(&mut stream).await;
+        let rig = Rig::start(HTTP3_ALPN, serve).await;
+        let mut browser = Browser::connect_with(rig, stock::without_congestion_control()).await;
+        let mut stream = browser.begin("POST", &[], &["one"]).await;
         let mut service = browser.rig.accept().await;
+        read_until(&mut service, "one").await;
+        flood_request(&mut stream).await;
         if is_accepted {
             let accepted = b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n";
             service.write_all(accepted).await.unwrap();

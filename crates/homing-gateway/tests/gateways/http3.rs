@@ -1,6 +1,5 @@
 //! The client is stock quinn and h3. The service is a bare socket, so that every byte is seen.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -8,7 +7,6 @@ use h3::client::{RequestStream, SendRequest};
 use h3::error::{Code, StreamError};
 use homing_gateway::{HTTP3_ALPN, HttpGateway};
 use http::{Request, Response};
-use quinn::crypto::rustls::QuicClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -39,15 +37,11 @@ impl Browser {
     }
 
     pub async fn connect(rig: Rig) -> Self {
-        let config = quinn::ClientConfig::new(Arc::new(
-            QuicClientConfig::try_from(rig.config.tls.clone()).unwrap(),
-        ));
-        let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
-        let connection = endpoint
-            .connect_with(config, rig.config.server, "localhost")
-            .unwrap()
-            .await
-            .unwrap();
+        Self::connect_with(rig, quinn::TransportConfig::default()).await
+    }
+
+    pub async fn connect_with(rig: Rig, transport: quinn::TransportConfig) -> Self {
+        let connection = crate::stock::connect(&rig, transport).await;
         let (mut driver, requests) = h3::client::new(h3_quinn::Connection::new(connection.clone()))
             .await
             .unwrap();

@@ -7,5 +7,6 @@ mod http3;
 mod http3_garbage;
 mod memory;
 mod rig;
+mod stock;
 mod tcp;
 mod windows;

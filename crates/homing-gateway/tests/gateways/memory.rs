@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use homing::quic::Load;
-use homing::{Client, RecvStream, SendStream, Session, StreamError};
+use homing::{Client, RecvStream, SendStream, Session, StreamError, StreamId};
 use homing_gateway::{HTTP3_ALPN, HttpGateway, StreamCode, TCP_ALPN, TcpGateway};
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
@@ -17,11 +17,13 @@ use tokio::time::{sleep, timeout};
 use crate::clock::StillClock;
 use crate::http3::{Browser, read_until, response};
 use crate::rig::{MEMORY, Rig, contents, flood, soon};
+use crate::stock;
 
 /// In QPACK: GET https://a/.
 const GET: &[u8] = b"\0\0\xd1\xd7\xc1\x50\x01a";
 const PUT: &[u8] = b"\0\0\xd5\xd7\xc1\x50\x01a";
 const PAUSE: Duration = Duration::from_secs(2);
+const HOUR: Duration = Duration::from_secs(3600);
 
 async fn http3() -> Rig {
     Rig::start(HTTP3_ALPN, |service, it| {
@@ -346,6 +348,8 @@ struct Clogged {
     uploads: Vec<(SendStream, RecvStream, TcpStream)>,
     /// The server's end of a session of the same client, which stands for all else that it holds.
     ballast: Session,
+    /// The server's ends of `session` and of later ones.
+    served: UnboundedReceiver<Session>,
     _clients: [Client; 2],
 }
 
@@ -358,7 +362,10 @@ impl Clogged {
             served.send(session.clone()).unwrap();
             match alpn {
                 TCP_ALPN => runtime.spawn(TcpGateway::new(service).serve(session)),
-                _ => runtime.spawn(HttpGateway::new(service).serve(session)),
+                _ => {
+                    let gateway = HttpGateway::new(service).with_response_timeout(HOUR);
+                    runtime.spawn(gateway.serve(session))
+                }
             };
             async {}
         });
@@ -387,6 +394,7 @@ impl Clogged {
             session,
             uploads,
             ballast,
+            served: sessions,
             _clients,
         }
     }
@@ -397,22 +405,42 @@ impl Clogged {
         counts(&self.rig, |bytes| bytes > MEMORY as u64).await;
     }
 
-    /// The service reads a little of the first upload in each second.
-    async fn wait(&mut self, seconds: u32) {
-        for _ in 0..seconds {
-            let mut piece = vec![0; 200_000];
-            let (send, _, service) = &mut self.uploads[0];
-            let both = async {
-                tokio::select! {
-                    read = service.read_exact(&mut piece) => assert!(read.is_ok()),
-                    () = async { loop { send.write_all(&[0; 1000]).await.unwrap() } } => {}
-                }
-            };
-            soon(both).await;
-            sleep(Duration::from_millis(50)).await;
-            self.clock.advance(Duration::from_secs(1)).await;
+    /// The gateway then looks at its streams once.
+    async fn wait(&self, seconds: u64) {
+        sleep(Duration::from_millis(50)).await;
+        self.clock.advance(Duration::from_secs(seconds)).await;
+    }
+}
+
+/// Writes until the kernel's buffers are full, and leaves most of the stream's window. `heard` changes
+/// with each acknowledgement, and `served` is the server's end.
+async fn fill_socket(
+    send: &mut (impl AsyncWrite + Unpin),
+    heard: impl Fn() -> u64,
+    served: &Session,
+    id: StreamId,
+) {
+    let is_held = || served.with_connection(|it| it.peek(id).is_ok_and(|it| it.len() > 40_000));
+    loop {
+        let before = heard();
+        soon(send.write_all(&[0; 8000])).await.unwrap();
+        soon(async {
+            while heard() == before {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await;
+        if is_held() {
+            sleep(PAUSE / 4).await;
+            if is_held() {
+                return;
+            }
         }
     }
+}
+
+async fn is_reset(service: &TcpStream) -> bool {
+    (timeout(PAUSE / 10, service.ready(Interest::ERROR)).await).is_ok()
 }
 
 /// What begins an endless upload through each gateway, and the code that refuses one.
@@ -443,97 +471,87 @@ async fn a_full_worker_is_busy_and_refuses_a_large_clients_new_streams_until_the
 }
 
 #[tokio::test]
-async fn a_full_worker_gives_up_stalled_uploads_and_keeps_the_one_that_is_being_read() {
+async fn a_full_worker_keeps_every_upload_however_slowly_it_is_read() {
     for (alpn, head, _) in upload_heads() {
         let mut it = Clogged::start(alpn, &head).await;
+        // The service waits for one more, and another has bytes refused.
+        let _idle = (begin(&it.session, 1, &head).await, it.rig.accept().await);
+        let (mut send, recv) = begin(&it.session, 1, &head).await.remove(0);
+        let service = it.rig.accept().await;
+        let (id, served) = (send.id(), it.served.recv().await.unwrap());
+        let delivery = || it.session.with_connection(|it| it.watch_delivery(id));
+        fill_socket(&mut send, || delivery().unwrap().start, &served, id).await;
         it.fill().await;
-        let is_reset = async |service: &TcpStream, patience| {
-            (timeout(patience, service.ready(Interest::ERROR)).await).is_ok()
-        };
-        // A reader at 4 kB a second needs this long for what the service's socket has taken.
-        let mut taken = vec![0; 1 << 20];
-        let mut seconds = Vec::new();
-        for (.., service) in &it.uploads[1..] {
-            seconds.push(service.peek(&mut taken).await.unwrap() as u32 / 4000);
+        soon(send.write_all(&[0; 16_000])).await.unwrap();
+        it.uploads.push((send, recv, service));
+        // In ten minutes, too little is read for the gateway to see any of it.
+        for _ in 0..30 {
+            for (.., service) in &mut it.uploads[1..] {
+                soon(service.read_exact(&mut [0; 100])).await.unwrap();
+            }
+            it.wait(20).await;
         }
-        let [least, most] = [seconds[0].min(seconds[1]), seconds[0].max(seconds[1])];
-        it.wait(least.max(10) - 2).await;
-        for (.., service) in &it.uploads[1..] {
-            assert!(!is_reset(service, PAUSE / 10).await);
+        for (send, _, service) in &mut it.uploads {
+            assert!(!is_reset(service).await);
+            let (mut reader, mut bytes) = (BufReader::new(service), Vec::new());
+            let reading = reader.read_until(0xff, &mut bytes);
+            let both = async { tokio::try_join!(AsyncWriteExt::write_all(send, b"\xff"), reading) };
+            soon(both).await.unwrap();
+            assert_eq!(bytes.pop(), Some(0xff));
         }
-        it.wait(most - least + 12).await;
-        for (.., service) in &it.uploads[1..] {
-            assert!(is_reset(service, Duration::from_secs(30)).await);
-        }
-        assert!(!is_reset(&it.uploads[0].2, PAUSE / 10).await);
         assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
     }
 }
 
 #[tokio::test]
-async fn a_full_worker_keeps_an_upload_that_is_read_slowly() {
+async fn a_stock_clients_upload_gives_way_after_three_minutes_if_it_holds_up_another() {
     for (alpn, head, _) in upload_heads() {
         let mut it = Clogged::start(alpn, &head).await;
-        it.fill().await;
-        for _ in 0..25 {
-            let service = &mut it.uploads[1].2;
-            soon(service.read_exact(&mut [0; 4000])).await.unwrap();
-            it.wait(1).await;
+        it.served.recv().await.unwrap();
+        let client = stock::connect(&it.rig, stock::without_congestion_control()).await;
+        let served = it.served.recv().await.unwrap();
+        let mut uploads = Vec::new();
+        for _ in 0..3 {
+            let (mut send, recv) = soon(client.open_bi()).await.unwrap();
+            soon(send.write_all(&head)).await.unwrap();
+            uploads.push((send, recv, it.rig.accept().await));
         }
-        let reset = timeout(PAUSE / 10, it.uploads[1].2.ready(Interest::ERROR));
-        assert!(reset.await.is_err());
-    }
-}
-
-#[tokio::test]
-async fn a_stalled_upload_soon_gives_way_if_its_refused_packets_starve_a_reader() {
-    for (alpn, head, _) in upload_heads() {
-        let it = Clogged::start(alpn, &head).await;
-        let (mut read, _answer) = begin(&it.session, 1, &head).await.remove(0);
-        let mut reader = it.rig.accept().await;
-        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
-        let (mut stalled, _answer) = begin(&it.session, 1, &head).await.remove(0);
-        let service = it.rig.accept().await;
-        // The kernel's buffers fill, and most of the stream's window is left.
-        let counted = || it.rig.server.stats().listener.overload.buffered_bytes;
-        let (id, held) = (stalled.id(), counted() + (120 << 10));
-        let delivery = || it.session.with_connection(|it| it.watch_delivery(id));
-        for written in (1..).map(|pieces| head.len() as u64 + pieces * 16_000) {
-            soon(stalled.write_all(&[0; 16_000])).await.unwrap();
-            soon(async {
-                while delivery() != Some(written..written) {
-                    sleep(Duration::from_millis(1)).await;
-                }
-            })
-            .await;
-            if counted() > held {
-                sleep(PAUSE / 4).await;
-                if counted() > held {
-                    break;
-                }
-            }
+        let [_idle, (stalled, _, unread), (slow, _, read)] = &mut uploads[..] else {
+            unreachable!()
+        };
+        for send in [&mut *stalled, slow] {
+            let id = StreamId(send.id().into());
+            fill_socket(send, || client.stats().frame_rx.acks, &served, id).await;
         }
         it.fill().await;
         soon(stalled.write_all(&[0; 16_000])).await.unwrap();
-        // Its socket has taken over 100 kB, so a slow reader would be given 25 s or more.
-        for _ in 0..20 {
-            let id = read.id();
-            let delivery = || it.session.with_connection(|it| it.watch_delivery(id));
-            let sent = delivery().unwrap().end + 4000;
-            soon(read.write_all(&[0; 4000])).await.unwrap();
-            soon(async {
-                while delivery().unwrap().start < sent {
-                    sleep(Duration::from_millis(5)).await;
+        let reading = async {
+            let mut piece = vec![0; 300_000];
+            for seconds in (10..=600).step_by(10) {
+                it.wait(10).await;
+                if seconds % 100 == 0 {
+                    soon(read.read_exact(&mut piece)).await.unwrap();
                 }
-            })
-            .await;
-            sleep(Duration::from_millis(50)).await;
-            it.clock.advance(Duration::from_secs(1)).await;
+                if seconds == 170 {
+                    assert!(!is_reset(unread).await);
+                } else if seconds == 200 {
+                    // The clock stays short of the slow one's limit, however late a refusal comes.
+                    soon(async {
+                        while !is_reset(unread).await {
+                            it.wait(1).await;
+                        }
+                    })
+                    .await;
+                }
+            }
+        };
+        let writing = async { while slow.write_all(&[0; 16_000]).await.is_ok() {} };
+        tokio::select! {
+            () = reading => {}
+            () = writing => panic!("the upload that is being read was stopped"),
         }
-        soon(service.ready(Interest::ERROR)).await.unwrap();
-        // This one has filled its window, and holds up nobody.
-        let reset = timeout(PAUSE / 10, it.uploads[1].2.ready(Interest::ERROR));
-        assert!(reset.await.is_err());
+        assert!(!is_reset(read).await);
+        assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
     }
 }
 

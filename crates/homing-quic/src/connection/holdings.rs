@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::{Connection, Intake};
 use crate::paths::Paths;
-use crate::streams::Footprint;
+use crate::streams::{Footprint, Leeway};
 use crate::{ErrorCode, StreamId, Time};
 
 /// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
@@ -78,16 +78,22 @@ impl Connection {
     }
 
     /// Server: whether the worker is full and this gateway's client holds more than its share. Its
-    /// streams get only the bytes that a reader is waiting for, which holds up the whole session. So
-    /// the gateway should refuse new streams, and give up stalled ones. No event tells of a change.
+    /// streams get only the bytes that a reader is waiting for, so the gateway should refuse new
+    /// ones. No event tells of a change.
     pub fn is_over_memory_share(&self) -> bool {
         self.holdings.restraint == Restraint::OverShare
     }
 
-    /// Server: whether this stream's bytes have been refused for memory since it was last read. The
-    /// peer repeats them, so its other streams hardly get a turn. No event tells of a change.
-    pub fn holds_up_session(&self, id: StreamId) -> bool {
-        self.streams.is_refused(id)
+    /// Server: whether this stream's bytes have been refused for memory since the last call, while
+    /// another's reader waits. A stock client repeats them, so its other streams hardly get a turn.
+    pub fn holds_up_session(&mut self, id: StreamId) -> bool {
+        self.streams.take_hindrance(id)
+    }
+
+    /// Server: says whether this stream's reader passes its bytes to someone who has yet to take
+    /// earlier ones. While memory is full, the room that is left goes to the other streams.
+    pub fn set_reader_behind(&mut self, id: StreamId, is_behind: bool) {
+        self.streams.set_reader_behind(id, is_behind);
     }
 
     /// Server: whether the worker is nearly full, so that this gateway's session should make no
@@ -103,7 +109,13 @@ impl Connection {
     }
 
     pub(crate) fn set_intake(&mut self, intake: Intake) {
-        self.holdings.intake = intake;
+        if std::mem::replace(&mut self.holdings.intake, intake) != intake {
+            self.streams.set_leeway(match intake {
+                Intake::AskedNewOrBusy => Leeway::Bursts,
+                Intake::AskedOrNew | Intake::Asked => Leeway::Steps,
+                Intake::All | Intake::AwaitedUploads | Intake::Awaited => Leeway::Any,
+            });
+        }
     }
 
     /// Whether this gateway's session has been refused one stream's bytes while another's reader waited.

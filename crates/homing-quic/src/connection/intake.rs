@@ -26,7 +26,7 @@ pub(crate) enum Intake {
     /// As below, but the few streams that are read most take a narrow window in any order. A reader
     /// runs only between bursts, so it asks for just the first packet of each.
     AskedNewOrBusy,
-    /// As below, but a stream may begin, so that its gateway can refuse it.
+    /// As below, but a stream may begin, so that its gateway can refuse it, and a refusal holds the streams.
     AskedOrNew,
     /// Only the next bytes for a reader that has asked for them, with no others in their packet.
     Asked,
@@ -44,17 +44,18 @@ impl Connection {
             {
                 let bytes = offset..offset + data.len() as u64;
                 let is_wanted = match self.holdings.intake {
-                    Intake::AskedNewOrBusy if self.streams.is_busy_with(id, bytes.end) => continue,
-                    Intake::AskedNewOrBusy | Intake::AskedOrNew if !self.streams.has(id) => {
-                        continue;
-                    }
-                    Intake::AskedNewOrBusy | Intake::AskedOrNew | Intake::Asked => {
-                        if self.streams.is_asked_for(id, bytes) {
+                    Intake::AskedNewOrBusy | Intake::AskedOrNew => {
+                        if !self.streams.has(id)
+                            || self.streams.has_room_for(id, bytes.end)
+                            || self.streams.is_asked_for(id, bytes)
+                        {
                             continue;
                         }
-                        self.streams.note_refused(id);
+                        self.streams.hold_for(id);
                         return true;
                     }
+                    Intake::Asked if self.streams.is_asked_for(id, bytes.clone()) => continue,
+                    Intake::Asked => return true,
                     Intake::AwaitedUploads if !self.streams.is_upload(id) => true,
                     _ => self.streams.awaits(id, bytes),
                 };

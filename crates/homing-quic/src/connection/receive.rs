@@ -283,6 +283,12 @@ impl Connection {
                         data,
                         fin,
                     } if space == Space::Data => self.streams.on_data(id, offset, &[data], fin)?,
+                    Frame::MaxStreamData { id, limit }
+                        if space == Space::Data
+                            && opened.number >= self.data.received.expected() =>
+                    {
+                        self.streams.on_latest_limit(id, limit)?
+                    }
                     _ => self.on_frame(envelope, space, frame)?,
                 }
                 if self.closing.is_some() {

@@ -14,7 +14,7 @@
 //!
 //! A gateway's clients are held back before any is closed, the largest first: their new work waits,
 //! and then they are over their share. They then get only what a reader asks for, and the gateway
-//! refuses new streams and gives up stalled ones.
+//! refuses new streams.
 //!
 //! Handshakes from proven addresses borrow what is free. The loan counts as free for everyone else,
 //! since handshakes are closed as it is needed.

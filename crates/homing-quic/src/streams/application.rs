@@ -109,10 +109,8 @@ impl Streams {
         }
         let len = receive.buffer.consume(len);
         #[cfg(feature = "server")]
-        if self.is_narrow {
-            receive.read_while_narrow = receive.read_while_narrow.saturating_add(len as u32);
-            receive.is_refused = false;
-        }
+        self.note_read(index, len);
+        let receive = &mut self.table[index].receive;
         receive.credit.release(len);
         self.receive_credit.release(len);
         self.control_pending |= receive.announcement().is_some();

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use super::credit::NARROW;
 use super::receive::ReceiveState;
 use super::uploads::Turn;
 use super::{Stream, StreamId, Streams};
@@ -11,9 +10,6 @@ use crate::heap::spilled;
 
 /// What an application and the listener keep for an upload, apart from its bytes.
 const UPLOAD_BYTES: usize = 1536;
-
-/// How many of a session's streams count as busy. Each may stall with its narrow window full.
-const BUSY_STREAMS: usize = 4;
 
 /// Bytes of memory, by what frees them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,24 +66,15 @@ impl Streams {
         self.is_narrow = is_narrow;
         for Stream { receive, .. } in &mut self.table {
             receive.credit.set_narrow(is_narrow);
-            receive.read_while_narrow *= u32::from(is_narrow);
-            receive.is_refused &= is_narrow;
+            if !is_narrow {
+                receive.hold.widen();
+            }
             self.control_pending |= receive.announcement().is_some();
         }
     }
 
     pub fn has(&self, id: StreamId) -> bool {
         self.find(id).is_some()
-    }
-
-    pub fn note_refused(&mut self, id: StreamId) {
-        if let Some(index) = self.find(id) {
-            self.table[index].receive.is_refused = true;
-        }
-    }
-
-    pub fn is_refused(&self, id: StreamId) -> bool {
-        (self.find(id)).is_some_and(|index| self.table[index].receive.is_refused)
     }
 
     pub fn is_upload(&self, id: StreamId) -> bool {
@@ -112,19 +99,6 @@ impl Streams {
             receive.state != ReceiveState::Open
                 || bytes.end <= receive.buffer.placed_end()
                 || (bytes.start <= next && is_waited_on(&self.table[index]))
-        })
-    }
-
-    /// Whether this stream is among those read most since their windows narrowed, and has room up to `end`.
-    pub fn is_busy_with(&self, id: StreamId, end: u64) -> bool {
-        self.find(id).is_some_and(|index| {
-            let (stream, rank) = (&self.table[index], |it: &Stream| {
-                (it.receive.read_while_narrow, it.id.0)
-            });
-            let is_ahead = |it: &&Stream| it.receive.is_arriving() && rank(it) > rank(stream);
-            stream.receive.read_while_narrow > 0
-                && end <= stream.receive.buffer.read_offset() + u64::from(NARROW)
-                && self.table.iter().filter(is_ahead).count() < BUSY_STREAMS
         })
     }
 

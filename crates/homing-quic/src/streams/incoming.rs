@@ -3,7 +3,7 @@
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::uploads::Turn;
-use super::{Dir, StreamId, Streams};
+use super::{Dir, Stream, StreamId, Streams};
 use crate::frame::Frame;
 use crate::{ErrorCode, Event, TransportError};
 
@@ -76,7 +76,7 @@ impl Streams {
                     .on_reset(code, final_size, &mut self.receive_credit)?;
             }
             Frame::MaxStreamData { limit, .. } => {
-                stream.send.limit = stream.send.limit.max(limit);
+                (stream.send.limit, stream.send.withdrawn) = (stream.send.limit.max(limit), 0);
                 if stream.turn == Turn::Wanted && !self.is_server {
                     (stream.turn, stream.send.held) = (Turn::Granted, false);
                 }
@@ -89,6 +89,20 @@ impl Streams {
             _ => {}
         }
         self.review(index);
+        Ok(())
+    }
+
+    /// MAX_STREAM_DATA in the latest packet. Homing's server can lower a two-way stream's limit with it.
+    pub fn on_latest_limit(&mut self, id: StreamId, limit: u64) -> Result<(), TransportError> {
+        self.on_frame(Frame::MaxStreamData { id, limit })?;
+        let may_fall = self.is_peer_homing && !self.is_server && id.dir() == Dir::Bidi;
+        if let Some(index) = self.find(id).filter(|_| may_fall)
+            && let Stream { send, turn, .. } = &mut self.table[index]
+            && (*turn == Turn::NotAnUpload && limit < send.limit)
+        {
+            send.withdrawn = (send.limit - limit).try_into().unwrap_or(0);
+            self.review(index);
+        }
         Ok(())
     }
 

@@ -6,6 +6,8 @@ mod credit;
 mod ends;
 #[cfg(feature = "server")]
 mod footprint;
+#[cfg(feature = "server")]
+mod holds;
 mod id;
 mod incoming;
 mod outgoing;
@@ -22,6 +24,8 @@ use self::credit::Credit;
 pub use self::ends::{Inflow, Owed};
 #[cfg(feature = "server")]
 pub(crate) use self::footprint::Footprint;
+#[cfg(feature = "server")]
+pub(crate) use self::holds::Leeway;
 pub use self::id::{Dir, StreamId};
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
@@ -69,6 +73,9 @@ pub(crate) struct Streams {
     is_tight: bool,
     /// This session's client is held back for that.
     is_narrow: bool,
+    #[cfg(feature = "server")]
+    leeway: Leeway,
+    is_peer_homing: bool,
     download: Download,
     pub events: EventQueue,
 }
@@ -123,6 +130,9 @@ impl Streams {
             ends_watched: false,
             is_tight: false,
             is_narrow: false,
+            #[cfg(feature = "server")]
+            leeway: Leeway::Any,
+            is_peer_homing: false,
             download: Download::default(),
             events: EventQueue::default(),
         }
@@ -130,6 +140,7 @@ impl Streams {
 
     pub fn set_peer_limits(&mut self, peer: &Parameters) {
         (self.send_limit, self.send_credit) = (peer.max_data, peer.max_data);
+        self.is_peer_homing = peer.homing;
         self.their_stream_limit = peer.max_stream_data_bidi_local;
         let [bidi, uni] = &mut self.ours;
         (bidi.limit, bidi.first_send_limit) =
@@ -230,6 +241,10 @@ impl Streams {
         }
         if let ReceiveState::Stopped { .. } | ReceiveState::Done = receive.state {
             self.windows.recall(&mut receive.credit);
+        }
+        // A server that has ended its half and may have all of this one could forget the stream.
+        if receive.size_known && send.state != SendState::Open && send.buffer.unsent() == 0 {
+            send.withdrawn = 0;
         }
         let half_empty = send.buffer.unsent() <= u64::from(self.send_buffer / 2);
         if room.is_some_and(|room| room > 0 && half_empty) {

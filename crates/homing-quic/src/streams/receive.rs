@@ -26,12 +26,8 @@ pub(super) struct ReceiveHalf {
     /// `credit.used()` is the final size.
     pub size_known: bool,
     pub reader_waiting: bool,
-    /// What has been read since the window narrowed.
     #[cfg(feature = "server")]
-    pub read_while_narrow: u32,
-    /// A packet has been refused for its sake since it was last read.
-    #[cfg(feature = "server")]
-    pub is_refused: bool,
+    pub hold: super::holds::Hold,
 }
 
 impl ReceiveHalf {
@@ -49,9 +45,7 @@ impl ReceiveHalf {
             size_known: false,
             reader_waiting: true,
             #[cfg(feature = "server")]
-            read_while_narrow: 0,
-            #[cfg(feature = "server")]
-            is_refused: false,
+            hold: Default::default(),
         }
     }
 
@@ -69,6 +63,8 @@ impl ReceiveHalf {
                 self.buffer.insert(offset, piece)?;
                 offset += piece.len() as u64;
             }
+            #[cfg(feature = "server")]
+            self.let_go_if_whole();
         }
         Ok(())
     }
@@ -132,6 +128,10 @@ impl ReceiveHalf {
 
     /// A new limit that the peer should be told.
     pub fn announcement(&self) -> Option<u64> {
+        #[cfg(feature = "server")]
+        if let Some(announcement) = self.held_announcement() {
+            return announcement;
+        }
         self.credit
             .announcement()
             .filter(|_| self.state == ReceiveState::Open && !self.size_known)

@@ -30,6 +30,8 @@ pub(super) struct SendHalf {
     pub buffer: SendBuffer,
     pub state: SendState,
     pub limit: u64,
+    /// The part of `limit` that the server has taken back for now. Lost bytes there wait too.
+    pub withdrawn: u32,
     pub reset_code: u64,
     /// The peer asked for the reset, and the writer has not yet given the stream up.
     pub stopped: bool,
@@ -55,6 +57,7 @@ impl SendHalf {
                 SendState::Done
             },
             limit: limit.unwrap_or(0),
+            withdrawn: 0,
             reset_code: 0,
             stopped: false,
             announce: false,
@@ -83,10 +86,13 @@ impl SendHalf {
         let unsent = self.buffer.unsent();
         // A waiting upload's losses wait too, since they may be a full balancer's doing.
         let may_resend = !self.held || self.buffer.next_offset() < OPENING;
-        (self.buffer.has_lost() && may_resend)
+        (self.buffer.has_lost() && may_resend && self.buffer.next_offset() < self.ceiling())
             || self.announce
             || unsent.min(self.credit()).min(session_credit) > 0
-            || (unsent == 0 && may_resend && self.state == SendState::Finishing(Delivery::Unsent))
+            || (unsent == 0
+                && may_resend
+                && self.state == SendState::Finishing(Delivery::Unsent)
+                && self.buffer.end() <= self.ceiling())
     }
 
     /// Writes one STREAM frame if there is room, and charges new bytes to `session_credit`.
@@ -97,6 +103,7 @@ impl SendHalf {
         session_credit: &mut u64,
     ) -> Option<SentFrame> {
         let room = payload_room(id, self.buffer.next_offset(), out)?;
+        let room = room.min(self.ceiling().saturating_sub(self.buffer.next_offset()));
         self.announce = false;
         let unsent = self.buffer.unsent();
         let range = self.buffer.take(room, self.credit().min(*session_credit));
@@ -163,8 +170,14 @@ impl SendHalf {
         self.state = SendState::Resetting(Delivery::Unsent);
     }
 
+    fn ceiling(&self) -> u64 {
+        self.limit - u64::from(self.withdrawn)
+    }
+
     fn credit(&self) -> u64 {
-        let limit = self.limit.min(if self.held { OPENING } else { u64::MAX });
+        let limit = self
+            .ceiling()
+            .min(if self.held { OPENING } else { u64::MAX });
         limit.saturating_sub(self.buffer.outstanding().end)
     }
 

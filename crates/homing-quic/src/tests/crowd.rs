@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::prelude::*;
+
 use super::world::*;
 use crate::*;
 
 pub const MEMORY: usize = 16 << 20;
 
-/// Many phones and one listener, with no delay or loss between them.
+/// Many phones and one listener, with no delay or loss between them unless a test asks.
 pub struct Crowd {
     pub now: Time,
     pub listener: Listener<LocalIssuer>,
@@ -20,6 +22,9 @@ pub struct Crowd {
     pub cut_off: HashSet<usize>,
     /// The application lets go of a session as soon as it has closed.
     pub releases_closed: bool,
+    /// Loses some of the listener's packets, and holds others up behind later ones.
+    pub bad_downlink: Option<StdRng>,
+    late: Vec<(usize, Vec<u8>)>,
 }
 
 impl Crowd {
@@ -43,6 +48,8 @@ impl Crowd {
             most_buffered: 0,
             cut_off: HashSet::new(),
             releases_closed: false,
+            bad_downlink: None,
+            late: Vec::new(),
         }
     }
 
@@ -112,13 +119,25 @@ impl Crowd {
                 if self.cut_off.contains(&phone) {
                     continue;
                 }
-                let phone = &mut self.phones[phone].0;
-                let remote = PUBLIC;
-                let route = Route { remote, local: 0 };
-                _ = phone.receive(now, route, Ecn::NotEct, &mut buffer[..len]);
+                match (self.bad_downlink.as_mut()).map(|it| it.random_range(0..8)) {
+                    Some(0) => {}
+                    Some(1) => self.late.push((phone, buffer[..len].to_vec())),
+                    _ => {
+                        self.deliver(phone, &mut buffer[..len]);
+                        if let Some((phone, mut datagram)) = self.late.pop() {
+                            self.deliver(phone, &mut datagram);
+                        }
+                    }
+                }
             }
             self.most_buffered = self.most_buffered.max(self.stats().buffered_bytes);
         }
+    }
+
+    fn deliver(&mut self, phone: usize, datagram: &mut [u8]) {
+        let remote = PUBLIC;
+        let route = Route { remote, local: 0 };
+        _ = (self.phones[phone].0).receive(self.now, route, Ecn::NotEct, datagram);
     }
 
     fn poll_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {

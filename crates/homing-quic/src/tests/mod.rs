@@ -8,6 +8,7 @@ mod crowd;
 mod endurance;
 mod full_worker;
 mod handshake;
+mod holds;
 mod hostile_handshake;
 mod hostile_ids;
 mod hostile_peer;
