@@ -13,6 +13,7 @@ use crate::{Program, host, pem};
 
 /// The close code for a session that may not use the application that it asked for.
 pub const REFUSED: u64 = 0x2f;
+const UNREADABLE: &str = "a certificate of the client's chain is malformed; issue it again";
 const EXPIRED: &str = "the client certificate has expired";
 
 pub struct Applications {
@@ -57,11 +58,12 @@ impl Applications {
     /// Each gets a task of its own, so that a session pays only for its own application's state.
     pub fn serve(&self, session: Session) {
         match certificate_life(&session) {
-            Some(Duration::ZERO) => return session.close(REFUSED, EXPIRED),
-            Some(life) => drop(tokio::spawn(
+            Err(_) => return session.close(REFUSED, UNREADABLE),
+            Ok(Some(Duration::ZERO)) => return session.close(REFUSED, EXPIRED),
+            Ok(Some(life)) => drop(tokio::spawn(
                 session.clone().close_after(life, REFUSED, EXPIRED),
             )),
-            None => {}
+            Ok(None) => {}
         }
         if let Some(handler) = Program::running().handler(&session.alpn()) {
             return handler(session);
@@ -105,17 +107,23 @@ impl Applications {
 
 /// How long the client's certificate and its issuers have left, if it showed any. TLS checks them
 /// only in the handshake.
-fn certificate_life(session: &Session) -> Option<Duration> {
+fn certificate_life(session: &Session) -> Result<Option<Duration>> {
     /// One that expired longer ago than a handshake lasts cannot be among those that TLS relied on.
     const HANDSHAKE_S: i64 = 60;
     let now_s = host::unix_time();
     let chain = session.with_connection(|it| it.client_chain().to_vec());
-    let mut expiries = chain.chunks(1).map(|it| pem::expiry_s(it).ok());
-    let own_s = expiries.next()??;
+    let expiries = (chain.chunks(1).map(pem::expiry_s)).collect::<Result<Vec<_>>>()?;
+    let Some((&own_s, issuers)) = expiries.split_first() else {
+        return Ok(None);
+    };
     let is_needed = |expiry_s: &i64| expiry_s + HANDSHAKE_S >= now_s.cast_signed();
-    let expiry_s = expiries.flatten().filter(is_needed).fold(own_s, i64::min);
+    let expiry_s = issuers
+        .iter()
+        .copied()
+        .filter(is_needed)
+        .fold(own_s, i64::min);
     let left_s = (expiry_s + 1).saturating_sub_unsigned(now_s);
-    Some(Duration::from_secs(left_s.try_into().unwrap_or(0)))
+    Ok(Some(Duration::from_secs(left_s.try_into().unwrap_or(0))))
 }
 
 pub fn protocols(config: &Config) -> Vec<&'static [u8]> {

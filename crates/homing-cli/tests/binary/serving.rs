@@ -223,6 +223,22 @@ async fn neither_a_ticket_nor_an_open_session_outlives_the_issuer_of_a_client_ce
     assert!(!stock::is_served(&endpoint, fleet.manifest.public).await);
 }
 
+#[tokio::test]
+async fn a_client_is_refused_if_the_expiry_of_its_chain_cannot_be_read() {
+    let service = services::tcp_echo().await.to_string();
+    let fleet = Fleet::up(&["--forward", &service]).await;
+    for is_readable in [true, false] {
+        let key = KeyPair::generate().unwrap();
+        let leaf = CertificateParams::default().signed_by(&key, &root_of(&fleet));
+        let mut chain: Vec<CertificateDer> = vec![leaf.unwrap().into()];
+        chain.extend((!is_readable).then(|| vec![0x30, 0].into()));
+        let tls = stock::tls().with_root_certificates(stock::roots(&fleet.manifest.ca));
+        let endpoint = stock::endpoint_with(tls.with_client_auth_cert(chain, key.into()).unwrap());
+        let is_served = stock::is_served(&endpoint, fleet.manifest.public).await;
+        assert_eq!(is_served, is_readable);
+    }
+}
+
 fn root_of(fleet: &Fleet) -> Issuer<'static, KeyPair> {
     let key = fs::read_to_string(fleet.dir().join("ca.key")).unwrap();
     let mut root = CertificateParams::default();
