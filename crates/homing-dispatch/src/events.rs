@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use async_nats::header::NATS_MESSAGE_ID;
-use async_nats::{HeaderMap, HeaderName};
 use homing_courier::{Activity, ActivityKind, Relay, Visit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,10 +10,12 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use crate::message::BackendId;
+use crate::nats::Headers;
 use crate::outbox::{Lane, Weigh};
 use crate::subject::{Prefix, escape};
 
-const TIME: HeaderName = HeaderName::from_static("Homing-Time-Ms");
+const TIME: &str = "Homing-Time-Ms";
+const ID: &str = "Nats-Msg-Id";
 /// No phone is asked to repeat its pings while more than this waits.
 const CROWDED_BYTES: usize = 2 << 20;
 
@@ -225,18 +225,18 @@ impl Events {
     }
 
     /// JetStream drops repeats by `Nats-Msg-Id`, so one driver's must not match another's.
-    pub fn headers(&self, record: &Record) -> HeaderMap {
-        let (event, mut headers) = (record.event(), HeaderMap::new());
+    pub fn headers(&self, record: &Record) -> Headers {
+        let (event, mut headers) = (record.event(), Headers::default());
         match event.kind {
             Kind::Ping { time_ms, mark } => {
-                headers.insert(TIME, time_ms.to_string());
+                headers.add(TIME, time_ms);
                 if let Some((instance, sequence)) = mark {
                     let driver = escape(event.driver);
-                    headers.insert(NATS_MESSAGE_ID, format!("{driver}.{instance:x}.{sequence}"));
+                    headers.add(ID, format_args!("{driver}.{instance:x}.{sequence}"));
                 }
             }
             Kind::Photo { number } => {
-                headers.insert(NATS_MESSAGE_ID, format!("{}.{number}", self.backend));
+                headers.add(ID, format_args!("{}.{number}", self.backend));
             }
             Kind::Arrived | Kind::Departed => {}
         }

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use async_nats::{Client, Message};
-use futures_util::StreamExt;
-use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
+use futures_util::stream::{self, AbortHandle, Abortable, SelectAll};
 
 use crate::message::BackendId;
+use crate::nats::{Client, Subscriber};
 use crate::subject::Prefix;
 
 /// A backend is in the group for its own subject too, so one that was only unheard repeats nothing.
@@ -15,7 +14,7 @@ pub const GROUP: &str = "backends";
 #[derive(Default)]
 pub struct Heirs {
     gone: BTreeMap<BackendId, AbortHandle>,
-    pub requests: SelectAll<BoxStream<'static, Message>>,
+    pub requests: SelectAll<Abortable<Subscriber>>,
 }
 
 impl Heirs {
@@ -28,13 +27,9 @@ impl Heirs {
             if self.gone.contains_key(&backend) {
                 continue;
             }
-            let (client, subject) = (client.clone(), prefix.join(format!("via.{backend}.>")));
-            let subscribe = async move {
-                let subscribed = client.queue_subscribe(subject, GROUP.into()).await;
-                subscribed.expect("the subject is valid")
-            };
-            let (requests, handle) = stream::abortable(stream::once(subscribe).flatten());
-            self.requests.push(requests.boxed());
+            let subject = prefix.join(format!("via.{backend}.>"));
+            let (requests, handle) = stream::abortable(client.subscribe(&subject, Some(GROUP)));
+            self.requests.push(requests);
             self.gone.insert(backend, handle);
         }
     }

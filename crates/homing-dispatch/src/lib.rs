@@ -14,6 +14,7 @@ mod heirs;
 mod ledger;
 mod link;
 mod message;
+mod nats;
 mod outbox;
 mod publisher;
 mod request;
@@ -23,8 +24,8 @@ mod streams;
 mod subject;
 mod switchboard;
 
-pub use async_nats::{ConnectOptions, ServerAddr};
 pub use follower::{Hold, follow};
 pub use ledger::Ledger;
+pub use nats::{Access, Login, ServerAddr};
 pub use service::{Dispatch, Settings, Stats};
 pub use subject::{Prefix, escape};

@@ -124,7 +124,7 @@ impl Link {
 
     /// Nothing is kept through an outage, since whoever awaited it will have given up.
     fn post(&self, letter: Letter) {
-        if self.shared.is_connected() {
+        if self.shared.client.is_connected() {
             self.shared.outbox.put(letter);
         }
     }

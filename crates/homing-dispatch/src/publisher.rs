@@ -3,9 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_nats::header::NATS_EXPECTED_STREAM;
-use async_nats::{Client, PublishError, Subscriber};
-use bytes::Bytes;
 use futures_util::StreamExt;
 use homing_courier::Courier;
 use serde_json::json;
@@ -16,6 +13,7 @@ use crate::agent::PAGE;
 use crate::allowance::Allowance;
 use crate::debts::Ticket;
 use crate::events::{Record, session};
+use crate::nats::{Outgoing, Subscriber};
 use crate::outbox::Weigh;
 use crate::service::Shared;
 use crate::streams;
@@ -29,14 +27,12 @@ const ECHO_AGAIN: Duration = Duration::from_secs(1);
 /// No stream can have this name, so a stream refuses a message that expects it.
 const NO_STREAM: &str = "not.yet";
 
-pub async fn letters(client: Client, shared: Arc<Shared>) {
+pub async fn letters(shared: Arc<Shared>) {
     loop {
         let letter = shared.outbox.take().await;
-        let (subject, payload) = (letter.subject, letter.payload);
-        report(match letter.reply {
-            Some(reply) => client.publish_with_reply(subject, reply, payload).await,
-            None => client.publish(subject, payload).await,
-        });
+        let mut message = Outgoing::new(&letter.subject, &letter.payload);
+        message.reply = letter.reply.as_deref();
+        shared.client.publish(message).await;
     }
 }
 
@@ -44,23 +40,18 @@ pub async fn letters(client: Client, shared: Arc<Shared>) {
 /// What a stream has yet to acknowledge is kept apart, and fills the room that batches have left.
 ///
 /// `has_spare` says that the settings name more than one server.
-pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
-    let events = &shared.events;
-    let mut echo = Echo::new(client.clone(), Arc::clone(&shared)).await;
-    let acks = streams::follow(&client, &shared).await;
+pub async fn events(shared: Arc<Shared>, has_spare: bool) {
+    let (client, events) = (&shared.client, &shared.events);
+    let mut echo = Echo::new(Arc::clone(&shared));
+    let acks = streams::follow(&shared);
     let publish = async |subject: String, record: &Record, ticket: Option<Ticket>| {
-        let (mut headers, body) = (
-            events.headers(record),
-            Bytes::copy_from_slice(record.body()),
-        );
-        let Some(Ticket { number, is_early }) = ticket else {
-            return report(client.publish_with_headers(subject, headers, body).await);
-        };
-        if is_early {
-            headers.insert(NATS_EXPECTED_STREAM, NO_STREAM);
+        let reply = ticket.map(|it| format!("{acks}{}", it.number));
+        let mut message = Outgoing::new(&subject, record.body());
+        (message.reply, message.headers) = (reply.as_deref(), events.headers(record));
+        if ticket.is_some_and(|it| it.is_early) {
+            message.headers.add("Nats-Expected-Stream", NO_STREAM);
         }
-        let reply = format!("{acks}{number}");
-        report((client.publish_with_reply_and_headers(subject, reply, headers, body)).await);
+        client.publish(message).await;
     };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     let mut owes = false;
@@ -72,15 +63,15 @@ pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
                 break;
             }
         }
-        while !shared.is_connected() {
+        while !shared.client.is_connected() {
             sleep(LOOK).await;
         }
-        let (began, connection) = (Instant::now(), shared.connections());
-        let server = client.server_info();
-        if server.lame_duck_mode && (has_spare || !server.connect_urls.is_empty()) {
+        let (began, connection) = (Instant::now(), shared.client.connections());
+        let server = client.server();
+        if server.is_leaving && (has_spare || !server.connect_urls.is_empty()) {
             // The server is about to hang up, and nothing is on its way at present.
-            let _ = client.force_reconnect().await;
-            while shared.connections() == connection {
+            client.leave().await;
+            while shared.client.connections() == connection {
                 sleep(LOOK).await;
             }
             continue;
@@ -130,7 +121,6 @@ pub async fn events(client: Client, shared: Arc<Shared>, has_spare: bool) {
 
 /// A round trip to the server. The client's `flush` only empties its own buffer.
 struct Echo {
-    client: Client,
     shared: Arc<Shared>,
     subject: String,
     returns: Subscriber,
@@ -138,13 +128,11 @@ struct Echo {
 }
 
 impl Echo {
-    async fn new(client: Client, shared: Arc<Shared>) -> Self {
+    fn new(shared: Arc<Shared>) -> Self {
         let own = shared.events.backend;
         let subject = shared.events.prefix.join(format_args!("fleet.echo.{own}"));
-        let returns = client.subscribe(subject.clone()).await;
         Self {
-            returns: returns.expect("the subject is valid"),
-            client,
+            returns: shared.client.subscribe(&subject, None),
             shared,
             subject,
             sent: 0,
@@ -157,14 +145,16 @@ impl Echo {
     async fn returns_on(&mut self, connection: u64) -> bool {
         let (first, mut send_at) = (self.sent + 1, Instant::now());
         loop {
-            if Instant::now() >= send_at && (self.sent < first || self.shared.is_connected()) {
+            if Instant::now() >= send_at && (self.sent < first || self.shared.client.is_connected())
+            {
                 self.sent += 1;
-                let number = self.sent.to_string().into();
-                report(self.client.publish(self.subject.clone(), number).await);
+                let number = self.sent.to_string();
+                let echo = Outgoing::new(&self.subject, number.as_bytes());
+                self.shared.client.publish(echo).await;
                 send_at = Instant::now() + ECHO_AGAIN;
             }
             let heard = timeout(LOOK, self.returns.next()).await;
-            if self.shared.connections() != connection {
+            if self.shared.client.connections() != connection {
                 return false;
             }
             if let Ok(message) = heard
@@ -182,12 +172,7 @@ impl Echo {
 pub type Census = (String, Option<u32>);
 
 /// Makes each page only when the socket has taken the last, so that none has to be dropped.
-pub async fn online(
-    client: Client,
-    shared: Arc<Shared>,
-    courier: Courier,
-    mut requests: mpsc::Receiver<Census>,
-) {
+pub async fn online(shared: Arc<Shared>, courier: Courier, mut requests: mpsc::Receiver<Census>) {
     while let Some((reply, backends)) = requests.recv().await {
         let sessions = courier.present();
         let pages = sessions.len().div_ceil(PAGE).max(1);
@@ -203,15 +188,12 @@ pub async fn online(
                 "pages": pages,
                 "sessions": Vec::from_iter(sessions),
             });
-            let answer = answer.to_string().into();
-            report(client.publish(reply.clone(), answer).await);
-            let _ = client.flush().await;
+            let answer = answer.to_string();
+            (shared
+                .client
+                .publish(Outgoing::new(&reply, answer.as_bytes())))
+            .await;
+            shared.client.flush().await;
         }
-    }
-}
-
-fn report(outcome: Result<(), PublishError>) {
-    if let Err(error) = outcome {
-        tracing::warn!(%error, "cannot publish to NATS");
     }
 }

@@ -1,8 +1,7 @@
 //! Reads what a dispatcher asks for.
 
-use async_nats::Message;
-
 use crate::message::{Push, hash};
+use crate::nats::Message;
 use crate::subject::unescape;
 
 const MAX_UPDATE_BYTES: usize = 65_536;
@@ -21,7 +20,7 @@ pub fn update(name: &str, message: &Message) -> Result<Push, String> {
     }
     Ok(Push {
         driver: unescape(name)?.as_str().to_owned(),
-        sender: header(message, "Homing-Sender").map_or(0, |sender| hash(sender.as_bytes())),
+        sender: (message.header("Homing-Sender")).map_or(0, |sender| hash(sender.as_bytes())),
         sequence: sequence.unwrap_or(0),
         unnumbered: sequence.is_none(),
         body: message.payload.clone(),
@@ -52,19 +51,12 @@ pub fn revocation(
 }
 
 fn sequence(message: &Message) -> Result<Option<u64>, String> {
-    let parse = |text: &str| {
-        text.trim().parse().map_err(|_| {
+    let parse = |text: String| {
+        text.parse().map_err(|_| {
             // The whole of a long header would make the answer too large for NATS.
             let shown = String::from_iter(text.chars().take(40));
             format!("Homing-Sequence must be a whole number, but is {shown:?}")
         })
     };
-    header(message, "Homing-Sequence").map(parse).transpose()
-}
-
-/// Clients differ on the case of a header's name, and a missed sequence would mean a repeat.
-fn header<'a>(message: &'a Message, wanted: &str) -> Option<&'a str> {
-    let mut headers = message.headers.iter().flat_map(|headers| headers.iter());
-    let (_, values) = headers.find(|(name, _)| wanted.eq_ignore_ascii_case(name.as_ref()))?;
-    Some(values.first()?.as_str())
+    message.header("Homing-Sequence").map(parse).transpose()
 }

@@ -1,13 +1,11 @@
 //! The thread that runs a backend's agent, so that nothing else in the backend waits for NATS.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_nats::connection::State;
-use async_nats::{Client, ConnectOptions, Event, ServerAddr};
 use homing_courier::{ActivityKind, Courier, Presence};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -19,6 +17,7 @@ use crate::debts::Debts;
 use crate::events::Events;
 use crate::link::Link;
 use crate::message::{BackendId, Verdict};
+use crate::nats::{Access, Client, Event, ServerAddr};
 use crate::outbox::Outbox;
 use crate::publisher::{self, Census};
 use crate::switchboard::Switchboard;
@@ -32,8 +31,7 @@ const STOP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Settings {
     pub servers: Vec<ServerAddr>,
-    /// Credentials and TLS. Timeouts and buffers are set here.
-    pub options: ConnectOptions,
+    pub access: Access,
     pub prefix: Prefix,
 }
 
@@ -52,8 +50,7 @@ pub(crate) struct Shared {
     pub reconnected: Notify,
     pub stop: Notify,
     stopped: watch::Sender<bool>,
-    /// It is asked for its state, since it drops the events that it has no room for.
-    client: OnceLock<Client>,
+    pub client: Client,
     pub overruns: AtomicU64,
     /// NATS has refused the latest request for JetStream's streams.
     pub may_not_list: AtomicBool,
@@ -100,7 +97,7 @@ impl Dispatch {
             reconnected: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
-            client: OnceLock::new(),
+            client: Client::default(),
             overruns: 0.into(),
             may_not_list: false.into(),
         });
@@ -122,24 +119,25 @@ impl Dispatch {
         let dispatch = Self(Arc::clone(&shared));
         let run = async move {
             let has_spare = settings.servers.len() > 1;
-            let client = connect(settings.options, settings.servers, &shared).await;
-            shared.client.get_or_init(|| client.clone());
+            let (name, listener) = (format!("homing backend {backend}"), Arc::clone(&shared));
+            let hear = move |event| listener.hear(event);
+            tokio::spawn((shared.client.clone()).run(
+                settings.servers,
+                settings.access,
+                name,
+                hear,
+            ));
             let agent = Agent::new(backend, link);
             let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
             // What is ready to go must never wait behind what is coming in.
-            let letters = publisher::letters(client.clone(), Arc::clone(&shared));
+            let letters = publisher::letters(Arc::clone(&shared));
             tokio::spawn(unconstrained(letters));
-            let events = publisher::events(client.clone(), Arc::clone(&shared), has_spare);
+            let events = publisher::events(Arc::clone(&shared), has_spare);
             tokio::spawn(unconstrained(events));
-            tokio::spawn(publisher::online(
-                client.clone(),
-                Arc::clone(&shared),
-                courier,
-                asked,
-            ));
-            switchboard.run(&client, moves).await;
+            tokio::spawn(publisher::online(Arc::clone(&shared), courier, asked));
+            switchboard.run(moves).await;
             shared.published().await;
-            let _ = client.flush().await;
+            shared.client.flush().await;
             shared.stopped.send_replace(true);
         };
         let thread = std::thread::Builder::new().name("dispatch".into());
@@ -149,12 +147,12 @@ impl Dispatch {
 
     /// Whether NATS is connected, and joins this backend to at least half of the fleet.
     pub fn is_connected(&self) -> bool {
-        self.0.is_connected() && !self.0.figures.lock().is_minority
+        self.0.client.is_connected() && !self.0.figures.lock().is_minority
     }
 
     /// Whether NATS is connected, however few other backends it joins this one to.
     pub fn reaches_nats(&self) -> bool {
-        self.0.is_connected()
+        self.0.client.is_connected()
     }
 
     /// Whether the revocations are known, from the ledger or from another backend. That ends if the
@@ -172,7 +170,7 @@ impl Dispatch {
     /// Waits until NATS and its streams have every event so far, however long they are away. Give
     /// this the rest of a drain's grace.
     pub async fn published(&self) {
-        if !self.0.is_connected() && self.0.events.kept.lock().len() > 0 {
+        if !self.0.client.is_connected() && self.0.events.kept.lock().len() > 0 {
             tracing::warn!("waiting for NATS, to publish the events that are kept");
         }
         self.0.published().await;
@@ -183,7 +181,7 @@ impl Dispatch {
     pub async fn stop(&self) {
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
-        if self.0.is_connected() {
+        if self.0.client.is_connected() {
             let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
         }
         let events = self.0.debts.lock().len();
@@ -230,15 +228,6 @@ impl Dispatch {
 }
 
 impl Shared {
-    pub fn is_connected(&self) -> bool {
-        (self.client.get()).is_some_and(|client| client.connection_state() == State::Connected)
-    }
-
-    /// How many connections there have been, which names the latest.
-    pub fn connections(&self) -> u64 {
-        (self.client.get()).map_or(0, |client| client.statistics().connects.load(Relaxed))
-    }
-
     async fn published(&self) {
         let is_kept = || self.events.kept.lock().len() > 0;
         while is_kept() || self.debts.lock().len() > 0 || self.outbox.bytes() > 0 {
@@ -252,39 +241,12 @@ impl Shared {
                 self.reconnected.notify_one();
                 tracing::info!(backend = %self.events.backend, "connected to NATS");
             }
-            Event::Disconnected => tracing::warn!("lost NATS; dialling again"),
-            Event::SlowConsumer(_) => _ = self.overruns.fetch_add(1, Relaxed),
-            Event::ServerError(error)
-                if error.to_string().to_uppercase().contains(streams::LIST) =>
-            {
+            Event::Lost(cause) => tracing::warn!(%cause, "lost NATS; dialling again"),
+            Event::Overrun => _ = self.overruns.fetch_add(1, Relaxed),
+            Event::Trouble(cause) if cause.contains(streams::LIST) => {
                 self.may_not_list.store(true, Relaxed);
             }
-            Event::Closed | Event::Draining => {}
-            other => tracing::warn!(cause = other.to_string(), "trouble with NATS"),
+            Event::Trouble(cause) => tracing::warn!(cause, "trouble with NATS"),
         }
     }
-}
-
-async fn connect(
-    options: ConnectOptions,
-    servers: Vec<ServerAddr>,
-    shared: &Arc<Shared>,
-) -> Client {
-    let listener = Arc::clone(shared);
-    options
-        .name(format!("homing backend {}", shared.events.backend))
-        .retry_on_initial_connect()
-        // A server that has hung is left after three of these.
-        .ping_interval(Duration::from_millis(700))
-        .connection_timeout(Duration::from_secs(2))
-        .reconnect_delay_callback(|tries| Duration::from_millis(10 * tries.min(10).pow(2) as u64))
-        .client_capacity(256)
-        .subscription_capacity(16_384)
-        .event_callback(move |event| {
-            listener.hear(event);
-            std::future::ready(())
-        })
-        .connect(servers)
-        .await
-        .expect("the addresses are parsed, and the dialling is in the background")
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_nats::{Client, Message, Subscriber};
 use futures_util::StreamExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::debts::{Ack, Listed};
+use crate::nats::{Message, Outgoing, Subscriber};
 use crate::service::Shared;
 
 pub const LIST: &str = "$JS.API.STREAM.LIST";
@@ -24,13 +24,12 @@ const LIST_LIMIT: Duration = Duration::from_secs(5);
 const LOOK: Duration = Duration::from_millis(50);
 
 /// Gives what the reply subject of an event starts with.
-pub async fn follow(client: &Client, shared: &Arc<Shared>) -> String {
+pub fn follow(shared: &Arc<Shared>) -> String {
     let (own, prefix) = (shared.events.backend, &shared.events.prefix);
     let inbox = prefix.join(format_args!("fleet.ack.{own}."));
-    let acks = client.subscribe(format!("{inbox}*")).await;
-    let acks = acks.expect("the subject is valid");
+    let acks = shared.client.subscribe(&format!("{inbox}*"), None);
     tokio::spawn(hear_acks(acks, Arc::clone(shared)));
-    tokio::spawn(keep_asking(client.clone(), Arc::clone(shared)));
+    tokio::spawn(keep_asking(Arc::clone(shared)));
     inbox
 }
 
@@ -70,30 +69,32 @@ fn read_ack(body: &[u8]) -> Option<(String, Ack)> {
     Some((body.stream, ack))
 }
 
-async fn keep_asking(client: Client, shared: Arc<Shared>) {
+async fn keep_asking(shared: Arc<Shared>) {
     let (own, prefix) = (shared.events.backend, &shared.events.prefix);
     let inbox = prefix.join(format_args!("fleet.streams.{own}"));
-    let answers = client.subscribe(format!("{inbox}.*")).await;
-    let mut answers = answers.expect("the subject is valid");
+    let mut answers = shared.client.subscribe(&format!("{inbox}.*"), None);
     let question = json!({"subject": prefix.join("*.*")}).to_string();
     let mut has_listing = false;
     for number in 0u64.. {
-        while !shared.is_connected() {
+        while !shared.client.is_connected() {
             sleep(LOOK).await;
         }
-        let (connection, began) = (shared.connections(), Instant::now());
+        let (connection, began) = (shared.client.connections(), Instant::now());
         // Other servers of its cluster may have JetStream. Only an answer shows that.
-        let has_jetstream = client.server_info().jetstream;
+        let has_jetstream = shared.client.server().jetstream;
         if !has_jetstream && !has_listing {
             shared.debts.lock().learn(Vec::new(), true, began);
         }
         shared.may_not_list.store(false, Relaxed);
-        let is_in_vain = || shared.connections() != connection || shared.may_not_list.load(Relaxed);
+        let is_in_vain =
+            || shared.client.connections() != connection || shared.may_not_list.load(Relaxed);
         let reply = format!("{inbox}.{number}");
-        let _ = (client.publish_with_reply(LIST, reply.clone(), question.clone().into())).await;
+        let mut request = Outgoing::new(LIST, question.as_bytes());
+        request.reply = Some(&reply);
+        shared.client.publish(request).await;
         while began.elapsed() < LIST_LIMIT && !is_in_vain() {
             if let Ok(Some(answer)) = timeout(LOOK, answers.next()).await
-                && answer.subject.as_str() == reply
+                && answer.subject == reply
             {
                 if let Some((streams, is_whole)) = read_listing(&answer) {
                     has_listing = true;
@@ -116,7 +117,7 @@ async fn keep_asking(client: Client, shared: Arc<Shared>) {
             true => ASK_SOON,
             false => ASK_EVERY,
         };
-        while began.elapsed() < pause() && shared.connections() == connection {
+        while began.elapsed() < pause() && shared.client.connections() == connection {
             sleep(LOOK).await;
         }
     }

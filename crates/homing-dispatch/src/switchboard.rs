@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_nats::{Client, Message, StatusCode, SubscribeError, Subscriber};
 use futures_util::StreamExt;
 use futures_util::stream::{self, SelectAll, select_all};
 use tokio::sync::mpsc;
@@ -19,6 +18,7 @@ use crate::events::unix_micros;
 use crate::heirs::{GROUP, Heirs};
 use crate::link::Link;
 use crate::message::{self, BackendId, Push, Revocation, Verdict};
+use crate::nats::{Message, Subscriber};
 use crate::service::Shared;
 use crate::{Ledger, ledger, request};
 
@@ -58,23 +58,22 @@ impl<L: Ledger> Switchboard<L> {
     }
 
     /// Returns once it has been told to stop.
-    pub async fn run(mut self, client: &Client, mut moves: mpsc::Receiver<String>) {
-        let subscribed = subscribe(client, &self.shared).await;
-        let (mut revocations, mut requests, mut mail) = subscribed.expect("the subjects are valid");
+    pub async fn run(mut self, mut moves: mpsc::Receiver<String>) {
+        let (mut revocations, mut requests, mut mail) = subscribe(&self.shared);
         let shared = Arc::clone(&self.shared);
         let mut timer = pin!(sleep_until(self.started));
         let (mut leaves_at, mut connection) = (None, 0);
         let (mut heirs, mut inherit_at) = (Heirs::default(), Duration::ZERO);
         loop {
-            if shared.is_connected() && connection != shared.connections() {
-                connection = shared.connections();
+            if shared.client.is_connected() && connection != shared.client.connections() {
+                connection = shared.client.connections();
                 self.agent.reconnected();
             }
             let now = self.started.elapsed();
             let due = self.started + self.agent.poll(now);
             if now >= inherit_at && leaves_at.is_none() {
                 inherit_at = now + INHERIT;
-                heirs.follow(&self.agent.gone(), client, &shared.events.prefix);
+                heirs.follow(&self.agent.gone(), &shared.client, &shared.events.prefix);
             }
             if self.agent.begin_reading(now) {
                 self.reading.spawn(read(self.ledger.clone()));
@@ -110,9 +109,7 @@ impl<L: Ledger> Switchboard<L> {
                     self.agent.leave();
                     heirs.requests.clear();
                     leaves_at = Some(Instant::now() + LINGER);
-                    for subscription in requests.iter_mut().chain([&mut revocations]) {
-                        let _ = subscription.drain().await;
-                    }
+                    requests.iter().chain([&revocations]).for_each(Subscriber::drain);
                 }
                 () = &mut timer => {
                     if leaves_at.is_some_and(|at| at <= Instant::now()) {
@@ -208,7 +205,7 @@ impl<L: Ledger> Switchboard<L> {
 
     /// Gives `None` for a message that it skips.
     fn mail(&mut self, message: &Message) -> Option<()> {
-        if message.status == Some(StatusCode::NO_RESPONDERS) {
+        if message.is_no_responders() {
             // This is `fleet.OWN.lost.BACKEND`, and for an update then `.SEQUENCE.REPLY`.
             let subject = self.shared.events.prefix.strip(&message.subject)?;
             let mut parts = subject.splitn(6, '.').skip(3);
@@ -235,24 +232,15 @@ impl<L: Ledger> Switchboard<L> {
 type Inbox = SelectAll<Subscriber>;
 
 /// The dispatchers' requests to revoke, their other requests, and the other backends' mail.
-async fn subscribe(
-    client: &Client,
-    shared: &Shared,
-) -> Result<(Subscriber, Inbox, Inbox), SubscribeError> {
+fn subscribe(shared: &Shared) -> (Subscriber, Inbox, Inbox) {
     let (own, prefix) = (shared.events.backend, &shared.events.prefix);
-    let any_one = |subject: &str| client.queue_subscribe(prefix.join(subject), GROUP.into());
-    let revocations = any_one("revoke.>").await?;
-    let requests = [
-        any_one("update.>").await?,
-        any_one(&format!("via.{own}.>")).await?,
-        client.subscribe(prefix.join("online")).await?,
-    ];
-    let own = prefix.join(format_args!("fleet.{own}.>"));
-    let mail = [
-        client.subscribe(own).await?,
-        client.subscribe(prefix.join("fleet.all")).await?,
-    ];
-    Ok((revocations, select_all(requests), select_all(mail)))
+    let any_one = |subject: &str| shared.client.subscribe(&prefix.join(subject), Some(GROUP));
+    let every = |subject: &str| shared.client.subscribe(&prefix.join(subject), None);
+    let revocations = any_one("revoke.>");
+    let via = any_one(&format!("via.{own}.>"));
+    let requests = [any_one("update.>"), via, every("online")];
+    let mail = [every(&format!("fleet.{own}.>")), every("fleet.all")];
+    (revocations, select_all(requests), select_all(mail))
 }
 
 async fn read(ledger: impl Ledger) -> Option<Vec<Revocation>> {

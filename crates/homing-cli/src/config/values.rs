@@ -132,11 +132,7 @@ impl TryFrom<toml::Value> for NatsServers {
         let mut servers = Vec::new();
         for item in items {
             for url in item.as_str().ok_or(FORM)?.split(',') {
-                let server = url.trim().parse().ok().filter(|server: &ServerAddr| {
-                    let url = server.clone().into_inner();
-                    matches!(url.scheme(), "nats" | "tls") && url.has_host()
-                });
-                servers.push(server.ok_or(FORM)?);
+                servers.push(url.trim().parse().or(Err(FORM))?);
             }
         }
         (!servers.is_empty()).then_some(Self(servers)).ok_or(FORM)

@@ -344,7 +344,7 @@ async fn check_names_a_nats_key_that_is_another_certificates() {
 }
 
 #[tokio::test]
-async fn check_names_a_file_that_the_nats_client_cannot_read() {
+async fn check_names_a_nats_file_that_is_not_pem_and_takes_a_byte_order_mark() {
     for file in ["ca.pem", "client.pem", "client.key"] {
         let dir = initialised().await;
         edit(&dir.path().join("homing.toml"), |text| {
@@ -353,14 +353,12 @@ async fn check_names_a_file_that_the_nats_client_cannot_read() {
                 "{text}\n[dispatch]\nnats = '{nats}'\nca = 'ca.pem'\ncertificate = 'client.pem'\nkey = 'client.key'"
             )
         });
+        edit(&dir.path().join(file), |text| format!("\u{feff}{text}"));
         // Only once every file has passed is the server dialled.
         let error = refusal(dir.path(), &["check"]).await;
         assert!(error.contains("cannot log in to"), "{error}");
-        edit(&dir.path().join(file), |text| format!("\u{feff}{text}"));
+        edit(&dir.path().join(file), |_| "nothing".into());
         let error = refusal(dir.path(), &["check"]).await;
-        assert!(
-            error.contains(&format!("{file}: save it with no byte")),
-            "{error}"
-        );
+        assert!(error.contains(&format!("{file} holds no")), "{error}");
     }
 }

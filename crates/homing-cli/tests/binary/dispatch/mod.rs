@@ -1,5 +1,6 @@
 //! Dispatch through real NATS servers. `.ci/steps/dispatch` installs one and runs these.
 
+mod client;
 mod events;
 mod faults;
 mod revocations;

@@ -1,0 +1,186 @@
+//! Dials one server, and logs in to it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::BytesMut;
+use nkeys::KeyPair;
+use serde_json::json;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::ClientConfig;
+
+use super::servers::{ServerAddr, Target};
+use super::wire::{self, Info, Op};
+
+/// For each of a server's addresses.
+const LIMIT: Duration = Duration::from_secs(2);
+
+/// How a backend gets in to NATS.
+pub struct Access {
+    pub login: Login,
+    /// Otherwise TLS is used where a server demands it.
+    pub demands_tls: bool,
+    /// It is called at each dial, so a renewed certificate needs no restart.
+    pub tls: Arc<dyn Fn() -> io::Result<ClientConfig> + Send + Sync>,
+}
+
+pub enum Login {
+    Anonymous,
+    Token(String),
+    Password { user: String, password: String },
+    Signed { jwt: String, key: Box<KeyPair> },
+}
+
+impl Login {
+    /// Reads the text of a `.creds` file.
+    pub fn from_credentials(text: &str) -> io::Result<Self> {
+        let lines = Vec::from_iter(text.lines().map(str::trim).filter(|it| !it.is_empty()));
+        let is_rule = |line: &str| line.starts_with("---") && line.ends_with("---");
+        let is_block = |it: &&[&str]| is_rule(it[0]) && it[0].contains("BEGIN") && is_rule(it[2]);
+        let mut blocks = lines.windows(3).filter(is_block).map(|it| it[1]);
+        let jwt = blocks.next().map(str::to_owned);
+        let key = blocks.next().and_then(|it| KeyPair::from_seed(it).ok());
+        let login = jwt.zip(key.map(Box::new));
+        let login = login.map(|(jwt, key)| Self::Signed { jwt, key });
+        login.ok_or_else(|| io::Error::other("expected a user's JWT and seed, as in a .creds file"))
+    }
+}
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// A connection that has logged in.
+pub struct Connection {
+    pub socket: Box<dyn Socket>,
+    /// What has been read and not yet parsed.
+    pub unread: BytesMut,
+    pub info: Info,
+    pub has_tls: bool,
+}
+
+impl Access {
+    /// Logs in, and hangs up.
+    pub async fn try_server(&self, server: &ServerAddr) -> io::Result<()> {
+        self.dial(&server.target, "homing check").await.map(drop)
+    }
+
+    /// `name` is what the server's operator sees of this client.
+    pub(super) async fn dial(&self, target: &Target, name: &str) -> io::Result<Connection> {
+        let mut outcome = Err(io::Error::other("the name has no address"));
+        for address in lookup_host((target.host.as_str(), target.port)).await? {
+            let attempt = async {
+                let socket = TcpStream::connect(address).await?;
+                socket.set_nodelay(true)?;
+                self.log_in(Box::new(socket), target, name).await
+            };
+            outcome = (timeout(LIMIT, attempt).await)
+                .unwrap_or_else(|_| Err(io::Error::other("no answer")));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn log_in(
+        &self,
+        mut socket: Box<dyn Socket>,
+        target: &Target,
+        name: &str,
+    ) -> io::Result<Connection> {
+        let mut unread = BytesMut::new();
+        let Op::Info(mut info) = next(&mut socket, &mut unread).await? else {
+            return Err(io::Error::other("the server did not introduce itself"));
+        };
+        let has_tls = self.demands_tls || target.demands_tls || info.tls_required;
+        if has_tls {
+            if !info.tls_required && !info.tls_available {
+                return Err(io::Error::other("the server does not offer TLS"));
+            }
+            // Anyone could have written what came before TLS.
+            unread.clear();
+            info.connect_urls.clear();
+            socket = self.secure(socket, target).await?;
+        }
+        let mut hello = json!({
+            "name": name,
+            "lang": "rust",
+            "version": env!("CARGO_PKG_VERSION"),
+            "protocol": 1,
+            "verbose": false,
+            "pedantic": false,
+            "tls_required": has_tls,
+            "echo": true,
+            "headers": true,
+            "no_responders": true,
+        });
+        match &self.login {
+            Login::Anonymous => {}
+            Login::Token(token) => hello["auth_token"] = json!(token),
+            Login::Password { user, password } => {
+                (hello["user"], hello["pass"]) = (json!(user), json!(password));
+            }
+            Login::Signed { jwt, key } => {
+                let signature = key.sign(info.nonce.as_bytes()).map_err(io::Error::other)?;
+                (hello["jwt"], hello["sig"]) =
+                    (json!(jwt), json!(URL_SAFE_NO_PAD.encode(signature)));
+            }
+        }
+        say(&mut socket, &format!("CONNECT {hello}\r\nPING\r\n")).await?;
+        loop {
+            match next(&mut socket, &mut unread).await? {
+                Op::Pong => break,
+                Op::Ping => say(&mut socket, "PONG\r\n").await?,
+                Op::Info(later) => info = later,
+                Op::Error(error) => return Err(io::Error::other(error.to_lowercase())),
+                Op::Ok | Op::Message(..) => {}
+            }
+        }
+        Ok(Connection {
+            socket,
+            unread,
+            info,
+            has_tls,
+        })
+    }
+
+    async fn secure(
+        &self,
+        socket: Box<dyn Socket>,
+        target: &Target,
+    ) -> io::Result<Box<dyn Socket>> {
+        let nameless = || io::Error::other("no name is known for its certificate");
+        let name = target.tls_name.clone().ok_or_else(nameless)?;
+        let name = name.try_into().map_err(io::Error::other)?;
+        let make = Arc::clone(&self.tls);
+        let connector = TlsConnector::from(Arc::new(spawn_blocking(move || make()).await??));
+        Ok(Box::new(connector.connect(name, socket).await?))
+    }
+}
+
+async fn say(socket: &mut dyn Socket, lines: &str) -> io::Result<()> {
+    socket.write_all(lines.as_bytes()).await?;
+    socket.flush().await
+}
+
+pub async fn next(socket: &mut (impl AsyncRead + Unpin), unread: &mut BytesMut) -> io::Result<Op> {
+    loop {
+        if let Some(op) = wire::read(unread)? {
+            return Ok(op);
+        }
+        if unread.capacity() - unread.len() < 4 << 10 {
+            unread.reserve(64 << 10);
+        }
+        if socket.read_buf(unread).await? == 0 {
+            return Err(io::Error::other("the server hung up"));
+        }
+    }
+}

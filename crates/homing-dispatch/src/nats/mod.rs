@@ -1,0 +1,172 @@
+//! A NATS client that no publisher's bytes can disconnect.
+//!
+//! It keeps one connection, and dials again for ever. Subscriptions outlive a connection, and
+//! nothing that is published does. `journal/nats-client.md` says why it is not a library's.
+
+mod login;
+mod pump;
+mod servers;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use futures_util::Stream;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+pub use self::login::{Access, Login};
+pub use self::pump::Event;
+pub use self::servers::ServerAddr;
+pub use self::wire::{Headers, Info, Message, Outgoing};
+
+/// Publishing waits while this much has yet to be written.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// Messages that a subscriber has yet to take. More are dropped.
+const MAX_UNTAKEN: usize = 16_384;
+
+/// Clones share the connection, which [`Client::run`] keeps.
+#[derive(Clone, Default)]
+pub struct Client(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    /// There is something to write.
+    filled: Notify,
+    /// Something has been written, or the connection has ended.
+    emptied: Notify,
+    leave: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Of the server, while there is a connection.
+    info: Option<Info>,
+    connections: u64,
+    unsent: BytesMut,
+    is_writing: bool,
+    subscriptions: BTreeMap<u64, Subscription>,
+    last_id: u64,
+}
+
+struct Subscription {
+    /// Its subject and any group, until it is drained.
+    interest: Option<String>,
+    messages: mpsc::Sender<Message>,
+}
+
+impl Client {
+    pub fn is_connected(&self) -> bool {
+        self.0.state.lock().info.is_some()
+    }
+
+    /// How many connections there have been, which names the latest.
+    pub fn connections(&self) -> u64 {
+        self.0.state.lock().connections
+    }
+
+    /// It is empty while there is no connection.
+    pub fn server(&self) -> Info {
+        self.0.state.lock().info.clone().unwrap_or_default()
+    }
+
+    /// Waits for room. While there is no connection, the message is dropped.
+    pub async fn publish(&self, message: Outgoing<'_>) {
+        self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
+            .await;
+        let state = &mut *self.0.state.lock();
+        if let Some(info) = &state.info
+            && let Err(error) = message.write(&mut state.unsent, info.max_payload)
+        {
+            tracing::warn!(error, "cannot publish to NATS");
+        }
+        self.0.filled.notify_one();
+    }
+
+    /// Waits until the socket has taken all that was published. The server may not have it yet.
+    pub async fn flush(&self) {
+        self.until(|state| state.unsent.is_empty() && !state.is_writing)
+            .await;
+    }
+
+    /// Ends the connection, and dials another server if there is one.
+    pub async fn leave(&self) {
+        self.flush().await;
+        self.0.leave.notify_waiters();
+    }
+
+    /// Of those in one `group`, each message goes to only one.
+    pub fn subscribe(&self, subject: &str, group: Option<&str>) -> Subscriber {
+        let interest = group.map_or(subject.into(), |group| format!("{subject} {group}"));
+        let (sender, messages) = mpsc::channel(MAX_UNTAKEN);
+        let mut state = self.0.state.lock();
+        state.last_id += 1;
+        let id = state.last_id;
+        self.command(&mut state, format_args!("SUB {interest} {id}"));
+        let subscription = Subscription {
+            interest: Some(interest),
+            messages: sender,
+        };
+        state.subscriptions.insert(id, subscription);
+        Subscriber {
+            client: self.clone(),
+            id,
+            messages,
+        }
+    }
+
+    fn command(&self, state: &mut State, line: impl std::fmt::Display) {
+        if state.info.is_some() {
+            _ = write!(state.unsent, "{line}\r\n");
+            self.0.filled.notify_one();
+        }
+    }
+
+    async fn until(&self, holds: impl Fn(&State) -> bool) {
+        loop {
+            let emptied = self.0.emptied.notified();
+            if holds(&self.0.state.lock()) {
+                return;
+            }
+            emptied.await;
+        }
+    }
+}
+
+/// A stream that never ends. Dropping it ends the subscription.
+pub struct Subscriber {
+    client: Client,
+    id: u64,
+    messages: mpsc::Receiver<Message>,
+}
+
+impl Subscriber {
+    /// Asks for no more messages. Those on their way still come.
+    pub fn drain(&self) {
+        let mut state = self.client.0.state.lock();
+        let own = state.subscriptions.get_mut(&self.id);
+        if own.and_then(|it| it.interest.take()).is_some() {
+            (self.client).command(&mut state, format_args!("UNSUB {}", self.id));
+        }
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.drain();
+        self.client.0.state.lock().subscriptions.remove(&self.id);
+    }
+}
+
+impl Stream for Subscriber {
+    type Item = Message;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Message>> {
+        self.messages.poll_recv(context)
+    }
+}

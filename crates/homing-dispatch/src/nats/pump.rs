@@ -1,0 +1,158 @@
+//! Keeps a client connected, and moves its bytes.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_util::FutureExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::login::{Access, Connection, next};
+use super::servers::{ServerAddr, Servers};
+use super::wire::Op;
+use super::{Client, Info};
+
+/// A silent server is pinged this often.
+const PING_EVERY: Duration = Duration::from_millis(700);
+/// It is left if it is still silent after so many.
+const MAX_PINGS: u32 = 2;
+
+pub enum Event {
+    Connected,
+    Lost(io::Error),
+    /// A dial has failed, or the server has refused something.
+    Trouble(String),
+    /// A message was dropped, since its subscriber is behind.
+    Overrun,
+}
+
+impl Client {
+    /// `name` is what a server's operator sees of this client.
+    pub async fn run(
+        self,
+        listed: Vec<ServerAddr>,
+        access: Access,
+        name: String,
+        hear: impl Fn(Event),
+    ) -> Infallible {
+        let (mut servers, mut tries) = (Servers::new(listed), 0_u64);
+        loop {
+            for target in servers.in_turn() {
+                tries += 1;
+                sleep(Duration::from_millis(10 * tries.min(10).pow(2))).await;
+                let outcome = access.dial(&target, &name).await;
+                servers.note(&target, outcome.is_ok());
+                match outcome {
+                    Ok(connection) => {
+                        let has_tls = connection.has_tls;
+                        let learn =
+                            |info: &Info| servers.learn(&info.connect_urls, &target, has_tls);
+                        hear(Event::Lost(self.serve(connection, learn, &hear).await));
+                        tries = 0;
+                        break;
+                    }
+                    Err(error) => hear(Event::Trouble(format!("{target}: {error}"))),
+                }
+            }
+        }
+    }
+
+    /// Gives the cause of the connection's end.
+    async fn serve(
+        &self,
+        connection: Connection,
+        mut learn: impl FnMut(&Info),
+        hear: &impl Fn(Event),
+    ) -> io::Error {
+        learn(&connection.info);
+        let leave = self.0.leave.notified();
+        self.begin(connection.info);
+        hear(Event::Connected);
+        let (reader, writer) = tokio::io::split(connection.socket);
+        let Err(cause) = tokio::select! {
+            biased;
+            () = leave => Err(io::Error::other("leaving the server")),
+            end = self.write(writer) => end,
+            end = self.read(reader, connection.unread, learn, hear) => end,
+        };
+        let mut state = self.0.state.lock();
+        (state.info, state.unsent, state.is_writing) = (None, BytesMut::new(), false);
+        self.0.emptied.notify_waiters();
+        cause
+    }
+
+    fn begin(&self, info: Info) {
+        let mut state = self.0.state.lock();
+        state.info = Some(info);
+        state.connections += 1;
+        let subscriptions = state.subscriptions.iter();
+        let lines = subscriptions
+            .filter_map(|(id, it)| Some(format!("SUB {} {id}", it.interest.as_ref()?)));
+        for line in Vec::from_iter(lines) {
+            self.command(&mut state, line);
+        }
+    }
+
+    async fn write(&self, mut socket: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut bytes = BytesMut::new();
+        loop {
+            bytes.clear();
+            {
+                let mut state = self.0.state.lock();
+                std::mem::swap(&mut bytes, &mut state.unsent);
+                state.is_writing = !bytes.is_empty();
+            }
+            self.0.emptied.notify_waiters();
+            if bytes.is_empty() {
+                self.0.filled.notified().await;
+            } else {
+                socket.write_all(&bytes).await?;
+                socket.flush().await?;
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        mut socket: impl AsyncRead + Unpin,
+        mut unread: BytesMut,
+        mut learn: impl FnMut(&Info),
+        hear: &impl Fn(Event),
+    ) -> io::Result<Infallible> {
+        let mut pings = 0_u32;
+        loop {
+            // Most are in the buffer already, and need no timer.
+            let op = match next(&mut socket, &mut unread).now_or_never() {
+                Some(op) => Ok(op),
+                None => timeout(PING_EVERY, next(&mut socket, &mut unread)).await,
+            };
+            let mut state = self.0.state.lock();
+            let Ok(op) = op else {
+                pings += 1;
+                if pings > MAX_PINGS {
+                    return Err(io::Error::other("the server is silent"));
+                }
+                self.command(&mut state, "PING");
+                continue;
+            };
+            match op? {
+                Op::Message(id, message) => {
+                    let subscription = state.subscriptions.get(&id);
+                    if subscription.is_some_and(|it| it.messages.try_send(message).is_err()) {
+                        hear(Event::Overrun);
+                    }
+                }
+                Op::Ping => self.command(&mut state, "PONG"),
+                Op::Pong => pings = pings.saturating_sub(1),
+                Op::Info(info) => {
+                    learn(&info);
+                    state.info = Some(info);
+                }
+                Op::Error(error) => hear(Event::Trouble(error)),
+                Op::Ok => {}
+            }
+        }
+    }
+}
