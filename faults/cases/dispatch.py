@@ -352,3 +352,21 @@ def renumbering_supersedes_own_sequences(control: bool) -> None:
         need(result == "read", f"the last is {result}")
 
     asyncio.run(story())
+
+
+@case()
+def stray_overtakes_first_sequences(control: bool) -> None:
+    """A dispatcher begins to give sequences, from a time ahead, and the update after its first has none. In the control that follows its fifth."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        start_app(fleet, 15)
+        first, count = int((time.time() + 600) * 1e6), 5 if control else 1
+        for sequence in [*[None] * 8, *range(first, first + count)]:
+            need(await settle(dispatcher, sequence) == "read", "an update is unread")
+        await settle(dispatcher)
+        result = await settle(dispatcher, first + count)
+        expect(result != "superseded", "a dispatcher's next update is superseded")
+        need(result == "read", f"the last is {result}")
+
+    asyncio.run(story())

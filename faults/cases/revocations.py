@@ -9,7 +9,7 @@ import time
 import nats
 from nats.aio.client import Client
 
-from faults.cases.dispatch import BACKENDS_WAY, start
+from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start
 from faults.cases.store import wait_for_store
 from faults.rig.case import case, expect, need
 from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
@@ -105,5 +105,35 @@ def unreadable_store_admits_nobody(control: bool) -> None:
         if not control:
             backend.start()
         expect(is_admitted(fleet, "ann", 30), "no driver is admitted in 30 s")
+
+    asyncio.run(story())
+
+
+@case()
+def restamped_lift_supersedes_a_revocation(control: bool) -> None:
+    """A lift loses its sequence at a backend whose clock is ahead, as in release 0.2, and a revocation follows. In the control it keeps it."""
+
+    async def story() -> None:
+        fleet, dispatcher = await start()
+        restart_with_clock(fleet, "+600")
+
+        async def ask(body: bytes, has_sequence: bool) -> str:
+            sequence = {"Homing-Sequence": str(time.time_ns() // 1000)}
+            for _ in range(60):
+                answer = await dispatcher.request(
+                    "homing.revoke.ann",
+                    body,
+                    10,
+                    headers=sequence if has_sequence else None,
+                )
+                if (result := json.loads(answer.data)["result"]) != "unknown":
+                    break
+                await asyncio.sleep(0.5)
+            return str(result)
+
+        need(await ask(b"0", control) == "revoked", "the lift is not confirmed")
+        result = await ask(b"", True)
+        expect(result != "superseded", "an earlier lift supersedes a revocation")
+        need(result == "revoked", f"the revocation is {result}")
 
     asyncio.run(story())
