@@ -11,7 +11,7 @@ so one dispatcher's mistake cut every backend off in turn.
 | A relay in the backend that mends the lines | The library opens its own socket, so the relay would have to end TLS, hide the announced servers, and listen where any local user could use its certificate |
 | A copy of the library | Tens of thousands of lines to keep, for the few that are used |
 
-Backends need only to publish, subscribe, log in and dial again, which takes about 700 lines in `homing-dispatch/src/nats`. The client keeps the library's timing, and its rules for TLS to announced servers.
+Backends need only to publish, subscribe, log in and dial again, which takes about 800 lines in `homing-dispatch/src/nats`. The client keeps the library's timing, and its rules for TLS to announced servers.
 It differs in three ways. Nothing that is published outlives its connection. A server that was just left is tried last. Certificates are read as all of Homing's are, so a byte order mark is accepted.
 
 The tests and the benchmark still use async-nats as the dispatcher, so the two check each other.

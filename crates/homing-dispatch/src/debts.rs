@@ -109,17 +109,18 @@ impl Debts {
         }
     }
 
-    /// Takes JetStream's answer to a question that was put at `asked`.
-    pub fn learn(&mut self, mut listed: Vec<Listed>, is_whole: bool, asked: Instant) {
-        for stream in self.streams.iter().filter(|_| !is_whole) {
-            if let Some(name) = stream.name.clone()
-                && listed.iter().all(|it| it.name != name)
-            {
-                listed.push(Listed {
-                    name,
-                    subjects: stream.subjects.clone(),
+    /// Takes JetStream's answer to a question that was put at `asked`. Of the `missing` streams it
+    /// gave only the names.
+    pub fn learn(&mut self, mut listed: Vec<Listed>, missing: &[String], asked: Instant) {
+        let mut is_whole = true;
+        for name in missing {
+            match (self.streams.iter()).find(|it| it.name.as_ref() == Some(name)) {
+                Some(known) => listed.push(Listed {
+                    name: name.clone(),
+                    subjects: known.subjects.clone(),
                     is_led: false,
-                });
+                }),
+                None => is_whole = false,
             }
         }
         let mut before = std::mem::take(&mut self.streams);

@@ -83,7 +83,7 @@ async fn keep_asking(shared: Arc<Shared>) {
         // Other servers of its cluster may have JetStream. Only an answer shows that.
         let has_jetstream = shared.client.server().jetstream;
         if !has_jetstream && !has_listing {
-            shared.debts.lock().learn(Vec::new(), true, began);
+            shared.debts.lock().learn(Vec::new(), &[], began);
         }
         shared.may_not_list.store(false, Relaxed);
         let is_in_vain =
@@ -96,16 +96,16 @@ async fn keep_asking(shared: Arc<Shared>) {
             if let Ok(Some(answer)) = timeout(LOOK, answers.next()).await
                 && answer.subject == reply
             {
-                if let Some((streams, is_whole)) = read_listing(&answer) {
+                if let Some((streams, missing)) = read_listing(&answer) {
                     has_listing = true;
-                    shared.debts.lock().learn(streams, is_whole, began);
+                    shared.debts.lock().learn(streams, &missing, began);
                 }
                 break;
             }
         }
         let is_forbidden = shared.may_not_list.load(Relaxed);
         if is_forbidden {
-            shared.debts.lock().learn(Vec::new(), true, began);
+            shared.debts.lock().learn(Vec::new(), &[], began);
         }
         if is_forbidden && has_jetstream {
             tracing::warn!(
@@ -123,8 +123,8 @@ async fn keep_asking(shared: Arc<Shared>) {
     }
 }
 
-/// The streams, and whether those are all. An error says nothing, nor does "no responders".
-fn read_listing(answer: &Message) -> Option<(Vec<Listed>, bool)> {
+/// The streams, and the names of any others. An error says nothing, nor does "no responders".
+fn read_listing(answer: &Message) -> Option<(Vec<Listed>, Vec<String>)> {
     let body: Value = serde_json::from_slice(&answer.payload).ok()?;
     let is_off_for_account = body["error"]["err_code"] == 10039;
     if !is_off_for_account && (!body["error"].is_null() || !body["total"].is_u64()) {
@@ -135,7 +135,8 @@ fn read_listing(answer: &Message) -> Option<(Vec<Listed>, bool)> {
     }
     let streams = || items(&body["streams"]);
     let is_listed = |name: &Value| streams().any(|it| it["config"]["name"] == *name);
-    let is_whole = items(&body["missing"]).all(is_listed);
+    let missing = items(&body["missing"]).filter(|it| !is_listed(it));
+    let missing = missing.filter_map(|it| Some(it.as_str()?.into()));
     let listed = |it: &Value| {
         let (config, cluster) = (&it["config"], &it["cluster"]);
         let subjects = items(&config["subjects"]).filter_map(|it| Some(it.as_str()?.into()));
@@ -145,7 +146,7 @@ fn read_listing(answer: &Message) -> Option<(Vec<Listed>, bool)> {
             is_led: cluster.is_null() || cluster["leader"].is_string(),
         })
     };
-    Some((streams().filter_map(listed).collect(), is_whole))
+    Some((streams().filter_map(listed).collect(), missing.collect()))
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ fn each_stream_gets_every_event_once_and_in_order_whatever_befalls_another() {
                 // JetStream's word on a leader can be stale.
                 let is_led = is_up.map(|it| it || rng.bool());
                 let streams = vec![listed("ping", is_led[0]), listed("photo", is_led[1])];
-                debts.learn(streams, true, now);
+                debts.learn(streams, &[], now);
             }
             let mut batch = Vec::new();
             for (number, record) in debts.repeats(rng.usize(200..4000)) {
@@ -78,7 +78,7 @@ fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
         miss(&mut debts, now);
     }
     assert!(debts.repeats(usize::MAX).is_empty());
-    debts.learn(vec![listed("photo", true)], true, now);
+    debts.learn(vec![listed("photo", true)], &[], now);
     for body in [b"2", b"3"] {
         let [(number, record)] = &debts.repeats(usize::MAX)[..] else {
             panic!("one is due");
@@ -93,7 +93,7 @@ fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
 #[test]
 fn a_missed_arrival_is_counted_and_never_repeated() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("arrived", true)], true, now);
+    debts.learn(vec![listed("arrived", true)], &[], now);
     assert_eq!(add(&mut debts, &ping(b""), 0), None);
     add(&mut debts, &arrival(), 0);
     miss(&mut debts, now);
@@ -103,21 +103,22 @@ fn a_missed_arrival_is_counted_and_never_repeated() {
 #[test]
 fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", false)], true, now);
+    debts.learn(vec![listed("ping", false)], &[], now);
     (0..1000).for_each(|_| _ = add(&mut debts, &ping(&[0; 65_536]), 0));
     assert!(debts.bytes() <= 25 << 20);
     miss(&mut debts, now);
     assert_eq!(debts.len() as u64 + debts.unkept, 1000);
-    debts.learn(Vec::new(), false, now);
+    debts.learn(Vec::new(), &["ping".into()], now);
+    assert_eq!(add(&mut debts, &photo(b""), 0), None);
     assert!(debts.len() > 200);
-    debts.learn(Vec::new(), true, now);
+    debts.learn(Vec::new(), &[], now);
     assert_eq!(debts.len(), 0);
 }
 
 #[test]
 fn a_batch_that_nats_missed_is_owed_only_once() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", true), listed("photo", true)], true, now);
+    debts.learn(vec![listed("ping", true), listed("photo", true)], &[], now);
     add(&mut debts, &ping(b"1"), 0);
     add(&mut debts, &ping(b"2"), 0);
     miss(&mut debts, now);
