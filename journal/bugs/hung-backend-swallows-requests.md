@@ -12,5 +12,8 @@ Retries wait inside NATS, before any backend sees them.
 
 **Test.** `faults/run hung-backend-swallows-requests` shows the first.
 
+**Why no backend can answer them.** Another backend would need its own copy of the request, and could not know whether the hung one had acted on it, or will when it wakes. So it could only say `unknown`,
+which is what no answer already means. Every request would cost NATS twice as much, to shorten a timeout that the dispatcher chooses.
+
 **A rescue was considered.** The others could join a second queue group while one backend is silent. That misses every request of the first seconds, which is when a dispatcher's own retry covers it anyway.
 It would also put two copies of each request in the fleet, so neither could answer `offline` or `backed-up`, which promise that the try sent nothing.

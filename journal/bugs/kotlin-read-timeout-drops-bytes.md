@@ -14,7 +14,7 @@ inside a timeout that then ran out, the stream throws `InvalidInput`. The new `r
 The same script now loses no byte in silence, and 9 of 5,093 streams end with that error.
 
 **Cost.** An app that reads inside a timeout, lets it run out while doing something else, and then reads on gets the error too. A value that the app's own
-`withContext` drops is beyond the library's sight. The mending is by text, and `homing-bindgen` fails if a later UniFFI writes other text.
+`withContext` drops is beyond the library's sight. `faults/run cancelled-call-loses-an-update` drops one in that way. The mending is by text, and `homing-bindgen` fails if a later UniFFI writes other text.
 
 **What was rejected.** Failing a stream whose read was cancelled, in Rust alone, misses the very call that loses bytes, since that one seems to have ended well.
 

@@ -1,6 +1,6 @@
 # A history of picked sequences let a stray update overtake a sender's own
 
-Status: fixed
+Status: partly fixed
 
 The independent test of [the phone's vote](renumbering-supersedes-own-sequences.md) found it. After 20 updates without a sequence, a dispatcher began to give its own, from a clock 2 s ahead.
 Five later, one had none. It was numbered above them, and the next ten were `superseded`.
@@ -12,4 +12,8 @@ a backend's clock was ahead, the vote over all that the phone remembers will als
 
 **Tests.** `a_sender_that_has_begun_to_number_its_own_is_not_passed` and `a_run_of_retries_is_passed_if_picked_ones_are_ahead_too`.
 
-**Cost.** A stray among a sender's first four own sequences still overtakes them, since [they look like retries](retry-turns-off-renumbering.md).
+**What is left.** A stray among a sender's first four own sequences still overtakes them. `faults/run stray-overtakes-first-sequences` shows it.
+
+**Why it stays.** The phone has then seen picked sequences, a higher one S that came in a header, and a picked one below S. It sees the same if S is [the retry of one that a clock ahead picked](retry-turns-off-renumbering.md),
+which `faults/run retry-turns-off-renumbering` plays. Showing the last update supersedes the first dispatcher's S + 1, and refusing it supersedes all of the second's updates until the time catches up.
+Any threshold only moves the line between the two. Backends could tell them apart only by a record of every picked sequence that outlives them all, and updates would then wait for the photo store.

@@ -241,7 +241,9 @@ impl Debts {
                 if queue.sent.is_empty() {
                     queue.awaited = None;
                 } else if now >= *queue.awaited.get_or_insert(now) + ACK_LIMIT {
-                    if let (Some(name), State::Answering) = (&stream.name, stream.state) {
+                    if let (Some(name), State::Led | State::Answering) =
+                        (&stream.name, stream.state)
+                    {
                         tracing::warn!(stream = name, "a JetStream stream is missing events");
                     }
                     queue.miss();
