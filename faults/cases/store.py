@@ -198,6 +198,47 @@ def killed_balancer_forgets_the_last_second(control: bool) -> None:
     expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
 
 
+def slow_down_disk(node: Node, seconds: int) -> None:
+    stall = "-e", "trace=fsync", "-e", f"inject=fsync:delay_enter={seconds}000000"
+    tracer = Process("strace", "strace", "-f", *stall, "-p", node.process.child.pid)
+    need(until(lambda: "attached" in tracer.log(), 30), "there is no stall")
+
+
+@case()
+def receipt_outruns_a_slow_balancers_disk(control: bool) -> None:
+    """A balancer's disk takes 3 s over each sync. At a receipt both nodes are killed, the backend loses its state, and the store goes back. In the control the disk is prompt."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    [balancer], [backend] = fleet.balancers, fleet.backends
+    store = fleet.home / "photos/v1"
+    wait_for_store(backend)
+    time.sleep(1.3)
+    sh(f"cp -a {store}/checks checks")
+    if not control:
+        slow_down_disk(balancer, 3)
+    app = upload(fleet, "ann", "parcel", 5000)
+    expect(have_receipts([app], 60), "a slow disk stops receipts")
+    expect(balancer.is_ready(), "a slow disk takes a balancer out of service")
+    for node in fleet.nodes:
+        node.process.kill()
+    sh(f"rm -r {store}/checks {store}/photos/ann/parcel; cp -a checks {store}")
+    backend.lose_state()
+    balancer.start()
+    backend.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    expect(not have_receipts([rival], 15), "one delivery has receipts for two photos")
+
+
+@case()
+def hung_balancers_disk_holds_receipts(control: bool) -> None:
+    """The disk of one of two balancers takes a minute over each sync. In the control it is prompt."""
+    fleet = Fleet(seeds=2).start(2, 1, PUBLIC, HOMING)
+    wait_for_store(*fleet.backends)
+    if not control:
+        slow_down_disk(fleet.balancers[0], 60)
+    app = upload(fleet, "ann", "parcel", 5000)
+    expect(have_receipts([app], 15), "there is no receipt in 15 s")
+
+
 @case()
 def overlay_store_is_refused(control: bool) -> None:
     """A store is created in an image, and used through overlayfs. In the control it is used as it is."""

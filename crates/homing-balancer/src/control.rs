@@ -74,6 +74,9 @@ impl Control {
             let next_look = self.pinning.iter().map(Pinning::next_look);
             let due = next_look.fold(self.core.next_timeout(), Ord::min);
             let first = queue.recv_timeout(due - self.shared.now());
+            if let Some((file, is_written)) = self.state_file.take_written() {
+                self.core.confirm_stored(&file, is_written);
+            }
             let lanes = || self.shared.lanes.iter();
             let let_in =
                 |class| lanes().fold(1.0, |least, it| (1.0 - it.tally.shed(class)).min(least));

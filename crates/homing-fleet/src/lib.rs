@@ -30,7 +30,7 @@ pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Sightings, View}
 pub use event::{Cause, Event};
 pub use homing_quic::Time;
 pub use homing_route::BackendRange;
-pub use note::{Neighbours, Note};
+pub use note::{Keepers, Neighbours, Note};
 pub use report::{Report, Role, SecretUse, State, Wait};
 pub use secret::{Fingerprint, SecretError, Secrets};
 pub use shed::Shed;

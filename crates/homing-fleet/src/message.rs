@@ -12,6 +12,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
+use crate::note::Keeping;
 use crate::roll::Told;
 use crate::{Fingerprint, Neighbours, Note, Report, State};
 
@@ -110,6 +111,10 @@ pub(crate) struct Tail {
     pub acquaintances: Vec<u32>,
     /// From a balancer: it has lost its route to phones.
     pub cannot_reply: bool,
+    /// From a worker: a note that it wants on the balancer's disk.
+    pub awaited: Option<Note>,
+    /// From a balancer, in its answer to that.
+    pub keeping: Option<Keeping>,
 }
 
 /// Tells whether two balancers know the same workers.

@@ -355,6 +355,16 @@ impl Node {
         }
     }
 
+    /// Offers the last state file again if its note is not this one, since a backend may be waiting for it.
+    pub fn store_note(&mut self, note: Option<&crate::Note>) {
+        if let Some(stored) = &mut self.on_disk
+            && stored.later.greatest_note.as_ref() != note
+        {
+            stored.later.greatest_note = note.cloned();
+            self.to_store = Some(stored.to_file(&self.keys.secrets));
+        }
+    }
+
     pub fn take_stored(&mut self) -> Option<Vec<u8>> {
         self.to_store.take()
     }

@@ -61,6 +61,23 @@ pub struct Neighbours {
     pub greatest_ever: Option<Note>,
 }
 
+/// A balancer's answer to a worker that wants a note on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Keeping {
+    Writing,
+    Done,
+    Unable,
+}
+
+/// How many balancers have a note on their disks, and how many others that answer do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Keepers {
+    pub done: usize,
+    pub writing: usize,
+    /// Their last write failed, or they are of a release that keeps no note.
+    pub unable: usize,
+}
+
 impl Neighbours {
     pub const SAMPLE: usize = 4;
 }

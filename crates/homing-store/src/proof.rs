@@ -7,7 +7,8 @@
 //! 3. Where no backend is proven, one *founder* goes first without a witness.
 //! 4. A write is answered after three rounds, each of which asks the balancers for the latest step
 //!    and looks for it. The first takes a later step, the second announces that, and the third sees
-//!    it arrive. So whoever writes next is held to that step, whatever becomes of this backend.
+//!    it arrive. The answer then waits for the balancers' disks. So whoever writes next is held to
+//!    that step, whatever becomes of this backend.
 //!
 //! A refusal is judged afresh at each look, so it ends when its cause does.
 

@@ -1,6 +1,7 @@
 //! Keeps checking a backend's store, and tells the fleet when the backend cannot take photos.
 
 pub(crate) mod answers;
+mod keeper;
 mod stall;
 mod tester;
 mod trials;
@@ -13,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{sleep, timeout};
 
 use crate::PhotoStore;
@@ -28,6 +30,7 @@ use crate::threads::{RUNTIME, blocking};
 use crate::trail::memory::{HEARD_FILE, NOTE_FILE};
 use crate::trail::step::Step;
 use answers::Answers;
+use keeper::Passed;
 use stall::{STALL, Sign};
 use tester::Tester;
 use trials::Trials;
@@ -64,6 +67,11 @@ pub trait Fleet: Send + Sync + 'static {
     fn exchange_notes(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
+    /// Waits until the balancers would still know `note`, or a later one, if they were all killed.
+    /// It gives `false` if their disks have taken too long.
+    fn keep_note(&self, _note: &[u8]) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
     /// The watch ends when this is true.
     fn is_gone(&self) -> bool;
 }
@@ -99,6 +107,7 @@ impl PhotoStore {
                 next_look: None,
                 is_shunned: false,
                 answers: Answers::new(),
+                keeper: keeper::start(Arc::clone(&reporter.fleet)),
                 repeats: Repeats::new(),
             };
             while !reporter.fleet.is_gone() {
@@ -141,6 +150,7 @@ struct Checker {
     /// Nothing may be written there.
     is_shunned: bool,
     answers: Answers,
+    keeper: UnboundedSender<Passed>,
     repeats: Repeats,
 }
 
@@ -155,7 +165,11 @@ impl Checker {
         self.proof.set_errand(errand);
         let verdict = self.prove(store, fleet).await;
         if let Some(batch) = self.answers.end_round(verdict.as_ref().err()) {
-            batch.answer(Ok(self.proof.latest_steps()));
+            let (note, steps) = (
+                self.proof.note(&store.trail, true),
+                self.proof.latest_steps(),
+            );
+            _ = self.keeper.send(Passed { batch, note, steps });
         }
         let readable = match verdict.as_ref().map_err(|trouble| trouble.cause) {
             Err(Cause::Full | Cause::Failed) => self.may_read(store, fleet).await.ok().flatten(),

@@ -126,6 +126,13 @@ impl Fleet for Standing {
         }
     }
 
+    async fn keep_note(&self, note: &[u8]) -> bool {
+        match (self.server.upgrade(), Note::new(&[&[0], note].concat())) {
+            (Some(server), Some(note)) => server.keep_note(&note).await,
+            _ => false,
+        }
+    }
+
     fn set_impaired(&self, impaired: bool) {
         self.change(|facts| facts.store_fails = impaired);
     }

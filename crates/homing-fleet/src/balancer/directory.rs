@@ -4,8 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use super::Balancer;
 use super::members::{Member, Members};
 use crate::message::Outlook;
+use crate::note::Keeping;
+use crate::stored::Stored;
 use crate::{Neighbours, Note, Role, State};
 
 /// A backend process: its address, and the number that its workers share.
@@ -21,10 +24,31 @@ pub(super) struct Directory {
     /// The places of the notes whose backends have no worker that is heard.
     silent: BTreeSet<usize>,
     pub greatest_ever: Option<Note>,
+    disk: Disk,
     /// A kind of note has been heard that `greatest` lacks. A backend may act on a kind's absence.
     pub lacks_a_kind: bool,
     ready_workers: u32,
     impaired_workers: u32,
+}
+
+/// The greatest note as of the last write of the state file that succeeded, and the last that ended.
+#[derive(Default)]
+struct Disk {
+    written: Option<Note>,
+    tried: Option<Note>,
+}
+
+impl Balancer {
+    /// Call when a write of the `file` from [`Self::take_stored`] has ended.
+    pub fn confirm_stored(&mut self, file: &[u8], is_written: bool) {
+        if let Ok(stored) = Stored::parse(file, &self.node.keys.secrets) {
+            let disk = &mut self.directory.disk;
+            disk.tried = stored.later.greatest_note;
+            if is_written {
+                disk.written.clone_from(&disk.tried);
+            }
+        }
+    }
 }
 
 impl Directory {
@@ -36,7 +60,10 @@ impl Directory {
     }
 
     pub fn rebuild(&mut self, members: &Members) {
-        *self = Self::new(self.greatest_ever.take());
+        *self = Self {
+            disk: std::mem::take(&mut self.disk),
+            ..Self::new(self.greatest_ever.take())
+        };
         let workers = |is_heard| {
             let all = members.by_address.iter();
             all.filter(move |(_, member)| member.is_heard() == is_heard)
@@ -51,6 +78,21 @@ impl Directory {
     pub fn remember(&mut self, note: Option<&Note>) {
         let kind = note.and_then(|it| it.rank().first());
         self.lacks_a_kind |= kind.is_some_and(|it| !self.greatest.contains_key(it));
+        self.raise(note);
+    }
+
+    /// Remembers a note that a worker wants on the disk, and says how far it is.
+    pub fn keep(&mut self, note: &Note) -> Keeping {
+        self.raise(Some(note));
+        let covers = |it: &Option<Note>| it.as_ref().map(Note::weight) >= Some(note.weight());
+        match (covers(&self.disk.written), covers(&self.disk.tried)) {
+            (true, _) => Keeping::Done,
+            (false, true) => Keeping::Unable,
+            (false, false) => Keeping::Writing,
+        }
+    }
+
+    fn raise(&mut self, note: Option<&Note>) {
         if note.map(Note::weight) > self.greatest_ever.as_ref().map(Note::weight) {
             self.greatest_ever = note.cloned();
         }

@@ -206,6 +206,8 @@ impl Balancer {
         (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
         member.note.clone_from(&beat.extras.note);
         self.directory.remember(member.note.as_ref());
+        let keeping = tail.awaited.as_ref().map(|it| self.directory.keep(it));
+        self.node.store_note(self.directory.greatest_ever.as_ref());
         let routing = |it: Report| (it.state, it.busy, it.secrets.old, it.secrets.new);
         self.changed |= before.map(routing) != Some(routing(report));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
@@ -220,7 +222,8 @@ impl Balancer {
         }
         let balancers = self.gossip(report.state == State::Starting);
         self.beat_worker(now, worker, |beat| {
-            (beat.balancers, beat.urgent, beat.condemned) = (balancers, urgent, condemned)
+            (beat.balancers, beat.urgent, beat.condemned) = (balancers, urgent, condemned);
+            beat.tail.get_or_insert_default().keeping = keeping;
         });
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Control {
     /// When a balancer last answered a heartbeat.
     pub answered: Time,
     note: Option<Note>,
+    /// The note that the application wants on the balancers' disks, and since when.
+    pub awaited: Option<(Note, Time)>,
     /// When the application last asked for a new account of the fleet.
     asked: Time,
     /// The fullest recent account of the fleet, and when it came.
@@ -57,6 +59,7 @@ impl Control {
             next_check: now,
             answered: now,
             note: None,
+            awaited: None,
             asked: now,
             outlook: None,
             attendance: Attendance::default(),
@@ -225,6 +228,7 @@ impl Worker {
                         self.beat_one(now, quiet);
                     }
                 }
+                self.hear_of_keeping(link, Time::from_micros(message.echo.micros), beat);
                 self.hear_beat(now, link, message.stamp, beat);
             }
             None => self.beat_one(now, link),
@@ -362,6 +366,7 @@ impl Worker {
         beat.extras.note = self.control.note.clone();
         let tail = beat.tail.get_or_insert_default();
         tail.named = Some(self.listener.issuer().owner().worker);
+        tail.awaited = self.control.awaited.as_ref().map(|it| it.0.clone());
         tail.formers = self.formers();
         tail.acquaintances =
             acquaintances::page(now, &Vec::from_iter(self.node.acquaintances.all()));

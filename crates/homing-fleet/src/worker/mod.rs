@@ -6,6 +6,7 @@ mod drain;
 mod impairment;
 mod intake;
 mod issuer;
+mod keeping;
 mod links;
 mod lives;
 mod presence;

@@ -1,6 +1,6 @@
 //! What a backend is told of all the other backends' notes, beyond a sample.
 
-use homing_fleet::Note;
+use homing_fleet::{Keepers, Note};
 
 use crate::rig::*;
 
@@ -55,6 +55,40 @@ fn a_balancer_keeps_the_greatest_note_on_its_disk() {
     rig.run(secs(10));
     let told = rig.workers[0].core.neighbours(rig.now).unwrap();
     assert_eq!(told.greatest_ever, note);
+}
+
+#[test]
+fn a_note_is_kept_only_once_a_write_that_holds_it_has_ended() {
+    let mut rig = Rig::new(3, 1);
+    let notes = [1, 2].map(|step| Note::new(&[0, 1, step]).unwrap());
+    let ask = |rig: &mut Rig, note| {
+        rig.workers[0].core.ask_to_keep(rig.now, note);
+        rig.run(secs(1) / 20);
+        let Keepers {
+            done,
+            writing,
+            unable,
+        } = rig.workers[0].core.keepers(rig.now);
+        (done, writing, unable)
+    };
+    let end_write = |rig: &mut Rig, index: usize, is_written| {
+        let file = rig.balancers[index].files.last().unwrap().clone();
+        rig.balancers[index].core.confirm_stored(&file, is_written);
+    };
+    rig.run(secs(2));
+    assert_eq!(ask(&mut rig, &notes[0]), (0, 3, 0));
+    end_write(&mut rig, 0, true);
+    end_write(&mut rig, 1, false);
+    assert_eq!(ask(&mut rig, &notes[0]), (1, 1, 1));
+    assert_eq!(ask(&mut rig, &notes[1]), (0, 3, 0));
+    // Heartbeats are answered all the while, so a slow disk takes no balancer out of service.
+    rig.run(secs(30));
+    assert_eq!(ask(&mut rig, &notes[1]), (0, 3, 0));
+    assert!(rig.balancers.iter().all(|it| it.core.is_ready()));
+    end_write(&mut rig, 1, true);
+    rig.cut_off([balancer(2)]);
+    rig.run(secs(2));
+    assert_eq!(ask(&mut rig, &notes[1]), (1, 1, 0));
 }
 
 #[test]

@@ -33,6 +33,10 @@ use crate::hub::Hub;
 
 /// Each waits 0.1 ms longer than the last, so together they outlast the next regular heartbeat.
 const EXCHANGE_POLLS: u64 = 150;
+/// How long a note waits for the balancers' disks: once one has it, if none answers, and at most.
+const KEEPING_BY_ALL: Duration = Duration::from_millis(200);
+const KEEPING_IN_SILENCE: Duration = Duration::from_secs(1);
+const KEEPING_BY_ANY: Duration = Duration::from_secs(20);
 
 /// A worker that holds its lock for this long is stuck.
 const STUCK: Duration = Duration::from_secs(1);
@@ -194,6 +198,43 @@ impl Server {
                 }
             }
             tokio::time::sleep(Duration::from_micros(poll * 100)).await;
+        }
+        false
+    }
+
+    /// Waits until the balancers have `note` on their disks, or a greater one, as
+    /// [`Neighbours::greatest_ever`]. Once one has it, the others get 0.2 s. None is waited for that
+    /// is silent, cannot write, or is of release 0.2. It gives `false` if all the rest are still
+    /// writing after 20 s. Make one call at a time. It needs a tokio timer.
+    pub async fn keep_note(&self, note: &Note) -> bool {
+        let Some(hub) = self.workers.hubs.first() else {
+            return true;
+        };
+        // Sleeps are added up in place of time, so that a pause of this process uses none up.
+        let mut waited = Duration::ZERO;
+        while waited < KEEPING_BY_ANY {
+            {
+                let mut state = hub.state.lock();
+                let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
+                else {
+                    return true;
+                };
+                let keepers = worker.keepers(now);
+                let is_over = match (keepers.done, keepers.writing) {
+                    _ if waited.is_zero() => false,
+                    (0, 0) => keepers.unable > 0 || waited >= KEEPING_IN_SILENCE,
+                    (0, _) => false,
+                    (_, writing) => writing == 0 || waited >= KEEPING_BY_ALL,
+                };
+                if is_over {
+                    return true;
+                }
+                worker.ask_to_keep(now, note);
+                state.touch();
+            }
+            let pause = waited.clamp(Duration::from_millis(2), KEEPING_BY_ALL / 2);
+            tokio::time::sleep(pause).await;
+            waited += pause;
         }
         false
     }

@@ -39,6 +39,8 @@ pub(super) struct Link {
     pub is_sound: bool,
     /// It is of release 0.2 or earlier.
     pub is_older: bool,
+    /// Its last word on a note for its disk, and when the heartbeat that asked was sent.
+    pub keeping: Option<(Time, crate::note::Keeping)>,
     /// When the first heartbeat that is still unanswered was sent.
     pub asked: Option<Time>,
     /// The public addresses that it calls its own. One that names none is taken to have all.
@@ -78,6 +80,7 @@ impl Links {
             awaits_a_peer: false,
             is_sound: false,
             is_older: false,
+            keeping: None,
             asked: None,
             declared: None,
             publics: PublicSet::EMPTY,
