@@ -27,6 +27,11 @@ STALE_CLOCK = {
 }
 
 
+def copy_old_state() -> None:
+    """A running node's temporary files come and go, so they are left out."""
+    shutil.copytree("state", "old-state", ignore=shutil.ignore_patterns(".tmp*"))
+
+
 class Node:
     process: asyncio.subprocess.Process
 

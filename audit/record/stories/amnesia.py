@@ -1,9 +1,9 @@
 """Every node loses its disk at once, further from the fleet's epoch than a balancer's keys reach."""
 
 import asyncio
-import shutil
 from pathlib import Path
 
+from ..node import copy_old_state
 from ..plan import ROTATIONS, Phone
 from .story import Stage, Story, darkness
 
@@ -38,7 +38,7 @@ async def forget_in_the_dark(stage: Stage, disk: str) -> None:
 
 async def play(stage: Stage) -> None:
     fleet = stage.fleet
-    shutil.copytree("state", "old-state")
+    copy_old_state()
     for _ in range(ROTATIONS):
         await asyncio.sleep(0.5)
         await fleet.repeat("keys rotate", 30)

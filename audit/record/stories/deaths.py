@@ -2,10 +2,9 @@
 
 import asyncio
 import random
-import shutil
 
 from ..fleet import Fleet
-from ..node import STALE_CLOCK
+from ..node import STALE_CLOCK, copy_old_state
 from ..plan import Phone
 from .story import Stage, Story
 
@@ -64,7 +63,7 @@ async def play(stage: Stage) -> None:
     fleet = stage.fleet
     stage.tell_router(attack=True)
     await asyncio.sleep(2)
-    shutil.copytree("state", "old-state")
+    copy_old_state()
     await fleet.command("keys rotate")
     for node in fleet.backends:
         node.environment = STALE_CLOCK

@@ -1,13 +1,13 @@
 """P10, dispatch, tokens and the phone library, with a replicated store and a NATS cluster."""
 
 import asyncio
-import shutil
 import signal
 import time
 from pathlib import Path
 
 from ..depot import OTHER_BUCKET, Nats, Store
 from ..fleet import Fleet
+from ..node import copy_old_state
 from ..notes import note
 from ..plan import Phone
 from ..recorder import Recorder
@@ -100,7 +100,7 @@ class Depot:
         fleet = stage.fleet
         dispatcher, self.app = Recorder("dispatcher"), Recorder("library_phone")
         stage.tell_router(attack=True)
-        shutil.copytree("state", "old-state")
+        copy_old_state()
         await asyncio.sleep(CALM)
         Path("revoked").touch()
         await stage.login.replace_key(fleet.reload)

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from ..fleet import Fleet
-from ..node import CONFIG
+from ..node import CONFIG, copy_old_state
 from ..notes import note
 from ..plan import Phone
 from .story import LONG, OLD_CONFIG, SLOW, Orders, Stage, Story, darkness
@@ -162,7 +162,7 @@ async def play(stage: Stage) -> None:
     await bad_reload(fleet)
     await asyncio.sleep(2)
     await slow_backends(fleet)
-    shutil.copytree("state", "old-state")
+    copy_old_state()
 
     with darkness(tell_router):
         dawn = time.time() + 120 * full

@@ -2,12 +2,12 @@
 
 import asyncio
 import random
-import shutil
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from ..fleet import Fleet
+from ..node import copy_old_state
 from ..plan import Phone
 from .story import Stage, Story
 
@@ -99,7 +99,7 @@ async def drain_unheard(fleet: Fleet) -> None:
 
 
 async def play(stage: Stage) -> None:
-    shutil.copytree("state", "old-state")
+    copy_old_state()
     # Before any fault or replay, each of which can make a rotation wait.
     for _ in range(8):
         await asyncio.sleep(0.5)

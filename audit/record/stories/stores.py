@@ -2,13 +2,12 @@
 
 import asyncio
 import itertools
-import shutil
 import signal
 import time
 from pathlib import Path
 
 from ..fleet import Fleet
-from ..node import CONFIG, Node
+from ..node import CONFIG, Node, copy_old_state
 from ..notes import note
 from ..plan import Phone
 from ..shell import must, run
@@ -72,7 +71,7 @@ async def play(stage: Stage) -> None:
     stage.tell_router(attack=True)
     await asyncio.sleep(3)
     await run("cp", "-a", STORE, "old-store")
-    shutil.copytree("state", "old-state")
+    copy_old_state()
     flaws = ("missing", "empty", "cloned", "old")
     for flaw in flaws * (2 if stage.full else 1):
         for restart in (False, True):

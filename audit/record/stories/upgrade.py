@@ -2,9 +2,9 @@
 
 import asyncio
 import random
-import shutil
 from dataclasses import replace
 
+from ..node import copy_old_state
 from ..notes import note
 from ..plan import Phone
 from .story import LONG, Stage, Story
@@ -39,7 +39,7 @@ async def play(stage: Stage) -> None:
     await fleet.add_secret()
     await fleet.reload()
     await asyncio.sleep(2)
-    shutil.copytree("state", "old-state")
+    copy_old_state()
 
     balancers = random.sample(fleet.balancers, len(fleet.balancers))
     backends = await fleet.by_sessions()
