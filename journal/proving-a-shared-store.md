@@ -90,6 +90,14 @@ These too are photos a second from two backends, in two runs of 4 s on a busy ma
 
 The earlier build was optimized and the later was not, so the table overstates the cost.
 
+[Anchors for each batch](bugs/copied-anchor-gives-false-receipts.md), [claims on every service](bugs/service-begins-to-overwrite.md) and [waiting for the balancers' disks](bugs/killed-balancer-forgets-the-last-second.md)
+were measured together, in the same way, with both builds optimized. A folder pays only for the last.
+
+| Store | One phone, before | One phone | 32 phones, before | 32 phones |
+|---|---|---|---|---|
+| Folder | 47, 47 | 46, 47 | 814, 518 | 632, 660 |
+| MinIO | 32, 28 | 19, 20 | 218, 187 | 134, 129 |
+
 An independent test measured three more costs of those changes, which were kept because a false receipt is worse.
 
 - A nearly full bucket stores a photo that fits only once, and gives its receipt only when there is room for the copy. Putting an empty anchor beside the photo would avoid that,
