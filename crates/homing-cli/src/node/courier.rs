@@ -92,7 +92,7 @@ impl CourierSlot {
                 let is_connected = dispatch.is_connected();
                 let is_minority = !is_connected && dispatch.reaches_nats();
                 fleet.set_dispatch_minority(is_minority);
-                is_connected || is_minority && !fleet.others_have_dispatch()
+                is_connected || is_minority && !fleet.majority_has_dispatch()
             });
         }
     }

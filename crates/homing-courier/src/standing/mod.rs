@@ -16,13 +16,15 @@ const SERVICES: [&str; 2] = ["the photo store", "dispatch"];
 const DISPATCH: usize = 1;
 /// The bit of a backend whose link to dispatch joins it to fewer than half of the backends.
 const MINORITY: usize = 2;
+/// The bit of any other backend, unless it is of release 0.2, which cannot tell.
+const MAJORITY: usize = 3;
 
 type IsConnected = Box<dyn Fn() -> bool + Send + Sync>;
 
 /// The one writer of a server's note and of its switches for trouble. [`crate::PhotoStore::watch`]
 /// makes it.
 ///
-/// The note is one byte, with a bit for each service that the backend vouches for and one for
+/// The note is one byte, with a bit for each service that the backend vouches for and two for
 /// [`Self::set_dispatch_minority`], and then the store's note, by which the balancers rank it.
 #[derive(Clone)]
 pub struct Standing {
@@ -62,12 +64,17 @@ impl Standing {
         self.change(|facts| facts.is_minority = is_minority);
     }
 
-    /// Whether any other backend that this one hears of vouches for its link to dispatch, and is not
-    /// of a minority. The members of a minority must not give way to each other.
+    /// Whether any other backend that this one hears of vouches for its link to dispatch, and does
+    /// not say that it is of a minority.
     pub fn others_have_dispatch(&self) -> bool {
         let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
-        let has_it = |note: &Note| has_bit(note, DISPATCH) && !has_bit(note, MINORITY);
-        neighbours.is_some_and(|it| it.notes.iter().any(has_it))
+        neighbours.is_some_and(|it| it.notes.iter().any(has_dispatch))
+    }
+
+    /// Whether some of those are surely of a part that holds at least half of the backends.
+    pub fn majority_has_dispatch(&self) -> bool {
+        let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
+        neighbours.is_some_and(|it| shows_majority(&it.notes))
     }
 
     fn change(&self, change: impl FnOnce(&mut Facts)) {
@@ -78,7 +85,12 @@ impl Standing {
             tracing::warn!("other backends can use {service}; sending phones to them");
         }
         if let Some(server) = self.server.upgrade().filter(|_| *facts != before) {
-            let bits = facts.vouches | u8::from(facts.is_minority) << MINORITY;
+            let part = if facts.is_minority {
+                MINORITY
+            } else {
+                MAJORITY
+            };
+            let bits = facts.vouches | 1 << part;
             server.set_note(Note::new(&[&[bits], &facts.store_note[..]].concat()));
             server.set_impaired(facts.store_fails || facts.left_out_of.is_some());
             server.set_emptying(facts.left_out_of.is_some());
@@ -88,6 +100,17 @@ impl Standing {
 
 fn has_bit(note: &Note, bit: usize) -> bool {
     note.first().is_some_and(|bits| bits >> bit & 1 == 1)
+}
+
+fn has_dispatch(note: &Note) -> bool {
+    has_bit(note, DISPATCH) && !has_bit(note, MINORITY)
+}
+
+/// The members of a minority must not give way to each other. One of release 0.2 may be of this
+/// backend's own, so it takes half of the sample to show a majority of those.
+fn shows_majority(sample: &[Note]) -> bool {
+    let mut vouchers = sample.iter().filter(|it| has_dispatch(it));
+    2 * vouchers.clone().count() >= sample.len().max(1) || vouchers.any(|it| has_bit(it, MAJORITY))
 }
 
 /// A backend's first heartbeats have no note, so their answers bring none, and say nothing of the others.
@@ -176,6 +199,18 @@ impl Fleet for Standing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_backend_of_release_0_2_is_no_majority_to_give_way_to() {
+        let (cut, old) = (1 << MAJORITY, 1 << DISPATCH);
+        let (few, many) = (old | 1 << MINORITY, old | 1 << MAJORITY);
+        let shows = |bits: [u8; 4]| shows_majority(&bits.map(|it| Note::new(&[it]).unwrap()));
+        assert!(!shows([old, cut, cut, cut]));
+        assert!(!shows([few, few, few, cut]));
+        assert!(shows([old, old, old, few]));
+        assert!(shows([many, few, few, cut]));
+        assert!(!shows_majority(&[]));
+    }
 
     #[test]
     fn only_a_whole_account_of_the_fleet_shows_that_no_backend_is_proven() {
