@@ -23,6 +23,8 @@ const QUICK_GAP: Duration = Duration::from_millis(110);
 const SEEKING_RACES: u8 = 2;
 /// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
 const REPEAT_GAP: Duration = Duration::from_millis(375);
+/// A handshake that is to be repeated has this long at least.
+const REPEATED_GAP: Duration = Duration::from_millis(500);
 /// A race keeps to one path for this long, before it gives the next a turn.
 const TURN: Duration = Duration::from_millis(350);
 /// The first race after a session tries this many ports, at a pace that a crowd can afford. Those
@@ -204,8 +206,9 @@ impl Dialer {
         let gap = self.gap(now, race.racers).filter(|_| path.has_ports);
         race.next_racer_at = gap.map_or(Time::NEVER, |gap| now + gap);
         self.goal = Goal::Racing(race);
-        // The next handshake takes the place of this one's repeats, unless those are urgent.
-        let is_replaced = gap.is_some() && !self.is_first_redial();
+        // In a quick race the next handshake takes the place of this one's repeats, unless those are
+        // urgent. Later races repeat each, since a flooded worker answers only repeats.
+        let is_replaced = gap.is_some() && self.is_quick();
         let sends_once = (is_replaced && !urgent) || (stagger.is_some() && path.has_ports);
         let role = match sends_once {
             true => Role::Listening,
@@ -267,6 +270,11 @@ impl Dialer {
         let least = match racers.checked_sub(hurried) {
             Some(repeats) => REPEAT_GAP * (1 << repeats.min(4)),
             None => QUICK_GAP,
+        };
+        let least = if is_quick {
+            least
+        } else {
+            least.max(REPEATED_GAP)
         };
         Some(self.backoff.answer_wait(least))
     }

@@ -1,6 +1,7 @@
 //! A second network that is wrong, slow, dead or narrow must not spoil the one that works.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -126,4 +127,22 @@ fn a_slow_standby_does_not_take_over_from_a_new_path_that_is_a_little_slower() {
     let is_left = |it: &mut World| it.phone.session.route().local == standby;
     assert_eq!(world.run_until(1500, is_left), None);
     assert_eq!(world.phone.session.route().local, new);
+}
+
+#[test]
+fn a_phone_with_two_networks_gets_into_a_flooded_fleet_that_answers_only_repeats() {
+    for dead in [WIFI, CELL] {
+        let mut fleet = Fleet::dial();
+        fleet.dialer.set_standby(fleet.now, path(CELL));
+        // A first flight has two datagrams.
+        let knocks = RefCell::new(HashMap::new());
+        fleet.loses_up = Box::new(move |port, _| {
+            let count = *(knocks.borrow_mut().entry(port))
+                .and_modify(|it| *it += 1)
+                .or_insert(1);
+            count <= 2 || path_of(port) == dead
+        });
+        let connected = fleet.run_until(3500, |it| it.dialer.current().is_some());
+        assert!(connected.is_some(), "{dead}");
+    }
 }

@@ -342,6 +342,32 @@ fn a_dead_network_that_stays_up_does_not_slow_the_search_for_a_port() {
 }
 
 #[test]
+fn a_port_is_taken_though_its_answer_replaces_every_id() {
+    for (dead_zone_ms, limit_ms) in [(0, 300), (6000, 700)] {
+        let mut fleet = Fleet::connect();
+        // Only the second port works.
+        let seen = RefCell::new(Vec::new());
+        fleet.loses = Box::new(move |port, _| {
+            let mut seen = seen.borrow_mut();
+            if path_of(port) == CELL && !seen.contains(&port) {
+                seen.push(port);
+            }
+            seen.get(1) != Some(&port)
+        });
+        let finished = fleet.write(200);
+        fleet.run(dead_zone_ms);
+        fleet.backends[0].issuer_mut().rotate();
+        fleet.backends[0].renew_ids(fleet.now, std::time::Duration::ZERO);
+        fleet.dialer.path_lost(fleet.now, WIFI);
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        assert!(fleet.await_event(limit_ms, finished).is_some());
+        fleet.run(200);
+        let finished = fleet.write(200);
+        assert!(fleet.await_event(100, finished).is_some(), "{dead_zone_ms}");
+    }
+}
+
+#[test]
 fn a_search_for_a_port_of_a_dead_network_gives_the_old_one_its_turn() {
     let mut fleet = Fleet::connect();
     fleet.loses = Box::new(|_, _| true);

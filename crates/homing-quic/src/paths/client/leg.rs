@@ -233,7 +233,20 @@ impl Leg {
         self.id.is_some()
     }
 
-    pub fn has_live_id(&self, context: &Context<'_>) -> bool {
+    /// Whether a further port is worth keeping. The answer that it awaits may retire every ID, so it
+    /// listens on without one, and takes a new one if it is answered.
+    pub fn outlasts_renewal(&mut self, context: &mut Context<'_>) -> bool {
+        if self.has_live_id(context) {
+            return true;
+        }
+        self.id = None;
+        match self.rtt {
+            Some(_) => self.acquire_id(context),
+            None => self.open_challenge.is_some() && !self.is_called_off,
+        }
+    }
+
+    fn has_live_id(&self, context: &Context<'_>) -> bool {
         self.id.is_some_and(|id| context.ids.get(id).is_some())
     }
 

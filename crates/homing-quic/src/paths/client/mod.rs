@@ -646,7 +646,8 @@ impl ClientPaths {
     fn assign_ids(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         let may_move = self.may_move;
-        self.trials.retain(|trial| trial.has_live_id(context));
+        self.trials
+            .retain_mut(|trial| trial.outlasts_renewal(context));
         if let Some(active) = &mut self.active {
             active.acquire_id(context);
         }

@@ -218,6 +218,7 @@ impl ClientPaths {
     /// Challenges once from this port, which another session has found to work. Returns false if
     /// no ID can be spared for it.
     pub fn check_by(&mut self, path: Path, local: u32, context: &mut Context<'_>) -> bool {
+        (self.trials).retain(|trial| trial.id.is_some() || trial.local != local);
         let legs = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
         if let Some(leg) = (legs.flatten().chain(&mut self.trials)).find(|leg| leg.local == local) {
             leg.challenge_by(context.now);
@@ -462,6 +463,7 @@ impl ClientPaths {
         if !(path.has_ports && self.may_move) {
             return;
         }
+        self.trials.retain(|trial| trial.id.is_some());
         for _ in 0..count {
             // A port that was called off is as good as a new one, and has its ID already.
             let is_fresh = |trial: &Leg| trial.path == path && trial.is_called_off;
