@@ -316,6 +316,32 @@ fn soft_moves_in_the_first_second_of_a_silence_cost_one_id_each() {
     }
 }
 
+#[test]
+fn soft_moves_with_a_standby_that_outrun_working_paths_stall_nothing() {
+    for silent_ms in [0, 3000] {
+        for (gap_ms, rtt_ms) in [(200, 600), (100, 250), (50, 600), (400, 600), (20, 100)] {
+            let mut fleet = Fleet::connect();
+            fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
+            fleet.one_way = std::time::Duration::from_millis(rtt_ms / 2);
+            let finished = fleet.write(200);
+            fleet.run(silent_ms);
+            for name in 1..=60 {
+                fleet.dialer.migrate(fleet.now, path(name));
+                fleet.dialer.set_standby(fleet.now, path(name - 1));
+                fleet.run(gap_ms);
+                let is_due = u64::from(name) * gap_ms > 2 * rtt_ms + 500;
+                assert!(
+                    !is_due || fleet.has_raised(finished),
+                    "{silent_ms} {gap_ms}"
+                );
+            }
+            fleet.run(4000);
+            assert_eq!(fleet.dialer.current(), FIRST, "{silent_ms} {gap_ms}");
+            assert_eq!(path_of(fleet.first().route().local), 60);
+        }
+    }
+}
+
 /// The first `count` ports that cellular uses lead to a hung balancer, and Wi-Fi is dead.
 fn hang_ports(fleet: &mut Fleet, count: usize) {
     let seen = RefCell::new(Vec::new());

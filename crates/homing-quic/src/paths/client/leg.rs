@@ -53,6 +53,8 @@ pub(super) struct Leg {
     pub is_called_off: bool,
     /// The driver has said that nothing has left by its path, so nobody has seen its ID.
     pub is_unsent: bool,
+    /// It is an overtaken move whose answer is still wanted, even if it serves as the standby meanwhile.
+    pub is_seen_through: bool,
     /// Challenges sent since the last answer.
     tries: u8,
     reported_unresponsive: bool,
@@ -86,6 +88,7 @@ impl Leg {
             answered_for: Time::ZERO,
             is_called_off: false,
             is_unsent: false,
+            is_seen_through: false,
             tries: 0,
             reported_unresponsive: false,
         }

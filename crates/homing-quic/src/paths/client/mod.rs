@@ -148,15 +148,20 @@ impl ClientPaths {
             self.begin_move(path, context);
         }
         if choice.standby != before.standby {
-            if let Some(old) = self.standby.take_if(|leg| Some(leg.path) != choice.standby) {
-                old.abandon(context);
-            }
+            let old = self.standby.take_if(|leg| Some(leg.path) != choice.standby);
             if let Some(path) = choice.standby
                 && ![&self.active, &self.next, &self.standby]
                     .into_iter()
                     .any(|slot| is_on(slot, path))
             {
                 self.standby = Some(self.standby_leg(context.now, path));
+            }
+            match old {
+                Some(old) if old.is_seen_through && self.may_see_through(&old, context) => {
+                    self.see_through(old, context)
+                }
+                Some(old) => old.abandon(context),
+                None => {}
             }
         }
     }
@@ -497,20 +502,8 @@ impl ClientPaths {
         self.drop_set_aside(context);
         if let Some(mut overtaken) = self.next.take() {
             self.end_trials(|trial| trial.path == overtaken.path, context);
-            // Moves may come faster than paths answer. Then one is seen through now and then,
-            // since the active path will not last.
-            let is_worth_finishing = overtaken.awaits_response()
-                && now < overtaken.since + RETURN_AFTER
-                && self.choice.standby != Some(overtaken.path)
-                && now >= self.switched_at + 2 * context.rtt
-                && !is_on(&self.active, path)
-                && !(self.trials.iter()).any(|trial| now < trial.since + RETURN_AFTER);
-            if is_worth_finishing {
-                let active = self.active.as_ref().map(|leg| leg.path);
-                self.end_trials(|trial| Some(trial.path) != active, context);
-                overtaken.rest(Time::NEVER);
-                overtaken.end_search();
-                self.trials.push(overtaken);
+            if overtaken.awaits_response() && self.may_see_through(&overtaken, context) {
+                self.see_through(overtaken, context);
             } else if !overtaken.is_unsent
                 && self.choice.standby.is_some_and(|it| it != overtaken.path)
             {
@@ -531,6 +524,26 @@ impl ClientPaths {
         leg.width.tests = Tests::default();
         self.next = Some(leg);
         (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
+    }
+
+    /// Moves may come faster than paths answer. Then one is seen through now and then, since the
+    /// active path will not last.
+    fn may_see_through(&self, overtaken: &Leg, context: &Context<'_>) -> bool {
+        let is_young = |leg: &Leg| context.now < leg.since + RETURN_AFTER;
+        is_young(overtaken)
+            && self.choice.standby != Some(overtaken.path)
+            && context.now >= self.switched_at + 2 * context.rtt
+            && !is_on(&self.active, self.choice.chosen)
+            && !self.trials.iter().any(is_young)
+    }
+
+    fn see_through(&mut self, mut overtaken: Leg, context: &mut Context<'_>) {
+        let active = self.active.as_ref().map(|leg| leg.path);
+        self.end_trials(|trial| Some(trial.path) != active, context);
+        overtaken.rest(Time::NEVER);
+        overtaken.end_search();
+        overtaken.is_seen_through = true;
+        self.trials.push(overtaken);
     }
 
     fn on_active_frames(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
@@ -685,8 +698,9 @@ impl ClientPaths {
         let Some(mut leg) = overtaken else {
             return Leg::on_trial(now, path);
         };
+        let is_seen_through = leg.is_seen_through;
         leg.restart(now, now);
-        leg.width.is_on_trial = true;
+        (leg.width.is_on_trial, leg.is_seen_through) = (true, is_seen_through);
         leg
     }
 
