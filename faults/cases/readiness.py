@@ -254,6 +254,56 @@ def partition_signal_needs_a_move(control: bool) -> None:
 
 
 @case()
+def wiped_balancer_misses_the_partition_signal(control: bool) -> None:
+    """A balancer is cut off with a backend, and restarts with an empty disk before phones cross over. The control keeps the disk."""
+    fleet = Fleet(seeds=3).start(3, 2)
+    victim, rest = fleet.balancers[2], dial(fleet, 1, 3)
+    wait_served(rest, echoes=1)
+    larger = addresses(it for it in fleet.nodes if it is not victim)
+    wait_ready(beside := fleet.backend().start())
+    time.sleep(3)
+    cut([victim.ip, beside.ip], larger)
+    victim.process.kill()
+    if not control:
+        victim.lose_state()
+    wait_ready(victim.start())
+    # The larger side rotates its key, and these phones get the new IDs.
+    time.sleep(6)
+    wait_served(movers := dial(fleet, 1, 3), echoes=1)
+    for phone in movers:
+        phone.address = public(3)
+    stands_aside = until(lambda: not victim.is_ready(), 10)
+    need_served(rest)
+    expect(stands_aside, "ready on the smaller side of a partition")
+
+
+@case()
+def backend_starts_beyond_a_cut(control: bool) -> None:
+    """A backend starts beside a balancer that is cut off, and its phones cross over. In the control the cut heals."""
+    fleet = Fleet(seeds=3).start(3, 2)
+    victim, far = fleet.balancers[0], fleet.balancers[2]
+    larger, beside = (
+        addresses(it for it in fleet.nodes if it is not far),
+        fleet.backend(),
+    )
+    mend = cut([far.ip, beside.ip], larger)
+    need(until(lambda: not far.is_ready(), 15), "it never stood aside")
+    wait_ready(beside.start(), far)
+    wait_served(phones := dial(fleet, 3, 3), echoes=1)
+    if control:
+        mend()
+    for phone in phones:
+        phone.address = public(1)
+    began = time.monotonic() + 1
+
+    def is_settled() -> bool:
+        has_news = served_since(began, phones) or any(it.ended for it in phones)
+        return bool(has_news) or not victim.is_ready()
+
+    expect(until(is_settled, 20), "ready while it neither serves nor resets a phone")
+
+
+@case()
 def relay_drops_handshakes(control: bool) -> None:
     """A balancer reaches the backends only by a relay. The control cuts it from just one."""
     fleet = Fleet(seeds=3).start(3, 3)
