@@ -147,6 +147,23 @@ def late_bogon_route_isolates_a_balancer(control: bool) -> None:
 
 
 @case()
+def rejecting_route_hides_a_lost_default(control: bool) -> None:
+    """A balancer loses its default route, and falls back on one that rejects. In the control it has none."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo; ip route add unreachable default table 7")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim = fleet.balancers[1]
+    wait_served(dial(fleet, 2, 3))
+    action = "unreachable" if control else "lookup 7"
+    sh(f"ip rule add pref 10 from {public(2)[0]} {action}")
+    phones = dial(fleet, 2, 3)
+    expect(until(lambda: not victim.is_ready(), 15), "ready while it cannot reply")
+    sh("ip rule del pref 10")
+    expect(until(victim.is_ready, 10), "it stands aside with its route back")
+    wait_served(phones)
+
+
+@case()
 def replaced_default_route_isolates_a_balancer(control: bool) -> None:
     """A balancer loses its default route, and then gets a route to its phones alone. In the control the default route returns."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")

@@ -233,3 +233,11 @@ def returning_backend_stands_in(control: bool) -> None:
 def ids_from_beyond_a_cut_are_dropped(control: bool) -> None:
     """A backend is cut off with a balancer while the secret is replaced. The control has no cut."""
     expect_promises_at_any_seed("ids-from-beyond-a-cut-are-dropped", *["cut"] * control)
+
+
+@case()
+def quiet_wiped_backend_uses_the_old_secret(control: bool) -> None:
+    """Nodes lose their disks in a change of secret, while no phone sends. In the control no heartbeats are lost."""
+    expect_promises_at_any_seed(
+        "quiet-wiped-backend-uses-the-old-secret", *["cut"] * control
+    )

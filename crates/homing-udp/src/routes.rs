@@ -5,7 +5,7 @@
 //! default route, the last refused phone still has none, and those served before do not all have one.
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::AddAssign;
 use std::time::{Duration, Instant};
@@ -45,12 +45,6 @@ impl Ways {
             false => &mut self.refused,
         };
         ways[usize::from(to.is_ipv6())] = Some(Way { from, to });
-    }
-
-    /// Leaves out the datagrams that had a route, for a caller that a false alarm costs little.
-    pub fn refusals(self) -> Self {
-        let served = [None; 2];
-        Self { served, ..self }
     }
 }
 
@@ -98,15 +92,19 @@ impl Routes {
 
     /// Takes the ways since the last look. After a refusal it asks the kernel, in a few system calls.
     pub fn look(&mut self, ways: Ways) {
-        let lacks = |from, to| has_route(from, to) == Some(false);
-        self.judge(Instant::now(), ways, lacks);
+        self.judge(Instant::now(), ways, look_up);
     }
 
     pub fn is_lost(&self) -> bool {
         self.families.iter().any(|it| it.refused.is_some())
     }
 
-    fn judge(&mut self, now: Instant, ways: Ways, lacks_route: impl Fn(IpAddr, IpAddr) -> bool) {
+    fn judge(
+        &mut self,
+        now: Instant,
+        ways: Ways,
+        look_up: impl Fn(IpAddr, IpAddr) -> Option<NoRoute>,
+    ) {
         for (index, Family { served, refused }) in self.families.iter_mut().enumerate() {
             let Some(source) = self.sources[index] else {
                 continue;
@@ -116,28 +114,46 @@ impl Routes {
                 served.push_front(way);
                 served.truncate(SERVED_KEPT);
             }
-            let is_cut = |way: &Way| lacks_route(way.from.unwrap_or(source), way.to);
+            let fault = |way: &Way| look_up(way.from.unwrap_or(source), way.to);
+            let is_cut = |way: &Way| fault(way).is_some();
             let latest = ways.refused[index].map(|way| (way, now)).or(*refused);
             *refused = latest.filter(|&(way, at)| {
                 let to = NOWHERE[index];
-                now - at < self.patience
-                    && is_cut(&Way { to, ..way })
-                    && is_cut(&way)
-                    && (served.is_empty() || served.iter().any(is_cut))
+                let is_lost = match fault(&Way { to, ..way }) {
+                    Some(NoRoute::Missing) if served.is_empty() => true,
+                    // A list of reserved networks may hide a default route, so that takes a witness.
+                    Some(_) => served.iter().any(is_cut),
+                    None => false,
+                };
+                is_lost && is_cut(&way) && now - at < self.patience
             });
         }
     }
 }
 
-/// Connecting a UDP socket looks its route up, and sends nothing. There is no answer while the
-/// machine lacks `from`: a floating address may be given back only to a node that is ready.
-/// Nor is there one if a route rejects `to`, as a list of reserved networks does.
-fn has_route(from: IpAddr, to: IpAddr) -> Option<bool> {
-    let socket = UdpSocket::bind((from, 0)).ok()?;
-    match socket.connect(SocketAddr::new(to, 9)) {
-        Ok(()) => Some(true),
-        Err(error) => (error.kind() == ErrorKind::NetworkUnreachable).then_some(false),
+/// Why the kernel has no way to an address.
+#[derive(Clone, Copy)]
+pub(crate) enum NoRoute {
+    Missing,
+    /// Its route is of type `unreachable`, `blackhole` or `prohibit`.
+    Rejected,
+}
+
+impl NoRoute {
+    pub fn of(error: &io::Error) -> Option<Self> {
+        match error.raw_os_error()? {
+            libc::ENETUNREACH => Some(Self::Missing),
+            libc::EHOSTUNREACH | libc::EINVAL | libc::EACCES => Some(Self::Rejected),
+            _ => None,
+        }
     }
+}
+
+/// Connecting a UDP socket looks its route up, and sends nothing. Nothing is wrong while the
+/// machine lacks `from`: a floating address may be given back only to a node that is ready.
+fn look_up(from: IpAddr, to: IpAddr) -> Option<NoRoute> {
+    let socket = UdpSocket::bind((from, 0)).ok()?;
+    NoRoute::of(&socket.connect(SocketAddr::new(to, 9)).err()?)
 }
 
 #[cfg(test)]
@@ -153,6 +169,10 @@ mod tests {
 
     /// Looks are a second apart. Each has the hosts with a route, and those that were sent to.
     fn lost_after(looks: &[(&[u8], &[u8])]) -> bool {
+        lost_by(NoRoute::Missing, looks)
+    }
+
+    fn lost_by(fault: NoRoute, looks: &[(&[u8], &[u8])]) -> bool {
         let mut routes = Routes::new([192, 0, 2, 1].into(), Duration::from_secs(3));
         let mut now = Instant::now();
         for (routed, sent) in looks {
@@ -189,6 +209,14 @@ mod tests {
         assert!(!lost_after(&[(private, &[PHONE]), (private, &[STRAY])]));
         assert!(!lost_after(&[(ALL, &[PHONE]), (private, &[STRAY])]));
         assert!(!lost_after(&[(private, &[STRAY]), (private, &[PHONE])]));
+    }
+
+    #[test]
+    fn a_rejecting_route_counts_once_it_cuts_off_a_phone_that_was_served() {
+        let lost = |looks| lost_by(NoRoute::Rejected, looks);
+        assert!(lost(&[(ALL, &[PHONE]), (&[], &[PHONE])]));
+        assert!(!lost(&[(&[PHONE], &[STRAY])]));
+        assert!(!lost(&[(ALL, &[PHONE]), (&[PHONE], &[STRAY])]));
     }
 
     #[test]

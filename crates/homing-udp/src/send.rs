@@ -7,6 +7,7 @@ use std::{io, ptr};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
+use crate::routes::NoRoute;
 use crate::sys::{self, Control, Name, check, in_addr};
 use crate::{Socket, Ways};
 
@@ -294,7 +295,7 @@ impl SendBatch {
                         }
                         run => {
                             sent.failed += run.count as u64;
-                            if error.kind() == io::ErrorKind::NetworkUnreachable {
+                            if NoRoute::of(&error).is_some() {
                                 sent.ways.note(run.envelope, false);
                             }
                         }

@@ -57,6 +57,7 @@ impl Sockets {
                 socket,
                 batch: SendBatch::new(),
                 ways: Ways::default(),
+                // A false alarm costs only a detour, so a refusal never lapses.
                 routes: Routes::new(public.ip(), Duration::MAX),
             })
         });
@@ -116,8 +117,7 @@ impl Sockets {
         } in &mut self.direct
         {
             let was_lost = routes.is_lost();
-            // A false alarm costs only a detour, so nothing counts against a refusal.
-            routes.look(std::mem::take(ways).refusals());
+            routes.look(std::mem::take(ways));
             match (was_lost, routes.is_lost()) {
                 (false, true) => {
                     tracing::warn!(%public, "replying through the balancers, until this machine has a default route")

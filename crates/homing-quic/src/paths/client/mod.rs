@@ -500,7 +500,7 @@ impl ClientPaths {
             return;
         }
         self.drop_set_aside(context);
-        if let Some(mut overtaken) = self.next.take() {
+        if let Some(overtaken) = self.next.take() {
             self.end_trials(|trial| trial.path == overtaken.path, context);
             if overtaken.awaits_response() && self.may_see_through(&overtaken, context) {
                 self.see_through(overtaken, context);
