@@ -6,8 +6,9 @@ The independent test of the second fix for lost routes found it, on real process
 
 **Cause.** The balancer looks for its default route by looking up an address in that network, and took any error to mean that the route was missing.
 
-**Fix.** Only "network is unreachable" means that. Any other error is no answer, and no answer is never a lost route (`homing-udp/src/routes.rs`).
+**Fix.** The way counts as lost only while the phone that was refused has no route either (`homing-udp/src/routes.rs`). [The full rule](node-that-cannot-reply-stays-ready.md) is with the first bug.
 
 **Test.** `faults/run late-bogon-route-isolates-a-balancer` fails without the fix.
 
-**Cost.** Such a machine cannot tell when its default route is missing, so it stays ready then. A policy rule of the kind `unreachable` for that network gives the same error as a missing route, and still misleads it.
+**What failed.** Taking only "network is unreachable" for a missing route left such a balancer ready when it did lose its default route, as the independent test of the core showed.
+`faults/run rejecting-route-hides-a-lost-default` holds that.

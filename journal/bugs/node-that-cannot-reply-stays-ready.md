@@ -8,15 +8,17 @@ The balancer stayed ready and served none of 24 phones. A backend with direct re
 **Cause.** A refused send was only counted.
 
 **Fix.** After a send is refused for want of a route, a node asks the kernel twice a second about three things (`homing-udp/src/routes.rs`). Its way to phones is lost while it has no default route,
-the refused phone still has no route, and one of the last eight addresses that it served has none either. The last test is left out if it has served nobody, and on a backend.
+the refused phone still has no route, and one of the last eight addresses that it served has none either. The last test is left out if it has served nobody.
+A route that rejects counts as none, but never without that test, since a list of reserved networks may hide a default route.
 A backend then replies through the balancers. A balancer tells the workers, which reply through another, and it stands aside after 3 s if another is sound.
 It then sends nothing by which to see that it was wrong, so its verdict lapses five minutes after the last refusal.
 
 **What is left.** A firewall's refusal cannot be looked up without sending, so it is only reported, by `HomingRepliesRefused`. The case `firewall-refuses-a-balancers-replies` shows that.
-The same holds for a lost route to some phones beside a default route, and for a balancer that starts without its route and serves only a client on its own subnet.
+The same holds for a lost route to some phones beside a default route, and for a balancer that starts without its route and serves only a client on its own subnet,
+or that has served nobody and has a route that rejects.
 
-**Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-started-without-a-route-stays-ready`, `balancer-with-no-default-route-stays-isolated`, `replaced-default-route-isolates-a-balancer`
-and `direct-backend-cannot-reply`, the tests in `routes.rs`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.
+**Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-started-without-a-route-stays-ready`, `balancer-with-no-default-route-stays-isolated`, `replaced-default-route-isolates-a-balancer`,
+`rejecting-route-hides-a-lost-default` and `direct-backend-cannot-reply`, the tests in `routes.rs`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.
 
 **Cost.** A heartbeat is 1 byte longer, and each batch of replies takes a lock that is seldom contended. A balancer whose route stays away is ready for about 4 s in every five minutes.
 One with no default route that has served nobody yet stands aside for a stray source, until it serves a phone or the verdict lapses.

@@ -17,3 +17,5 @@ has been answered, which shows that the last was lost, and after 32 failures onl
 A standby whose downlink is dead costs 45 B/s up and 95 down, and such a chosen network 205 and 253. A narrow one costs up to 1 kB/s for about its first minute.
 
 **What failed.** Withholding data while the active path was silent, or after one or two lost challenges, broke P8 (seeds 6794, 77 and dense 3751). With no padded challenge from a further port, a move round a dead balancer was a round trip late. With a back-off that doubled from the start, the return to a path that had been narrow for 13 s was late.
+Sending a small challenge in place of the padded copy, and padding a further port's only when the old path is overdue, made two kinds of move miss their bounds:
+`a_move_onto_a_dead_balancer_finishes_by_another_port` and `a_rebinding_that_loses_the_answer_to_the_test_of_width_costs_no_round_trip` failed. A slow link cannot be told from a dead balancer within those bounds by padded challenges alone.

@@ -1,6 +1,6 @@
 # A backend that restarted used the old secret, which a balancer without heartbeats had dropped
 
-Status: fixed
+Status: partly fixed
 
 The simulator found it at plain seed 913052117. One balancer was stopped while the fleet moved to a new secret, and then the other's heartbeats were cut.
 The first returned beside a backend with an empty disk, and nothing told those two of the move. The other took the last secret file, and dropped that backend's IDs.
@@ -16,6 +16,7 @@ It does not while it knows a balancer of release 0.2, which may use the new secr
 
 **Tried.** Probes alone. A balancer sends the first after 650 ms of silence, and the new worker can be ready before that. The forwarded packets close that gap.
 If no phone sends to the worker in that time, it still starts under the old secret, and moves at its first heartbeat after a probe.
+The other balancer drops the IDs that it mints meanwhile. `faults/run quiet-wiped-backend-uses-the-old-secret` shows that, and is an expected failure.
 
 **Test.** `the_old_secret_stays_for_a_worker_that_is_heard_only_through_the_tunnel`, `a_worker_that_restarts_follows_a_balancer_whose_heartbeats_are_lost_to_the_new_secret`, the seed,
 and `faults/run restart-goes-back-to-a-retired-secret`. With only the first half of the fix, that scenario broke P4 at 33 of 101 seeds.
