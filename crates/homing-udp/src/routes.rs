@@ -182,11 +182,10 @@ mod tests {
                 ways.note(envelope, routed.contains(host));
             }
             now += Duration::from_secs(1);
-            routes.judge(
-                now,
-                ways,
-                |_, to| !matches!(to, IpAddr::V4(to) if routed.contains(&to.octets()[3])),
-            );
+            routes.judge(now, ways, |_, to| {
+                let is_routed = matches!(to, IpAddr::V4(to) if routed.contains(&to.octets()[3]));
+                (!is_routed).then_some(fault)
+            });
         }
         routes.is_lost()
     }
