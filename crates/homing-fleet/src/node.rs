@@ -218,7 +218,7 @@ impl Node {
                 // Those may live on beside a balancer that this count leaves out.
                 self.acquaintances.clear();
             }
-            self.told.take(now, told);
+            self.told.take(now, told, beat.report.state.is_leaving());
         }
     }
 

@@ -100,13 +100,19 @@ impl Hearsay {
         }
     }
 
-    pub fn take(&mut self, now: Time, told: Told) {
+    /// A sender that `is_leaving` may not beat again, so its word on who has drained counts at once.
+    pub fn take(&mut self, now: Time, told: Told, is_leaving: bool) {
         let (roll, firsthand) = (told.roll, told.firsthand);
         self.witnessed |= told.witnessed;
         if firsthand {
             self.is_counted |= now - *self.first_confirmed.get_or_insert(now) >= BEAT / 2;
         }
-        let last = self.roll.unwrap_or_default();
+        let mut last = self.roll.unwrap_or_default();
+        if firsthand && is_leaving && Names(roll.names.0 | roll.restarting.0).covers(last.names) {
+            let drained = last.balancers.saturating_sub(roll.balancers);
+            last.nodes = last.nodes.saturating_sub(drained);
+            (last.balancers, last.names) = (roll.balancers, roll.names);
+        }
         let most = Roll {
             nodes: last.nodes.max(roll.nodes),
             newcomers: last.newcomers.max(roll.newcomers),

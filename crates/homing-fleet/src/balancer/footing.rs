@@ -323,6 +323,12 @@ impl Balancer {
         Ok(())
     }
 
+    /// Brings its count up to date ahead of the next tick.
+    pub(super) fn recount(&mut self, now: Time) {
+        let (_, known) = self.votes(now, false, |_| true);
+        self.footing.count = self.footing.count.map(|_| self.count(now, known));
+    }
+
     fn count(&self, now: Time, known: u64) -> Roll {
         let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
         // A successor at another address could never account for this one.

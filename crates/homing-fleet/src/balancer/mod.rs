@@ -336,9 +336,12 @@ impl Balancer {
                 self.hold_unknown_keys();
                 self.count_needs(now);
             }
+            if state.is_leaving() {
+                self.recount(now);
+            }
             self.publish(now);
             self.beat_peers(now);
-            if was_starting || state == State::Draining {
+            if was_starting || state.is_leaving() {
                 self.beat_workers(now, &[]);
             }
         }

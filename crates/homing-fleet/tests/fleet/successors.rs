@@ -81,6 +81,25 @@ fn balancers_that_drain_are_not_awaited_by_successors_at_other_addresses() {
 }
 
 #[test]
+fn a_short_drain_leaves_no_name_for_a_successor_to_await() {
+    for (balancers, grace) in [(1, 0), (1, 200), (1, 900), (2, 10), (2, 200), (2, 900)] {
+        let mut rig = Rig::new(balancers, 4);
+        let config = WorkerConfig::new(worker(0), range(), (0..3).map(balancer).collect());
+        rig.start_worker_with(0, Disk::Kept, config);
+        rig.run(secs(3));
+        (0..balancers).for_each(|index| rig.balancers[index].core.drain(rig.now, ms(grace)));
+        rig.run(ms(grace + 110));
+        (0..balancers).for_each(|index| rig.balancers[index].life = Life::Vanished);
+        (1..4).for_each(|index| rig.workers[index].life = Life::Vanished);
+        rig.run(secs(4));
+        rig.start_balancer_with(balancers, Disk::Empty, vec![balancer(balancers)]);
+        rig.run(secs(5));
+        let rotation = rig.balancers[balancers].core.rotate(rig.now);
+        assert_eq!(rotation, Ok(1), "{balancers} {grace}");
+    }
+}
+
+#[test]
 fn a_fleet_that_began_with_no_memory_judges_the_backends_on_its_own_disks() {
     let mut rig = Rig::new(2, 3);
     (0..2).for_each(|index| rig.start_balancer(index, Disk::Empty));
