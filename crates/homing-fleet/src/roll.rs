@@ -25,6 +25,8 @@ pub(crate) struct Roll {
     pub names: Names,
     /// The balancers that have begun to drain, and have not yet been seen to stay away.
     pub restarting: Names,
+    /// How many backends have lately been seen to end, and have neither returned nor been replaced.
+    pub ended_backends: u32,
     /// It was first taken, under 200 s ago, by a balancer that had no majority and presumed that
     /// those before it had drained for good.
     pub is_presumed: bool,
@@ -119,6 +121,7 @@ impl Hearsay {
             balancers: last.balancers.max(roll.balancers),
             names: Names(last.names.0 | roll.names.0),
             restarting: Names(last.restarting.0 | roll.restarting.0),
+            ended_backends: last.ended_backends.max(roll.ended_backends),
             is_presumed: last.is_presumed || roll.is_presumed,
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {

@@ -121,6 +121,12 @@ impl Balancer {
                 &self.config.seeds
             };
             self.peers.take_count(roll, listed);
+            self.footing.turnover.inherit(roll, self.started);
+        }
+        let misses_a_balancer = self.peers.any_lost(now)
+            || remembered.is_some_and(|it| !self.peers.make_up(now, it, false));
+        if !misses_a_balancer {
+            self.footing.turnover.watch(now);
         }
         // With no recent count, phones' IDs are the only sign of nodes beyond a cut.
         let (heard, known) = self.votes(now, !knew_fleet && !witnessed, |it| it.is_heard(now));
@@ -142,11 +148,15 @@ impl Balancer {
         let half = informed && self.footing.weigh(heard, all).is_eq();
         let most = informed && self.is_majority(now, heard, all);
 
-        // A drain is also how a restart begins, so those balancers may be serving the silent.
-        let mut restarting = VOTE * u64::from(self.peers.seen_restarting(now));
-        if !hears_a_worker {
-            restarting += VOTE * self.backends_that_ended(now);
+        // An end is also how a restart begins, so those nodes may be running beside the silent.
+        let mut backends = 0;
+        if misses_a_balancer {
+            backends = self.footing.turnover.restarting(now, nodes(all));
         }
+        if !hears_a_worker {
+            backends = backends.max(self.backends_that_ended(now));
+        }
+        let restarting = VOTE * u64::from(self.peers.seen_restarting(now) + backends);
         let is_safe = |unseen: u32| {
             all - heard < ROUNDING
                 || 2 * heard > all + restarting + VOTE * u64::from(unseen) + ROUNDING
@@ -258,15 +268,15 @@ impl Balancer {
     }
 
     /// How many machines' workers it has lately seen end, and neither start again nor be replaced.
-    fn backends_that_ended(&self, now: Time) -> u64 {
+    fn backends_that_ended(&self, now: Time) -> u32 {
         let deaths = (self.members.deaths.iter()).filter(|(_, at)| now - **at < MEMORY);
         let ended = deaths.map(|(owner, _)| owner.worker).filter(|worker| {
             let member = self.members.by_address.get(worker);
             member.is_none_or(|it| it.report.is_none())
                 && !self.footing.absent.includes(*worker)
-                && !self.footing.turnover.is_replaced(*worker.ip())
+                && !self.footing.turnover.is_retired(*worker.ip())
         });
-        BTreeSet::from_iter(ended.map(|worker| *worker.ip())).len() as u64
+        BTreeSet::from_iter(ended.map(|worker| *worker.ip())).len() as u32
     }
 
     /// No phone can hold an ID of a worker that died before this balancer started.
@@ -315,6 +325,7 @@ impl Balancer {
         }
         self.peers.dismiss_unheard(now);
         (self.footing.absent, self.footing.drained_before) = Default::default();
+        self.footing.turnover = Turnover::default();
         (self.footing.forgot, self.footing.is_presumed) = (Some(now), false);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);
@@ -330,7 +341,6 @@ impl Balancer {
     }
 
     fn count(&self, now: Time, known: u64) -> Roll {
-        let nodes = |votes: u64| ((votes + VOTE / 2) / VOTE) as u32;
         // A successor at another address could never account for this one.
         let stays = !self.state().is_leaving();
         let (balancers, names) = self.peers.count(stays);
@@ -341,6 +351,7 @@ impl Balancer {
             balancers,
             names,
             restarting: self.peers.restarting(stays),
+            ended_backends: self.footing.turnover.restarting(now, nodes(known)),
             is_presumed: self.footing.is_presumed
                 && !self.is_veteran(now)
                 && !self.peers.hears_a_veteran(now),
@@ -392,6 +403,10 @@ impl Balancer {
         }
         (heard, all)
     }
+}
+
+fn nodes(votes: u64) -> u32 {
+    ((votes + VOTE / 2) / VOTE) as u32
 }
 
 pub(super) fn share(report: Report) -> u64 {

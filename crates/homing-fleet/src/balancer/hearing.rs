@@ -212,7 +212,6 @@ impl Balancer {
         self.changed |= before.map(routing) != Some(routing(report));
         self.loads_changed |= before.is_some_and(|before| before.sessions != report.sessions);
         if report.state == State::Stopped {
-            self.footing.turnover.leave(now, *worker.ip());
             return self.declare_process_dead(now, worker, Cause::Goodbye);
         }
         // Of two backends that start together, the second must be told of the first.

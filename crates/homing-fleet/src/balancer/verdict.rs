@@ -127,6 +127,8 @@ impl Balancer {
             && now - heard >= UNHEARD
         {
             self.footing.give_up(now, owner.worker, report, heard);
+        } else if report.is_some() && cause != Cause::Replaced {
+            (self.footing.turnover).leave(now, *owner.worker.ip(), cause == Cause::Goodbye);
         }
         let settled = member.doubt.take_if(|doubt| doubt.silent_since.is_empty());
         if present || settled.is_some() {

@@ -377,6 +377,53 @@ fn a_balancer_in_a_rolling_restart_counts_for_the_far_side_of_a_cut() {
     }
 }
 
+/// Two backends of seven nodes have ended, `away` seconds before a cut leaves three nodes against two.
+fn cut_after_two_backends_end(drains: bool, away: u64) -> Rig {
+    let mut rig = Rig::busy(3, 4, 24);
+    rig.run(secs(3));
+    for node in &mut rig.workers[2..] {
+        match drains {
+            true => node.core.drain(rig.now, ms(500)),
+            false => node.life = Life::Killed,
+        }
+    }
+    rig.run(secs(2));
+    (2..4).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(away));
+    rig.cut_off([balancer(0), balancer(1), worker(0), OPERATOR]);
+    rig
+}
+
+#[test]
+fn backends_in_a_rolling_restart_count_for_the_far_side_of_a_cut() {
+    let restarts = [None, Some(Disk::Kept), Some(Disk::Empty)];
+    for (restart, drains) in restarts
+        .into_iter()
+        .flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut rig = cut_after_two_backends_end(drains, 2);
+        let phones = rig.phones_of(1);
+        (2..4).for_each(|index| rig.start_worker(index, Disk::Kept));
+        for (index, disk) in (0..2).zip(restart.into_iter().cycle()) {
+            rig.run(secs(4));
+            rig.start_balancer(index, disk);
+        }
+        offer_ids(&mut rig, 0, &phones, 40);
+        assert!(!rig.deaths().contains(&worker(1)), "{restart:?}");
+
+        rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
+        offer_ids(&mut rig, 0, &phones, 13);
+        assert!(rig.deaths().contains(&worker(1)), "{restart:?}");
+    }
+}
+
+#[test]
+fn backends_that_have_drained_and_stayed_away_block_no_verdict() {
+    let mut rig = cut_after_two_backends_end(true, 12);
+    rig.run(secs(13));
+    assert!(rig.deaths().contains(&worker(1)));
+}
+
 #[test]
 fn of_two_halves_that_grow_only_that_of_the_lowest_address_judges() {
     let mut rig = Rig::new(2, 2);
