@@ -118,7 +118,7 @@ pub(crate) struct Tail {
 }
 
 /// Tells whether two balancers know the same workers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Known {
     count: u32,
     digest: u32,

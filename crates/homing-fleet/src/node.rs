@@ -100,7 +100,7 @@ impl Node {
             run: rng.next_u64() | 1,
             rng,
             reached: None,
-            told: Hearsay::remembered(stored.later.roll),
+            told: Hearsay::remembered(stored.later.roll, stored.later.workers),
             acquaintances: Acquaintances::new(now, is_balancer, &stored.later.acquaintances),
             serial: 0,
             outbox: VecDeque::new(),

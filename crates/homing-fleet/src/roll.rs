@@ -10,6 +10,7 @@ use homing_quic::Time;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::message::Known;
 use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +68,16 @@ impl Names {
 pub(crate) struct Counted {
     pub nodes: u32,
     pub workers: BTreeSet<SocketAddrV4>,
+    /// It included no others, which were absent.
+    pub is_complete: bool,
+}
+
+impl Counted {
+    pub fn known(&self) -> Known {
+        let mut known = Known::default();
+        self.workers.iter().for_each(|it| known.add(*it));
+        known
+    }
 }
 
 /// A roll in a heartbeat.
@@ -77,12 +88,16 @@ pub(crate) struct Told {
     pub firsthand: bool,
     /// It is firsthand, or the sender has lately had it firsthand.
     pub witnessed: bool,
+    /// The workers in the last count that the sender has had firsthand.
+    pub workers: Known,
 }
 
 /// What a node has been told. Only a firsthand count can lower it.
 #[derive(Default)]
 pub(crate) struct Hearsay {
     pub roll: Option<Roll>,
+    /// The workers in the last count that it has had firsthand.
+    pub workers: Known,
     /// When a firsthand count last bore it out.
     confirmed: Option<Time>,
     /// When the first firsthand count came, which may have been taken before this node joined.
@@ -94,9 +109,10 @@ pub(crate) struct Hearsay {
 }
 
 impl Hearsay {
-    pub fn remembered(roll: Option<Roll>) -> Self {
+    pub fn remembered(roll: Option<Roll>, workers: Known) -> Self {
         Self {
             roll,
+            workers,
             is_counted: roll.is_some(),
             ..Self::default()
         }
@@ -107,6 +123,7 @@ impl Hearsay {
         let (roll, firsthand) = (told.roll, told.firsthand);
         self.witnessed |= told.witnessed;
         if firsthand {
+            self.workers = told.workers;
             self.is_counted |= now - *self.first_confirmed.get_or_insert(now) >= BEAT / 2;
         }
         let mut last = self.roll.unwrap_or_default();
@@ -140,6 +157,7 @@ impl Hearsay {
         self.roll.map(|roll| Told {
             roll,
             firsthand: false,
+            workers: self.workers,
             witnessed: self.confirmed.is_some_and(|at| now - at < SILENT_VERDICT),
         })
     }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::message::Known;
 use crate::roll::{Counted, Roll};
 use crate::secret::Secret;
 use crate::{Fingerprint, Note, Secrets};
@@ -30,6 +31,8 @@ pub(crate) struct Stored {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Later {
     pub roll: Option<Roll>,
+    /// On a worker, the workers in that count.
+    pub workers: Known,
     pub counted: Counted,
     /// The balancers that have drained, and may yet start again. They have no vote.
     pub drained: Vec<SocketAddr>,

@@ -138,7 +138,7 @@ impl Balancer {
         }
         let floor = remembered.map_or(0, |it| {
             self.floor
-                .votes(it, self.peers.joined_since(it), &self.members)
+                .votes(it, witnessed, self.peers.joined_since(it), &self.members)
         });
         let all = known.max(floor);
         let is_sure =
@@ -369,7 +369,12 @@ impl Balancer {
             .iter()
             .filter(|(_, it)| it.report.is_some());
         let workers = reporting.map(|(worker, _)| *worker).collect();
-        Counted { nodes, workers }
+        let is_complete = self.footing.absent.votes() == 0;
+        Counted {
+            nodes,
+            workers,
+            is_complete,
+        }
     }
 
     /// The size of the fleet, as this balancer tells it.
@@ -378,6 +383,7 @@ impl Balancer {
             roll,
             firsthand: true,
             witnessed: true,
+            workers: self.census.known,
         });
         own.or(self.node.told.retold(now))
     }

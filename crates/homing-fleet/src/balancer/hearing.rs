@@ -204,6 +204,10 @@ impl Balancer {
         let is_impaired = tail.is_impaired || report.state == State::Impaired;
         self.changed |= member.note != beat.extras.note || member.is_impaired != is_impaired;
         (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
+        if let Some(told) = tail.roll {
+            member.counted_among = told.workers;
+            member.witnessed = told.witnessed.then_some(told.workers).or(member.witnessed);
+        }
         member.note.clone_from(&beat.extras.note);
         self.directory.remember(member.note.as_ref());
         let keeping = tail.awaited.as_ref().map(|it| self.directory.keep(it));

@@ -41,6 +41,10 @@ pub(super) struct Member {
     pub is_impaired: bool,
     /// It may have joined since the fleet was last counted.
     pub is_uncounted: bool,
+    /// The workers in the last count that it has had firsthand.
+    pub counted_among: Known,
+    /// The same, from the last heartbeat in which that count was recent.
+    pub witnessed: Option<Known>,
     /// The incarnations that its process has reported, the present one last. A process may keep
     /// sessions from one to the next, so they all end with it.
     pub incarnations: VecDeque<u32>,

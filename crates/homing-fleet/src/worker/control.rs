@@ -333,6 +333,7 @@ impl Worker {
         let roll = (told.roll).filter(|_| told.is_counted || self.control.was_counted);
         let later = Later {
             roll,
+            workers: told.workers,
             acquaintances: self.node.acquaintances.all().collect(),
             ..Later::default()
         };

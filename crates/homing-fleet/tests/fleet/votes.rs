@@ -1,7 +1,7 @@
 //! Who counts towards a majority, as the fleet grows and shrinks.
 
-use homing_fleet::WorkerConfig;
 use homing_fleet::admin::{Request, Response};
+use homing_fleet::{Event, WorkerConfig};
 
 use crate::partitions::offer_ids;
 use crate::rig::{Disk, Life, OPERATOR, Rig, balancer, ms, range, secrets, secs, worker};
@@ -422,6 +422,61 @@ fn backends_that_have_drained_and_stayed_away_block_no_verdict() {
     let mut rig = cut_after_two_backends_end(true, 12);
     rig.run(secs(13));
     assert!(rig.deaths().contains(&worker(1)));
+}
+
+/// A fleet of five, in which worker 3 has taken the place of worker 2. Gives balancer 0's earlier file.
+fn after_a_backend_is_replaced() -> (Rig, Vec<u8>) {
+    let mut rig = Rig::new(2, 3);
+    rig.run(secs(3));
+    let earlier = rig.balancers[0].files.last().unwrap().clone();
+    rig.workers[2].life = Life::Killed;
+    rig.start_worker(3, Disk::Empty);
+    rig.run(secs(15));
+    (rig, earlier)
+}
+
+#[test]
+fn a_backend_that_a_balancers_own_count_leaves_out_stands_in_for_no_other() {
+    let (mut rig, _) = after_a_backend_is_replaced();
+    rig.cut_off([balancer(1), worker(3)]);
+    rig.start_balancer(0, Disk::Kept);
+    (0..3).for_each(|index| rig.start_worker(index, Disk::Kept));
+    rig.run(secs(3));
+    rig.events.clear();
+    rig.cut_off([balancer(1), worker(1), worker(3)]);
+    rig.run(secs(30));
+    let is_verdict = |it: &Event| matches!(it, Event::Died { .. });
+    assert!(!(rig.events.iter()).any(|(at, it)| *at == balancer(0) && is_verdict(it)));
+}
+
+#[test]
+fn a_backend_that_missed_a_recent_count_stands_in_for_no_other() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let (mut rig, earlier) = after_a_backend_is_replaced();
+        rig.connect(18);
+        let phones = rig.phones_of(1);
+        rig.cut_off([balancer(1), worker(1), worker(3)]);
+        rig.balancers[0].files.push(earlier);
+        rig.start_balancer(0, disk);
+        rig.start_worker(2, Disk::Kept);
+        offer_ids(&mut rig, 0, &phones, 30);
+        assert!(!rig.deaths().contains(&worker(1)), "{disk:?}");
+    }
+}
+
+#[test]
+fn backends_that_restart_beside_one_that_saw_the_same_count_are_not_counted_twice() {
+    for disks in [(Disk::Kept, Disk::Empty), (Disk::Empty, Disk::Kept)] {
+        let mut rig = Rig::new(2, 3);
+        rig.run(secs(3));
+        rig.balancers[1].life = Life::Vanished;
+        rig.start_balancer(0, disks.0);
+        (1..3).for_each(|index| rig.start_worker(index, disks.1));
+        rig.run(secs(5));
+        rig.workers[2].life = Life::Vanished;
+        rig.run(secs(13));
+        assert_eq!(rig.deaths(), [worker(2)].into(), "{disks:?}");
+    }
 }
 
 #[test]
