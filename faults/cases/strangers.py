@@ -20,6 +20,16 @@ from faults.rig.stock import (
     wait_served,
 )
 
+WIDE = setting('fleet.backend_network="fd00:1::/32"')
+NARROW = setting('fleet.backend_network="fd00:1:2::/48"')
+LISTEN = "--listen", "127.0.9.1:4433"
+
+
+def ipv6_node(fleet: Fleet, role: str, ip: str, program: Path, *more: str) -> Node:
+    sh(f"ip address add {ip}/128 dev lo nodad")
+    seeds = setting('fleet.balancers=["[fd00::1]:5000"]')
+    return Node(fleet.home, ip, f"[{ip}]:5000", program, role, *seeds, *more)
+
 
 def expect_to_live(phones: list[Stock], seconds: int) -> None:
     has_ended = until(lambda: any(it.ended for it in phones), seconds)
@@ -30,31 +40,71 @@ def expect_to_live(phones: list[Stock], seconds: int) -> None:
 def backend_outside_the_network(control: bool) -> None:
     """The balancer restarts with the IPv6 network of a new backend alone. In the control it holds the old one too."""
     fleet = Fleet()
-
-    def node(role: str, ip: str, program: Path, *more: str) -> Node:
-        sh(f"ip address add {ip}/128 dev lo nodad")
-        seeds = setting('fleet.balancers=["[fd00::1]:5000"]')
-        return Node(fleet.home, ip, f"[{ip}]:5000", program, role, *seeds, *more)
-
-    wide = setting('fleet.backend_network="fd00:1::/32"')
-    narrow = setting('fleet.backend_network="fd00:1:2::/48"')
-    balancer = node("balancer", "fd00::1", HOMING, "--listen", "127.0.9.1:4433")
-    wait_ready(balancer.start(*wide), node("backend", "fd00:1:1::1", ECHO).start(*wide))
+    balancer = ipv6_node(fleet, "balancer", "fd00::1", HOMING, *LISTEN)
+    owner = ipv6_node(fleet, "backend", "fd00:1:1::1", ECHO)
+    wait_ready(balancer.start(*WIDE), owner.start(*WIDE))
     phones = dial(fleet, 1, 4, idle=180)
     wait_served(phones, echoes=1)
     balancer.process.kill()
-    network = wide if control else narrow
-    newcomer = node("backend", "fd00:1:2::2", ECHO)
+    network = WIDE if control else NARROW
+    newcomer = ipv6_node(fleet, "backend", "fd00:1:2::2", ECHO)
     wait_ready(balancer.start(*network), newcomer.start(*network))
     expect_to_live(phones, 40)
     if not control:
         expect("cannot route" in balancer.process.log(), "its log gives no warning")
         balancer.process.kill()
-        wait_ready(balancer.start(*wide))
+        wait_ready(balancer.start(*WIDE))
     # The phones have backed off for as long as they went unanswered.
     began, patience = time.monotonic(), 10 if control else 90
     is_served = until(lambda: served_since(began, phones) == len(phones), patience)
     expect(is_served, "the sessions do not go on once the network is right")
+
+
+@case(tries=3)
+def namesake_resets_an_outsiders_sessions(control: bool) -> None:
+    """The balancer restarts with a new backend's IPv6 network, by which the old backend's IDs name the new one. In the control they name none."""
+    fleet = Fleet()
+    balancer = ipv6_node(fleet, "balancer", "fd00::1", HOMING, *LISTEN)
+    owner = ipv6_node(fleet, "backend", "fd00:1:1::1", ECHO)
+    wait_ready(balancer.start(*WIDE), owner.start(*WIDE))
+    phones = dial(fleet, 1, 4, idle=180)
+    wait_served(phones, echoes=1)
+    balancer.process.kill()
+    ip = "fd00:1:2:1::2" if control else "fd00:1:2:1::1"
+    newcomer = ipv6_node(fleet, "backend", ip, ECHO).start(*NARROW)
+    wait_ready(balancer.start(*NARROW), newcomer)
+    expect_to_live(phones, 10)
+
+
+@case(tries=3)
+def old_count_stands_in_after_a_full_stop(control: bool) -> None:
+    """A side of a cut starts again with a backend that had been replaced, and then another crosses the cut.
+
+    Its balancer has lost its disk. The control keeps it.
+    """
+    fleet = Fleet(seeds=2).start(2, 1)
+    (near, far), owner = fleet.balancers, fleet.backends[0]
+    beside, replaced = fleet.start(0, 2).backends[1:]
+    time.sleep(3)
+    replaced.process.kill()
+    time.sleep(3)
+    wait_ready(successor := fleet.backend().start())
+    time.sleep(4)
+    side = [near, beside, replaced]
+    for node in near, beside, owner:
+        node.process.kill()
+    if not control:
+        near.lose_state()
+    cut(addresses(side), addresses([far, successor]))
+    mend = cut([owner.ip], addresses([far, successor]))
+    wait_ready(near.start(), owner.start())
+    phones = dial(fleet, 1, 4, idle=180)
+    wait_served(phones, echoes=1)
+    wait_ready(beside.start(), replaced.start())
+    time.sleep(2)
+    mend()
+    cut([owner.ip], addresses(side))
+    expect_to_live(phones, 30)
 
 
 @case(tries=3)

@@ -54,6 +54,7 @@ impl Balancer {
         // or the address of one that this balancer counted before it restarted.
         let known = self.members.by_address.get(&owner.worker);
         if (known.and_then(Member::incarnation) == Some(owner.incarnation)
+            || self.node.acquaintances.since(owner.incarnation).is_some()
             || self.floor.counted.workers.contains(&owner.worker))
             && self.view.stranded_epoch().is_none()
             && epoch > self.outrun.epoch.max(self.node.epoch.number())

@@ -172,13 +172,15 @@ fn a_balancer_cut_off_with_a_backend_stands_aside_until_the_cut_heals() {
 
 #[test]
 fn a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart() {
-    let mut rig = Rig::busy(3, 4, 24);
-    rig.run(secs(2));
-    rig.cut_off([balancer(0), worker(0)]);
-    rig.run(secs(10));
-    rig.start_balancer(0, Disk::Kept);
-    rig.run(secs(4));
-    assert_eq!(ready(&rig), [false, true, true]);
+    for disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::busy(3, 4, 24);
+        rig.run(secs(2));
+        rig.cut_off([balancer(0), worker(0)]);
+        rig.run(secs(10));
+        rig.start_balancer(0, disk);
+        rig.run(secs(4));
+        assert_eq!(ready(&rig), [false, true, true], "{disk:?}");
+    }
 }
 
 #[test]
