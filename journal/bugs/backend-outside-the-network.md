@@ -11,9 +11,11 @@ It then asks at the wrong address, hears nothing, and gives a verdict.
 **Fix.** Such a backend still sends the balancer heartbeats, which it used to ignore (`homing-fleet/src/balancer/members/outsiders.rs`). It now logs a warning, and gives no verdict on the incarnations that they report.
 It stands aside after 3 s if workers hear a ready balancer that misses none of them.
 
-**What is left.** If no balancer holds every backend, they all stay ready, and drop that backend's packets until the setting is mended. With IPv6 and prefixes of different lengths, an ID may also come to name
-the address of another running worker, which resets it as one of an earlier life.
+With IPv6 and prefixes of different lengths, an ID may also name the address of another running worker, which reset it as one of an earlier life. The balancer now tells that worker the incarnations
+of its namesake. In an IPv6 network wider than a /96, a worker resets nothing until it has caught up, since a balancer that is starting forwards before it has heard them.
+
+**What is left.** If no balancer holds every backend, they all stay ready, and drop that backend's packets until the setting is mended.
 
 **Rejected.** Widening the range by itself. Some pairs of IPv6 addresses fit no range, and the range is what makes forged IDs rare.
 
-**Test.** `faults/run backend-outside-the-network narrow-network-drops-a-backend`. The first used to expect service through the narrow balancer. It now expects the warning, and that the same sessions go on once the network is right.
+**Test.** `faults/run backend-outside-the-network narrow-network-drops-a-backend namesake-resets-an-outsiders-sessions`. The first used to expect service through the narrow balancer. It now expects the warning, and that the same sessions go on once the network is right.

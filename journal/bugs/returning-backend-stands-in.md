@@ -9,11 +9,16 @@ When the backend returned, that side took itself for three of five, and condemne
 The balancer's own list of counted workers, from an old disk, was also trusted for any count that was no larger.
 
 **Fix.** A worker that hears of a recent count stops calling itself counted until a balancer that knows the fleet has counted it again, and one that is starting is not believed (`homing-fleet/src/worker/control.rs`, `balancer/floor.rs`).
-A balancer's list holds only for a count of the same size.
+Each node also passes on a digest of the workers in its last count. While any worker has had a recent count, a disk is believed only if its digest is the same.
+With no recent count, a balancer's own list decides, if it is of the same size and left no absent node out.
 
-**What is left.** Counts are told apart only by their size and age. A backend could still stand in if its disk's count is no larger than the present one, and either no node beside it has had a count for 12 s, or a balancer's old disk
-lists it in a count of just the present size. That was found by reading the code, and no seed or case has shown it. A count that named its workers would close it.
+**What is left.** After a full stop, nothing says which of the disks is the latest. If the balancer's own is empty or old, a backend that had been replaced can still stand in for its successor.
+That side judges only the backends that it has heard since it started, so one of those must then cross the cut.
 
-**Test.** `faults/run returning-backend-stands-in`, and the seed.
+**Rejected.** Taking every backend that had missed the recent count for a newcomer. Backends that had only restarted would be counted twice, which leaves a small fleet with a lost balancer no majority.
+Doing so whenever disks differ would have that effect after any stop in which backends drained in turn.
 
-**Cost.** If a backend and a balancer without its own count restart together, the fleet may be taken for one node larger than it is. That matters only while another balancer is lost.
+**Test.** `faults/run returning-backend-stands-in`, the seed, `a_backend_that_missed_a_recent_count_stands_in_for_no_other` and `a_backend_that_a_balancers_own_count_leaves_out_stands_in_for_no_other`.
+The opposite is `backends_that_restart_beside_one_that_saw_the_same_count_are_not_counted_twice`. `faults/run old-count-stands-in-after-a-full-stop` shows what is left.
+
+**Cost.** If a backend and a balancer both restart without their counts, the fleet may be taken for one node larger than it is. That matters only while another balancer is lost.

@@ -17,4 +17,4 @@ A draining balancer leaves the count at once, since a successor might never see 
 
 **Test.** `faults/run wiped-side-takes-itself-for-new wiped-side-restarts-late`, `a_side_that_has_every_seed_and_loses_every_disk_resets_no_stranger` and `new_balancers_stand_in_for_none_that_was_lately_counted`.
 
-**Cost.** After every disk is lost, the stock phones of a machine that is gone get no close until `homing forget-absent` is run (`faults/run wiped-fleet-resets-no-stranger`). The wiped side of a cut stays ready, and drops the other side's packets.
+**Cost.** After every disk is lost, the stock phones of a machine that is gone get no close until `homing forget-absent` is run (`faults/run wiped-fleet-resets-no-stranger`). A side of a cut that has lost every disk stays ready, and drops the other side's packets.
