@@ -102,8 +102,8 @@ def old_count_stands_in_after_a_full_stop(control: bool) -> None:
     wait_served(phones, echoes=1)
     wait_ready(beside.start(), replaced.start())
     time.sleep(2)
-    mend()
     cut([owner.ip], addresses(side))
+    mend()
     expect_to_live(phones, 30)
 
 

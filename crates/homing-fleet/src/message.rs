@@ -21,6 +21,9 @@ const VERSION: u8 = 1;
 /// The most entries in a message's list, which keeps it within 1,280 bytes even over IPv6.
 pub(crate) const PAGE: usize = 36;
 
+/// The most incarnations of other workers that a worker is told to leave alone.
+pub(crate) const MAX_NAMESAKES: usize = 16;
+
 /// A reading of one process's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -109,6 +112,8 @@ pub(crate) struct Tail {
     pub restarting: u32,
     /// Some incarnations that balancers have heard.
     pub acquaintances: Vec<u32>,
+    /// From a balancer: incarnations of other workers, whose IDs name the receiver by another range.
+    pub namesakes: Vec<u32>,
     /// From a balancer: it has lost its route to phones.
     pub cannot_reply: bool,
     /// From a worker: a note that it wants on the balancer's disk.

@@ -361,6 +361,7 @@ impl Balancer {
             beat.extras.outlook = Some(self.directory.outlook(worker, member, random));
         }
         beat.extras.shedding = self.shedding;
+        beat.tail.get_or_insert_default().namesakes = self.members.outsiders.namesakes(worker);
         edit(&mut beat);
         self.node.send(
             now,

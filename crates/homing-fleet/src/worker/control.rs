@@ -240,6 +240,7 @@ impl Worker {
         self.node.learn(now, beat);
         if let Some(tail) = &beat.tail {
             self.node.acquaintances.take(now, &tail.acquaintances);
+            self.note_namesakes(&tail.namesakes);
         }
         if self.node.told.witnessed && !was_witnessed {
             // A recent count may have been taken while it was dead, whatever its disk says.

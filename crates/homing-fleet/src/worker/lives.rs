@@ -4,8 +4,10 @@
 //! heartbeats ask about the earlier ones, and a verdict on one ends only the sessions that it had.
 
 use homing_quic::{IdIssuer, Time};
+use homing_route::Owner;
 
 use super::Worker;
+use crate::message::MAX_NAMESAKES;
 use crate::timing::MAYBE_CONDEMNED;
 use crate::{Event, State};
 
@@ -19,6 +21,8 @@ pub(super) struct Lives {
     left_unanswered: usize,
     /// Each incarnation that it left in doubt, with the first generation of IDs after it.
     formers: Vec<(u32, u32)>,
+    /// Incarnations of other workers, whose IDs name this one by another range. The latest is first.
+    namesakes: Vec<u32>,
 }
 
 impl Lives {
@@ -27,6 +31,7 @@ impl Lives {
             vouched: now,
             left_unanswered: 0,
             formers: Vec::new(),
+            namesakes: Vec::new(),
         }
     }
 
@@ -48,6 +53,23 @@ impl Worker {
         }
         self.lives.vouched = self.lives.vouched.max(heard);
         self.lives.left_unanswered = 0;
+    }
+
+    pub(super) fn note_namesakes(&mut self, told: &[u32]) {
+        let known = &mut self.lives.namesakes;
+        known.retain(|it| !told.contains(it));
+        known.splice(..0, told.iter().copied());
+        known.truncate(MAX_NAMESAKES);
+    }
+
+    /// Whether `owner` is a life of this worker. An ID holds only a part of an address in a wide IPv6
+    /// network, so there it waits to be told of any namesake.
+    pub(super) fn has_been(&self, owner: Owner) -> bool {
+        let range = &self.config.range;
+        let is_wide = range.network().is_ipv6() && range.prefix_len() < 96;
+        owner.worker == self.listener.issuer().owner().worker
+            && !(is_wide && self.state() == State::Starting)
+            && !self.lives.namesakes.contains(&owner.incarnation)
     }
 
     /// Call when the present incarnation is in doubt, before any new session can begin.

@@ -237,9 +237,7 @@ impl Worker {
         let token = match homing_route::route(packet, &keys.ids, &self.config.range) {
             homing_route::Decision::Owner {
                 decoded, wire_id, ..
-            } if decoded.id.owner.worker == self.listener.issuer().owner().worker => {
-                keys.reset_token(decoded.attempt, wire_id)
-            }
+            } if self.has_been(decoded.id.owner) => keys.reset_token(decoded.attempt, wire_id),
             _ => return self.stats.foreign += 1,
         };
         let mut bytes = [0; MAX_RESET_LEN];
