@@ -85,11 +85,12 @@ def old_count_stands_in_after_a_full_stop(control: bool) -> None:
     fleet = Fleet(seeds=2).start(2, 1)
     (near, far), owner = fleet.balancers, fleet.backends[0]
     beside, replaced = fleet.start(0, 2).backends[1:]
-    time.sleep(3)
+    # The disks must hold a count that a majority has borne out.
+    time.sleep(8)
     replaced.process.kill()
     time.sleep(3)
     wait_ready(successor := fleet.backend().start())
-    time.sleep(4)
+    time.sleep(8)
     side = [near, beside, replaced]
     for node in near, beside, owner:
         node.process.kill()
