@@ -22,7 +22,7 @@ A client may think that bytes are lost which have arrived. So a whole stream is 
 
 **What is left.** A stock client's upload still crawls beside unread ones, as does one of release 0.2. Such a client has been granted more than the worker can hold, cannot be told to keep it back, and chooses for itself what to send.
 The gateway can acknowledge those bytes only by keeping them, and can stop them only by resetting their stream, whose reader [may be only slow](steady-slow-readers-are-reset.md). So it must wait or discard.
-It waits for 180 s, or until `http3.timeout`, and then resets the upload if a reader is waiting on the same session. `faults/run stock-upload-crawls-beside-unread-ones` shows the crawl.
+It waits for 180 s, or until `http3.timeout`, and then resets the upload if a reader is waiting on the same session. With 90 unread uploads, a client of release 0.2 was still crawling after 250 s, as they were reset one by one. `faults/run stock-upload-crawls-beside-unread-ones` shows the crawl.
 
 The only way round is never to grant more than is set aside. At 100 streams a session, that means a few hundred idle connections for each 32 MiB, or windows so small that every upload crawls on an empty worker.
 
