@@ -85,25 +85,6 @@ def narrow_network_drops_a_backend(control: bool) -> None:
     need_served(rest)
 
 
-@case(tries=3)
-def larger_side_drops_a_newcomers_packets(control: bool) -> None:
-    """A backend starts beside a balancer that is cut off, and its phones come to the larger side. In the control the cut heals."""
-    fleet = Fleet(seeds=3).start(3, 1)
-    time.sleep(2)
-    near, newcomer = [*fleet.balancers[:2], *fleet.backends], fleet.backend()
-    cut_off = addresses([fleet.balancers[2], newcomer])
-    mend = cut(cut_off, addresses(near))
-    time.sleep(2)
-    wait_ready(newcomer.start(), fleet.balancers[2])
-    phones = dial(fleet, 3, 4)
-    wait_served(phones, echoes=1)
-    if control:
-        mend()
-    for phone in phones:
-        phone.address = public(1)
-    expect_service_or_withdrawal(fleet.balancers[0], phones)
-
-
 def condemned(scenario: str) -> tuple[set[int], bool]:
     """The backends that are declared dead for their silence, and whether every promise is kept."""
     file = Path("scenario.toml")

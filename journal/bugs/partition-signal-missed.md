@@ -24,4 +24,4 @@ address, but with a shared address that packet never leaves its own side, and a 
 Only relaying phones' packets through a worker of the third zone would mend that. It was not built, and that bug is open.
 
 **Test.** `a_balancer_stands_aside_whenever_a_backend_joined_it_beyond_the_cut`, and `faults/run partition-signal-missed`. `faults/run partition-signal-needs-a-move` shows what is left.
-A balancer that restarts behind the cut with an empty disk knows no worker beyond it, and takes the signal for junk. `faults/run wiped-balancer-misses-the-partition-signal` shows that.
+A balancer that restarts behind the cut with an empty disk [learns of the workers beyond it from those beside it](wiped-balancer-stays-ready-behind-a-cut.md).

@@ -8,4 +8,4 @@ It was a known issue. The balancer dropped the packets of the larger side's back
 
 **Fix.** It also believes an ID whose incarnation the workers beside it [have told it of](../whom-a-new-balancer-judges.md) (`homing-fleet/src/balancer/partition.rs`).
 
-**Test.** `a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart`.
+**Test.** `faults/run wiped-balancer-misses-the-partition-signal`, and `a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart`.
