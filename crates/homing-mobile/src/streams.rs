@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io::IoSlice;
 use std::sync::Arc;
 
-use homing::{RecvStream, SendStream, StreamError};
+use homing::{CloseReason, RecvStream, SendStream, Session, StreamError};
 use parking_lot::Mutex;
 
 use crate::arrivals::{Arrival, Arrivals, InUse};
@@ -50,15 +50,27 @@ impl StreamClient {
         Ok(Self { link, arrivals })
     }
 
-    /// A new stream on the newest session, which is dialled first if need be.
+    /// A new stream on the newest session, which is dialled first if need be. A call that waits for
+    /// one of a session's streams to end takes one of the next session's, if that comes first.
     pub async fn open_stream(&self) -> Result<ByteStream, HomingError> {
         let (link, client) = (self.link.clone(), self.link.client()?);
         let arrivals = self.arrivals.clone();
         self.link
             .run(apart(async move {
-                let session = client.session().await.map_err(|it| link.dial_failure(it))?;
-                let in_use = arrivals.watch(&client, &session);
-                let (send, recv) = session.open_bi().await.map_err(StreamError::Closed)?;
+                let dial = async || client.session().await.map_err(|it| link.dial_failure(it));
+                let mut session = dial().await?;
+                let ((send, recv), in_use) = loop {
+                    let in_use = arrivals.watch(&client, &session);
+                    if is_spent(&session) {
+                        session = dial().await?;
+                        continue;
+                    }
+                    session = tokio::select! {
+                        biased;
+                        opened = session.open_bi() => break (opened.map_err(StreamError::Closed)?, in_use),
+                        next = client.session_after(&session) => next,
+                    };
+                };
                 // An empty write announces the stream, for services that speak first.
                 _ = session.with_connection(|connection| connection.write(send.id(), &[]));
                 Ok(ByteStream::new(link, ((send, recv), in_use)))
@@ -133,8 +145,8 @@ impl ByteStream {
     }
 
     /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end.
-    /// A call that is cancelled takes nothing. If a Kotlin timeout runs out after this call has
-    /// returned inside it, the bytes may be dropped, and later calls throw `InvalidInput`.
+    /// A call that is cancelled takes nothing. If a Kotlin block such as `withTimeout` is cancelled after
+    /// this call has returned inside it, the bytes may be dropped, and later calls throw `InvalidInput`.
     pub async fn read(&self) -> Result<Option<Vec<u8>>, HomingError> {
         let mut data = Vec::new();
         let mut take = |piece: &[u8]| {
@@ -153,6 +165,13 @@ impl ByteStream {
         self.send.aborted.notify_waiters();
         self.recv.aborted.notify_waiters();
     }
+}
+
+/// Whether the client gave this session only for the streams that came on it. One that its backend
+/// has refused is not, since the caller must hear of that.
+fn is_spent(session: &Session) -> bool {
+    let is_refusal = |reason| matches!(reason, CloseReason::Application { code: 1.., .. });
+    session.close_reason().is_some_and(|it| !is_refusal(it))
 }
 
 impl ByteStream {

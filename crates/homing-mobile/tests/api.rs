@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use homing::{Server, Session};
+use homing::{Server, ServerConfig, Session};
 use homing_mobile::*;
 use tokio::io::AsyncWriteExt;
 
@@ -30,23 +30,25 @@ fn start_server() -> (Server, Settings) {
             });
         }
     };
-    serve_with(serve)
+    let (server, settings, _) = serve_with(serve);
+    (server, settings)
 }
 
 fn serve_with<F: Future<Output = ()> + Send + 'static>(
     serve: impl Fn(Session) -> F + Send + Sync + 'static,
-) -> (Server, Settings) {
+) -> (Server, Settings, ServerConfig) {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let key = identity.signing_key.serialize_der().try_into().unwrap();
     let config = homing::tls::server_config(vec![identity.cert.der().clone()], key, b"test");
-    let server = Server::bind(([127, 0, 0, 1], 0).into(), config.unwrap(), serve).unwrap();
+    let config = config.unwrap();
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), config.clone(), serve).unwrap();
     let settings = Settings {
         address: format!("localhost:{}", server.local_addr().port()),
         server_name: None,
         roots: Some(identity.cert.pem()),
         identity: None,
     };
-    (server, settings)
+    (server, settings, config)
 }
 
 fn connect(settings: Settings) -> StreamClient {
@@ -124,7 +126,7 @@ async fn a_stream_that_the_backend_opens_is_accepted() {
 #[tokio::test]
 async fn a_stream_that_came_between_two_calls_is_accepted_after_its_session_has_ended() {
     let (sessions, mut served) = tokio::sync::mpsc::unbounded_channel();
-    let (_server, settings) = serve_with(move |session: Session| {
+    let (_server, settings, _) = serve_with(move |session: Session| {
         _ = sessions.send(session.clone());
         async move { drop(session.closed().await) }
     });
@@ -144,6 +146,66 @@ async fn a_stream_that_came_between_two_calls_is_accepted_after_its_session_has_
         let stream = stream.await.unwrap().unwrap();
         assert_eq!(stream.read().await, Ok(Some(vec![message])));
     }
+}
+
+/// A network on which the fleet's name has two addresses.
+struct TwoServers;
+
+impl NetworkAccess for TwoServers {
+    fn bind(&self, _: i32) -> Result<(), HomingError> {
+        Ok(())
+    }
+
+    fn resolve(&self, _: String) -> Result<Vec<String>, HomingError> {
+        Ok(vec!["127.0.0.1".into(), "127.0.0.2".into()])
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_waits_for_a_stream_takes_one_of_the_next_session() {
+    let serve = |session: Session| async move { drop(session.closed().await) };
+    let (first, settings, config) = serve_with(serve);
+    let networks = Arc::new(Networks::new(false));
+    networks.up("cell".into(), 1, Arc::new(TwoServers));
+    let client = StreamClient::new(settings, "test".into(), Some(networks)).unwrap();
+    let mut held = Vec::new();
+    for _ in 0..100 {
+        held.push(client.open_stream().await.unwrap());
+    }
+    let mut waiting = pin!(client.open_stream());
+    let early = tokio::time::timeout(Duration::from_millis(200), &mut waiting);
+    assert!(early.await.is_err());
+
+    let address = ([127, 0, 0, 2], first.local_addr().port()).into();
+    let _second = Server::bind(address, config, serve).unwrap();
+    first.drain(Duration::from_secs(60));
+    waiting.await.unwrap().finish().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_is_not_opened_on_a_session_that_was_kept_only_for_its_arrivals() {
+    let (sessions, mut served) = tokio::sync::mpsc::unbounded_channel();
+    let (_server, settings, _) = serve_with(move |session: Session| {
+        _ = sessions.send(session.clone());
+        async move { drop(session.closed().await) }
+    });
+    // The call that makes the client dial is cancelled, so none is given that session.
+    let networks = Arc::new(Networks::new(false));
+    let client = StreamClient::new(settings, "test".into(), Some(networks.clone())).unwrap();
+    let early = tokio::time::timeout(Duration::from_millis(200), client.open_stream());
+    assert!(early.await.is_err());
+    networks.up("cell".into(), 1, Arc::new(Loopback::default()));
+    let session = served.recv().await.unwrap();
+    let (mut send, _unread) = session.open_bi().await.unwrap();
+    send.write_all(b"last words").await.unwrap();
+    send.finish().unwrap();
+    assert_eq!(send.stopped().await, Ok(None));
+    session.close(0, "");
+    while !matches!(client.next_event().await, Ok(LinkEvent::Closed { .. })) {}
+
+    client.open_stream().await.unwrap().finish().await.unwrap();
+    let arrival = client.accept_stream().await.unwrap();
+    assert_eq!(arrival.read().await, Ok(Some(b"last words".to_vec())));
 }
 
 #[tokio::test]
