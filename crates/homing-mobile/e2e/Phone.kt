@@ -5,7 +5,9 @@ import com.sun.jna.Native
 import homing.*
 import java.io.File
 import java.net.InetAddress
+import java.util.concurrent.CompletableFuture
 import java.util.concurrent.locks.LockSupport
+import kotlin.system.measureTimeMillis
 import kotlinx.coroutines.*
 
 interface Libc : Library {
@@ -52,11 +54,76 @@ suspend fun checkCancelledReads(stream: ByteStream) = coroutineScope {
         }
         check(back.contentEquals(byteArrayOf(byte.toByte())))
     }
-    stream.write(ByteArray(1))
-    var hasRead = false
-    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; awaitCancellation() }
-    stream.write(ByteArray(1))
-    check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
+}
+
+/** Each of these makes a call in a block, and has Kotlin drop its result on the way out. */
+val drops = listOf<suspend CoroutineScope.(suspend () -> Any?) -> Unit>(
+    { call -> launch { withTimeout(60_000) { call().also { cancel() } } }.join() },
+    { call -> async { call().also { cancel() } }.join() },
+    { call ->
+        // The block ends well, and its caller is cancelled while it waits for its one thread.
+        runBlocking {
+            val (block, isSuspended) = CompletableFuture<Job>() to Job()
+            val caller = launch(start = CoroutineStart.UNDISPATCHED) {
+                withContext(Dispatchers.IO) { block.complete(coroutineContext.job); isSuspended.join(); call() }
+            }
+            isSuspended.complete()
+            while (!block.get().isCompleted) Thread.sleep(1)
+            caller.cancel()
+        }
+    },
+)
+
+suspend fun checkDroppedReads(client: StreamClient) = coroutineScope {
+    for (drop in drops) client.openStream().use { stream ->
+        stream.write(ByteArray(1))
+        drop { stream.read() }
+        stream.write(ByteArray(1))
+        check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
+    }
+}
+
+/** Cancels the reader of a backlog of outcomes again and again, and opens the folder anew each time. */
+suspend fun checkCancelledOutcomes(networks: Networks, openOn: (Networks) -> Courier) = coroutineScope {
+    val open = { openOn(Networks()) }
+    val deliveries = List(60) { "backlog-$it" }
+    var courier = openOn(networks)
+    for (delivery in deliveries) courier.queuePhoto(delivery, ByteArray(1))
+    while (courier.queuedPhotos().isNotEmpty()) delay(10)
+    // A courier that finds outcomes in its folder gives them in the order of their photos.
+    courier.shutdown()
+    courier = open()
+    val seen = mutableListOf<String>()
+    for (drop in drops) {
+        // A loan lasts 200 ms, so a drop that took longer than that proves nothing.
+        var dropped: String? = null
+        val isPrompt = measureTimeMillis { drop { dropped = courier.nextPhotoOutcome().delivery } } < 190
+        courier.shutdown()
+        courier = open()
+        check(courier.peekPhotoOutcome().delivery == dropped || !isPrompt && seen.add(dropped!!)) { "a dropped outcome is lost" }
+    }
+    // Blocks that end well drop nothing, even inside one that is cancelled.
+    launch {
+        coroutineScope {
+            cancel()
+            withContext(NonCancellable) { repeat(3) { seen += withTimeout(60_000) { courier.nextPhotoOutcome() }.delivery } }
+            withContext(NonCancellable) { courier.peekPhotoOutcome() }
+        }
+    }.join()
+    var nanos = 10_000L
+    while (deliveries.last() !in seen) {
+        val (before, isUnderWay) = seen.size to CompletableFuture<Unit>()
+        val reader = launch { while (true) { isUnderWay.complete(Unit); seen += courier.nextPhotoOutcome().delivery } }
+        isUnderWay.get()
+        LockSupport.parkNanos(nanos)
+        reader.cancelAndJoin()
+        nanos = if (seen.size > before) nanos / 2 else nanos + nanos / 4 + 1
+        courier.shutdown()
+        check(seen == deliveries.take(seen.size)) { "a cancelled reader lost or repeated an outcome: $seen" }
+        courier = open()
+        if (deliveries.last() !in seen) checkNotNull(withTimeoutOrNull(60_000) { courier.peekPhotoOutcome() }) { "the last outcome is lost" }
+    }
+    courier.shutdown()
 }
 
 /** Sends `data` to an echo service on a plain stream, and says what came back. */
@@ -64,6 +131,7 @@ suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): Strin
     val client = StreamClient(settings, "homing/tcp", networks)
     try {
         client.openStream().use { checkCancelledReads(it) }
+        checkDroppedReads(client)
         client.openStream().use { stream ->
             val writer = launch { stream.write(data); stream.finish() }
             var back = ByteArray(0)
@@ -78,21 +146,27 @@ suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): Strin
     }
 }
 
+fun record(outcome: PhotoOutcome) {
+    val (delivery, refusal) = outcome
+    println(if (refusal == null) "receipt $delivery" else "refused $delivery ${refusal.name.lowercase()}")
+}
+
 fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val (address, folder, tokenFile, driver) = arguments
     val networks = Networks()
     val settings = Settings(address, serverName = "localhost")
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
-    // The two ways to take an update take turns.
+    // The two ways to take an update or an outcome take turns.
     untilShutdown {
         println("update ${courier.peekUpdate().decodeToString()}")
         courier.confirmUpdate()
         println("update ${courier.nextUpdate().decodeToString()}")
     }
     untilShutdown {
-        val (delivery, refusal) = courier.nextPhotoOutcome()
-        println(if (refusal == null) "receipt $delivery" else "refused $delivery ${refusal.name.lowercase()}")
+        record(courier.peekPhotoOutcome())
+        courier.confirmPhotoOutcome()
+        record(courier.nextPhotoOutcome())
     }
     untilShutdown {
         when (val event = courier.nextEvent()) {
@@ -116,6 +190,11 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                     println("queued ${words[1]}")
                 }
                 "list" -> println("waiting ${courier.queuedPhotos().joinToString(",")}")
+                "cancel" -> {
+                    val tokens = object : TokenProvider { override suspend fun token() = words[2] }
+                    checkCancelledOutcomes(networks) { Courier(settings, "$folder-${words[1]}", tokens, it, words[1]) }
+                    println("cancelled ${words[1]}")
+                }
                 "echo" -> {
                     val (data, roots, identity) = words.drop(1).map(::File)
                     val own = settings.copy(roots = roots.readText(), identity = identity.readText())

@@ -78,8 +78,9 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
         let readers = [
             untilShutdown { say("update \(String(decoding: try await courier.nextUpdate(), as: UTF8.self))") },
             untilShutdown {
-                let outcome = try await courier.nextPhotoOutcome()
+                let outcome = try await courier.peekPhotoOutcome()
                 say(outcome.refusal.map { "refused \(outcome.delivery) \($0)" } ?? "receipt \(outcome.delivery)")
+                try courier.confirmPhotoOutcome()
             },
             untilShutdown {
                 switch try await courier.nextEvent() {

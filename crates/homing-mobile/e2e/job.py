@@ -110,6 +110,7 @@ def sessions_of(admin: str) -> int:
 class Job:
     def __init__(self, homing: str, app: list[str], folder: Path) -> None:
         self.homing, self.folder, self.files = homing, folder, folder / "fleet"
+        self.is_kotlin, self.may_repeat = "PhoneKt" in app, 0
         self.updates: list[str] = []
         self.pings: list[str] = []
         self.photos: dict[str, bytes] = {}
@@ -225,6 +226,8 @@ class Job:
     def app_is_killed(self) -> None:
         self.phone.process.kill()
         self.phone.reader.join()
+        # The app says a receipt before it confirms it, so the last may come again.
+        self.may_repeat = len(self.phone.said("receipt"))
         self.phone.start()
         self.phone.tell("up wifi 2", "up cell 1", "wake")
 
@@ -237,6 +240,9 @@ class Job:
         self.phone.ask(f"photo {'x' * 65} {data}", "invalid photo")
         taken = next(iter(self.photos))
         self.phone.ask(f"photo {taken} {data}", f"refused {taken} conflict")
+        if self.is_kotlin:
+            token = self.command("token", "bob").decode().strip()
+            self.phone.ask(f"cancel bob {token}", "cancelled bob")
 
     def check_everything(self) -> None:
         self.phone.ask("list", "waiting ")
@@ -258,10 +264,11 @@ class Job:
             list(dict.fromkeys(pings)) == self.pings,
             f"pings were lost or out of order: {pings}",
         )
-        check(
-            self.phone.said("receipt") == list(self.photos),
-            "a receipt came twice or out of turn",
-        )
+        receipts = self.phone.said("receipt")
+        last, following = (receipts + [""])[self.may_repeat - 1 :][:2]
+        if last == following and last.startswith("app_is_killed"):
+            del receipts[self.may_repeat]
+        check(receipts == list(self.photos), "a receipt came twice or out of turn")
         for delivery, photo in self.photos.items():
             stored = self.command("photos", "read", DRIVER, delivery)
             check(stored == photo, f"the store has other bytes for {delivery}")

@@ -6,8 +6,46 @@
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-/// The calls whose results cannot be had again.
-const TAKING_CALLS: [&str; 4] = ["read", "acceptStream", "nextUpdate", "nextPhotoOutcome"];
+const COURIER_MEMBERS: &str = "
+    private val updates = Loans(::confirmUpdate, ::doubtUpdate)
+    private val outcomes = Loans(::confirmPhotoOutcome) {}
+    private fun endLoans(caller: Job?) = listOf(updates, outcomes).forEach { it.end(caller) }";
+
+/// For each class, the members that it gains and the calls that get new bodies. The body that
+/// UniFFI wrote for a call stays, under its name with `Once`.
+type Class = (&'static str, &'static str, &'static [[&'static str; 2]]);
+const CLASSES: [Class; 3] = [
+    (
+        "Courier",
+        COURIER_MEMBERS,
+        &[
+            ["nextUpdate", "updates.take { peekUpdateOnce() }"],
+            ["peekUpdate", "updates.look { peekUpdateOnce() }"],
+            [
+                "nextPhotoOutcome",
+                "outcomes.take { peekPhotoOutcomeOnce() }",
+            ],
+            [
+                "peekPhotoOutcome",
+                "outcomes.look { peekPhotoOutcomeOnce() }",
+            ],
+            ["shutdown", "run { endLoans(currentJob()); shutdownOnce() }"],
+        ],
+    ),
+    (
+        "StreamClient",
+        "private val streams = Handover(isStream = false)",
+        &[["acceptStream", "streams.take { acceptStreamOnce() }"]],
+    ),
+    (
+        "ByteStream",
+        "private val bytes = Handover(isStream = true)",
+        &[
+            ["read", "bytes.take { readOnce() }"],
+            ["readable", "bytes.await { readableOnce() }"],
+        ],
+    ),
+];
 
 fn main() -> io::Result<()> {
     uniffi::uniffi_bindgen_main();
@@ -43,7 +81,9 @@ fn mend(mut source: String) -> String {
     };
     replace(
         "import kotlinx.coroutines.suspendCancellableCoroutine",
-        "import kotlinx.coroutines.ensureActive",
+        "import kotlin.coroutines.jvm.internal.CoroutineStackFrame
+import kotlinx.coroutines.ensureActive
+import kotlinx.coroutines.sync.withLock",
     );
     replace("suspendCancellableCoroutine<Byte>", "awaitPoll");
     replace(
@@ -59,19 +99,22 @@ fn mend(mut source: String) -> String {
     } finally {
         freeFunc(rustFuture)",
     );
-    let mut wrap = |call: &str, with: &str, members: &str| {
-        let head = format!("override suspend fun `{call}`(");
-        let once = format!("private suspend fun `{call}Once`(");
-        replace(
-            &head,
-            &format!("{head}) = {with} {{ `{call}Once`() }}\n\n    {members}{once}"),
-        );
+    // It replaces the first `old` after the head of a class.
+    let mut replace_in = |class: &str, old: &str, new: &str| {
+        let head = source.find(&format!("open class {class}:"));
+        let start = head.and_then(|head| Some(head + source[head..].find(old)?));
+        let start = start.unwrap_or_else(|| panic!("UniFFI's Kotlin has changed near {old}"));
+        source.replace_range(start..start + old.len(), new);
     };
-    for call in TAKING_CALLS {
-        let is_stream = call == "read";
-        let handover = format!("private val {call}Results = Handover({is_stream})\n\n    ");
-        wrap(call, &format!("{call}Results.take"), &handover);
+    for (class, members, calls) in CLASSES {
+        replace_in(class, "\n{", &format!("\n{{\n{members}\n"));
+        for [call, body] in calls {
+            let head = format!("override suspend fun `{call}`(");
+            let new = format!("{head}) = {body}\n\n    private suspend fun `{call}Once`(");
+            replace_in(class, &head, &new);
+        }
     }
-    wrap("readable", "readResults.await", "");
+    let destroy = "override fun destroy() {";
+    replace_in("Courier", destroy, &format!("{destroy} endLoans(null)"));
     source + include_str!("bindgen.kt")
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use homing_courier::{ALPN, ClientOptions, CourierClient, Name, TokenSource, Updates};
+use homing_courier::{ALPN, ClientOptions, CourierClient, Name, Refusal, TokenSource, Updates};
 use tokio::sync::Mutex;
 
 use crate::link::Link;
@@ -24,6 +24,15 @@ pub struct PhotoOutcome {
     pub delivery: String,
     /// With none, this is the receipt: the photo is in the fleet's store for good.
     pub refusal: Option<PhotoRefusal>,
+}
+
+impl From<(Name, Result<(), Refusal>)> for PhotoOutcome {
+    fn from((delivery, outcome): (Name, Result<(), Refusal>)) -> Self {
+        Self {
+            delivery: delivery.as_str().into(),
+            refusal: outcome.err().map(Into::into),
+        }
+    }
 }
 
 /// One driver's courier. It stays connected until it is shut down or released.
@@ -83,7 +92,7 @@ impl Courier {
 
     /// The next route update. Once this has returned it, dispatch is told that it was read, at the
     /// next call or within 200 ms. It is not returned again, even by a later run, unless the disk fails.
-    /// A call that is cancelled can lose an update, so prefer `peek_update`.
+    /// A call that is cancelled takes nothing, but `peek_update` is safer against an app's death.
     pub async fn next_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
             .run(async {
@@ -106,10 +115,12 @@ impl Courier {
 
     /// Tells dispatch that the update which `peek_update` gave was read.
     pub fn confirm_update(&self) -> Result<(), HomingError> {
-        self.link.client()?;
-        let is_busy = |_| HomingError::invalid("another call is reading updates");
-        self.updates.try_lock().map_err(is_busy)?.confirm();
-        Ok(())
+        self.end_peek(Updates::confirm)
+    }
+
+    /// Passes over the update which `peek_update` gave, and tells dispatch `unknown`.
+    pub fn doubt_update(&self) -> Result<(), HomingError> {
+        self.end_peek(Updates::doubt)
     }
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has it.
@@ -139,12 +150,19 @@ impl Courier {
     }
 
     /// The next outcome of a queued photo, which may be one that an earlier run queued.
+    /// An app that is killed before it has saved the outcome can lose it, so prefer `peek_photo_outcome`.
     pub async fn next_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
-        let (delivery, outcome) = self.link.run(self.client.next_outcome()).await?;
-        Ok(PhotoOutcome {
-            delivery: delivery.as_str().into(),
-            refusal: outcome.err().map(Into::into),
-        })
+        Ok(self.link.run(self.client.next_outcome()).await?.into())
+    }
+
+    /// The next outcome, which this courier and later ones give again until `confirm_photo_outcome`.
+    pub async fn peek_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
+        Ok(self.link.run(self.client.peek_outcome()).await?.into())
+    }
+
+    /// Takes the outcome that `peek_photo_outcome` gave out of the folder, with a refused photo.
+    pub fn confirm_photo_outcome(&self) -> Result<(), HomingError> {
+        Ok(self.client.confirm_outcome()?)
     }
 
     /// The next event. Only the latest 16 are kept.
@@ -157,5 +175,14 @@ impl Courier {
     pub async fn shutdown(&self) {
         self.client.close();
         self.link.shutdown().await;
+    }
+}
+
+impl Courier {
+    fn end_peek(&self, end: fn(&mut Updates)) -> Result<(), HomingError> {
+        self.link.client()?;
+        let is_busy = |_| HomingError::invalid("another call is reading updates");
+        end(&mut *self.updates.try_lock().map_err(is_busy)?);
+        Ok(())
     }
 }

@@ -173,6 +173,19 @@ impl CourierClient {
         outcome.ok_or(ClientError::ShutDown)
     }
 
+    /// Like [`Self::next_outcome`], but the outcome stays the next, also for a later run, until
+    /// [`Self::confirm_outcome`].
+    pub async fn peek_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
+        let outcome = self.folder()?.queue.peek_outcome().await;
+        outcome.ok_or(ClientError::ShutDown)
+    }
+
+    /// Takes the outcome that [`Self::peek_outcome`] gave, if any, out of the folder.
+    pub fn confirm_outcome(&self) -> Result<(), ClientError> {
+        let confirmed = self.folder()?.queue.confirm_outcome();
+        confirmed.ok_or(ClientError::ShutDown)
+    }
+
     /// Queues a ping, which is sent on one session after another until a backend has it. Past
     /// 1,024 pings or 512 KiB, the oldest is dropped.
     pub async fn ping(&self, ping: &[u8]) -> Result<(), ClientError> {

@@ -56,6 +56,8 @@ struct State {
     /// For each delivery that has a photo waiting, the photos behind that one.
     retakes: HashMap<Name, VecDeque<Entry>>,
     outcomes: VecDeque<(Entry, Outcome)>,
+    /// The number of the photo whose outcome was last peeked at.
+    peeked: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -115,17 +117,42 @@ impl Queue {
         self.state.lock().waiting.values().cloned().collect()
     }
 
-    /// It gives `None` once the gate is shut.
+    /// It gives `None` once the gate is shut, as the next two do.
     pub async fn next_outcome(&self) -> Option<(Name, Outcome)> {
-        let take = || {
-            let (entry, outcome) = self.state.lock().outcomes.pop_front()?;
-            // If this fails, the next run of the application hears of the outcome again.
-            _ = fs::remove_file(self.path(&entry, Some(outcome)));
+        self.wait_for(|| self.take_outcome_if(|_, _| true)).await
+    }
+
+    pub async fn peek_outcome(&self) -> Option<(Name, Outcome)> {
+        let peek = || {
+            let mut state = self.state.lock();
+            let (entry, outcome) = state.outcomes.front()?.clone();
+            state.peeked = Some(entry.number);
             Some((entry.delivery, outcome))
         };
+        self.wait_for(peek).await
+    }
+
+    pub fn confirm_outcome(&self) -> Option<()> {
+        let was_peeked = |first, peeked| Some(first) == peeked;
+        self.gate.pass(|| _ = self.take_outcome_if(was_peeked))
+    }
+
+    /// `is_due` is given the first outcome's number, and that of the one that was last peeked at.
+    fn take_outcome_if(&self, is_due: fn(u64, Option<u64>) -> bool) -> Option<(Name, Outcome)> {
+        let (entry, outcome) = {
+            let mut state = self.state.lock();
+            is_due(state.outcomes.front()?.0.number, state.peeked).then_some(())?;
+            state.outcomes.pop_front()?
+        };
+        // If this fails, the next run of the application hears of the outcome again.
+        _ = fs::remove_file(self.path(&entry, Some(outcome)));
+        Some((entry.delivery, outcome))
+    }
+
+    async fn wait_for<T>(&self, step: impl Fn() -> Option<T>) -> Option<T> {
         loop {
             let settled = self.settled.notified();
-            if let Some(next) = self.gate.pass(take)? {
+            if let Some(next) = self.gate.pass(&step)? {
                 return Some(next);
             }
             settled.await;

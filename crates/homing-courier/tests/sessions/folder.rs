@@ -336,6 +336,57 @@ async fn an_update_that_is_peeked_at_is_read_only_once_it_is_confirmed() {
     assert_eq!(soon(send(2).unwrap()).await, UpdateOutcome::Unknown);
 }
 
+#[tokio::test]
+async fn an_update_in_doubt_is_neither_called_read_nor_shown_again() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let send = |it| (depot.courier).send_numbered_update(&driver(), id(it), &[it as u8]);
+    for run in 0..2 {
+        until(|| depot.courier.present().is_empty()).await;
+        let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        if run == 0 {
+            let first = send(1).unwrap();
+            assert_eq!(soon(updates.peek()).await, Some(vec![1]));
+            updates.doubt();
+            updates.confirm();
+            assert_eq!(soon(first).await, UpdateOutcome::Unknown);
+        }
+        let (retry, next) = (send(1).unwrap(), send(2 + run).unwrap());
+        assert_eq!(soon(updates.recv()).await, Some(vec![2 + run as u8]));
+        assert_eq!(soon(retry).await, UpdateOutcome::Unknown);
+        assert_eq!(soon(next).await, UpdateOutcome::Read);
+    }
+}
+
+#[tokio::test]
+async fn an_outcome_that_is_peeked_at_stays_in_the_folder_until_it_is_confirmed() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let reopen = || open(&depot, folder.path(), &token(u64::MAX)).unwrap().0;
+    let courier = reopen();
+    for take in [1, 2] {
+        courier.enqueue(0.into(), vec![take]).await.unwrap();
+    }
+    until(|| courier.queued().is_empty()).await;
+    drop(courier);
+    for outcome in [Ok(()), Err(Refusal::Conflict)] {
+        let courier = reopen();
+        assert_eq!(soon(courier.peek_outcome()).await, Ok((0.into(), outcome)));
+        courier.close();
+        assert!(courier.confirm_outcome().is_err());
+
+        // A confirmation takes only an outcome that this client has given.
+        let courier = reopen();
+        courier.confirm_outcome().unwrap();
+        assert_eq!(soon(courier.peek_outcome()).await, Ok((0.into(), outcome)));
+        courier.confirm_outcome().unwrap();
+        courier.confirm_outcome().unwrap();
+    }
+    let photos = fs::read_dir(folder.path().join("v1/photos"));
+    assert_eq!(photos.unwrap().count(), 0);
+}
+
 #[test]
 fn an_update_is_not_shown_until_its_record_is_synced_and_a_close_before_then_keeps_it() {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
