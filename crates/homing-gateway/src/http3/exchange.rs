@@ -256,6 +256,8 @@ async fn answer(
             Err(frame) => {
                 let mut trailers = frame.into_trailers().unwrap_or_default();
                 headers::remove_hop_by_hop(&mut trailers);
+                // RFC 9110 §6.5.1 allows no length here, and some clients end the session at a wrong one.
+                trailers.remove(header::CONTENT_LENGTH);
                 // Some clients end the whole session at a section with no fields.
                 if trailers.is_empty() {
                     continue;

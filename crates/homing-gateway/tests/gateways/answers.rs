@@ -67,6 +67,17 @@ async fn trailers_that_are_all_removed_leave_no_empty_section() {
 }
 
 #[tokio::test]
+async fn a_length_in_a_trailer_is_removed() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let answer =
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nContent-Length: 7x\r\n\r\n";
+    service.write_all(answer).await.unwrap();
+    response(&mut stream).await.unwrap();
+    assert_eq!(stream.recv_trailers().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn a_length_that_http_3_forbids_is_removed() {
     for (answer, body) in [
         ("200 OK\r\nContent-Length: 3, 3\r\n\r\none", "one"),
