@@ -194,6 +194,13 @@ impl Debts {
         }
     }
 
+    /// Awaits no answer for an event that could not be published, since it would hold up the rest.
+    pub fn cancel(&mut self, number: u64) {
+        for queue in self.streams.iter_mut().flat_map(|it| &mut it.queues) {
+            queue.settle(number);
+        }
+    }
+
     /// Gives what is to be published again now, of about so many bytes, with the tickets' numbers.
     pub fn repeats(&mut self, mut bytes: usize) -> Vec<(u64, Record)> {
         let mut repeats = Vec::new();

@@ -51,7 +51,11 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
         if ticket.is_some_and(|it| it.is_early) {
             message.headers.add("Nats-Expected-Stream", NO_STREAM);
         }
-        client.publish(message).await;
+        if !client.publish(message).await
+            && let Some(ticket) = ticket
+        {
+            shared.debts.lock().cancel(ticket.number);
+        }
     };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     let mut owes = false;

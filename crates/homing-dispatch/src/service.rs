@@ -204,7 +204,7 @@ impl Dispatch {
 
     pub fn stats(&self) -> Stats {
         let (shared, figures) = (&self.0, *self.0.figures.lock());
-        let connected = self.is_connected();
+        let (connected, oversized) = (self.is_connected(), shared.client.oversized());
         let (letters, kept) = (shared.outbox.letters.lock(), shared.events.kept.lock());
         let debts = shared.debts.lock();
         let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
@@ -221,6 +221,7 @@ impl Dispatch {
                 ("event", kept.events.dropped),
                 ("ping", kept.pings.dropped),
                 ("stream", debts.unkept),
+                ("oversized", oversized),
                 ("incoming", shared.overruns.load(Relaxed)),
             ],
         }

@@ -18,6 +18,8 @@ use crate::config::{self, Config};
 use crate::{files, pem};
 
 const LOG_IN_LIMIT: Duration = Duration::from_secs(10);
+/// NATS's default. Pings with their headers, and pages of drivers, are made to fit it.
+const LEAST_MAX_PAYLOAD: usize = 1 << 20;
 
 /// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
 pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
@@ -37,12 +39,18 @@ pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
     })
 }
 
-/// Logs in to each server, and gives the fault of each that fails.
+/// Logs in to each server, and gives the fault of each that fails or takes too little.
 pub async fn try_servers(config: &Config, table: &config::Dispatch) -> Result<Vec<String>> {
     let settings = settings(config, table)?;
     let tries = settings.servers.iter().map(async |server| {
         let cause = match timeout(LOG_IN_LIMIT, settings.access.try_server(server)).await {
-            Ok(outcome) => outcome.err()?.to_string(),
+            Ok(Ok(LEAST_MAX_PAYLOAD..)) => return None,
+            Ok(Ok(bytes)) => {
+                return Some(format!(
+                    "{server} would drop large events, since its max_payload is {bytes}: set that to 1MB or more"
+                ));
+            }
+            Ok(Err(error)) => error.to_string(),
             Err(_) => "no answer".into(),
         };
         Some(format!("cannot log in to {server}: {cause}"))

@@ -68,8 +68,10 @@ pub struct Connection {
 
 impl Access {
     /// Logs in, and hangs up.
-    pub async fn try_server(&self, server: &ServerAddr) -> io::Result<()> {
-        self.dial(&server.target, "homing check").await.map(drop)
+    /// It gives the server's `max_payload`.
+    pub async fn try_server(&self, server: &ServerAddr) -> io::Result<usize> {
+        let connection = self.dial(&server.target, "homing check").await?;
+        Ok(connection.info.max_payload)
     }
 
     /// `name` is what the server's operator sees of this client.

@@ -48,6 +48,7 @@ struct State {
     /// Of the server, while there is a connection.
     info: Option<Info>,
     connections: u64,
+    oversized: u64,
     unsent: BytesMut,
     is_writing: bool,
     subscriptions: BTreeMap<u64, Subscription>,
@@ -76,7 +77,8 @@ impl Client {
     }
 
     /// Waits for room. While there is no connection, the message is dropped.
-    pub async fn publish(&self, message: Outgoing<'_>) {
+    /// It gives false for a message that this server can never take.
+    pub async fn publish(&self, message: Outgoing<'_>) -> bool {
         self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
             .await;
         let state = &mut *self.0.state.lock();
@@ -84,8 +86,16 @@ impl Client {
             && let Err(error) = message.write(&mut state.unsent, info.max_payload)
         {
             tracing::warn!(error, "cannot publish to NATS");
+            state.oversized += u64::from(error == wire::OVERSIZED);
+            return false;
         }
         self.0.filled.notify_one();
+        true
+    }
+
+    /// How many messages were over their server's `max_payload`.
+    pub fn oversized(&self) -> u64 {
+        self.0.state.lock().oversized
     }
 
     /// Waits until the socket has taken all that was published. The server may not have it yet.

@@ -10,6 +10,8 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Deserialize;
 
+pub const OVERSIZED: &str = "a message is over the server's max_payload: set that to 1MB or more";
+
 /// Far above a server's own limits. The longest line is a large cluster's list of servers.
 const MAX_LINE_BYTES: usize = 1 << 20;
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
@@ -179,7 +181,7 @@ impl<'a> Outgoing<'a> {
         };
         let bytes = head_bytes + self.payload.len();
         if bytes > max_payload {
-            return Err("a message is over the server's max_payload");
+            return Err(OVERSIZED);
         }
         let (space, reply) = self.reply.map_or(("", ""), |it| (" ", it));
         _ = match head_bytes {

@@ -256,3 +256,23 @@ async fn a_backend_that_stops_waits_for_a_stream_and_its_subscribers_do_not() {
     rig.regain_quorum().await;
     rig.expect(2).await;
 }
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other() {
+    let rig = Rig::start(1, "max_payload: 64KB", of_pings_and_photos()).await;
+    let courier = &rig.phone.courier;
+    courier.ping_confirmed(&[0; 65_536]).await.unwrap();
+    rig.send(0..3).await;
+    rig.expect(3).await;
+    let backend = rig.fleet.nodes(Role::Backend).remove(0);
+    let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
+    until("the stream to be owed nothing", has_no_debts).await;
+    let dropped = "homing_dispatch_dropped_total{kind=\"oversized\"}";
+    assert!(backend.metric(dropped).await >= 1.0);
+
+    let nats = format!("--set=dispatch.nats='{}'", rig.nats.urls());
+    let check = rig.fleet.homing(&["check", &nats]).await;
+    let said = String::from_utf8_lossy(&check.stderr);
+    assert!(said.contains("max_payload is 65536"), "{said}");
+}
