@@ -59,6 +59,22 @@ def wide_space_drops_nats(control: bool) -> None:
     asyncio.run(story())
 
 
+@case()
+def ping_over_nats_payload(control: bool) -> None:
+    """NATS takes 64 KiB, and a ping of that size has headers too. In the control NATS has its default."""
+
+    async def story() -> None:
+        Path("nats.conf").write_text(f"max_payload: {'1MB' if control else '64KB'}")
+        fleet, dispatcher = await start("-c", "nats.conf")
+        pings = await dispatcher.subscribe("homing.ping.ann")
+        await dispatcher.flush()
+        Probe("courier", PUBLIC, fleet.ca, fleet.token()).do("ping 65536", "ping")
+        first = await pings.next_msg(30)
+        expect(len(first.data) == 65536, "a confirmed ping is never published")
+
+    asyncio.run(story())
+
+
 async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
     """A backend confirms a ping while it is cut from NATS."""
     fleet, dispatcher = await start()

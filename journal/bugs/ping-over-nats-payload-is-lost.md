@@ -12,4 +12,4 @@ The independent test of the clients found it. With `max_payload: 64KB`, a legal 
 
 **Cost.** `homing check`, and so a reload through systemd, fails until the server's limit is raised.
 
-**Test.** `a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other`.
+**Test.** `a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other`. The case `ping-over-nats-payload` shows what remains.
