@@ -28,6 +28,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-verdict](one-verdict.md) | One wait for silence, packets that wait for a verdict, and fleets that have lost their disks |
 | [second-fleets](second-fleets.md) | Nodes with a retired secret, or on the small side of a partition |
 | [size-of-the-fleet](size-of-the-fleet.md) | Why every node remembers how large the fleet is |
+| [whom-a-new-balancer-judges](whom-a-new-balancer-judges.md) | Counting silence only for backends that a side has heard |
 | [replacing-the-secret](replacing-the-secret.md) | A change of secret that only goes forward |
 | [waking-from-a-pause](waking-from-a-pause.md) | What a paused worker does with its backlog |
 | [planned-stops](planned-stops.md) | Drains, and rotations in a hurry |
@@ -62,6 +63,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-photo-that-is-never-stored](a-photo-that-is-never-stored.md) | Refused photos, and updates that could be read twice |
 | [one-driver-for-each-courier](one-driver-for-each-courier.md) | Whose photos a phone's folder holds |
 | [dispatch](dispatch.md) | Finding a driver over NATS |
+| [nats-client](nats-client.md) | Why backends have a NATS client of their own |
+| [streams](streams.md) | Sending a JetStream stream what it missed |
 | [order-of-revocations](order-of-revocations.md) | Keeping the last confirmed revocation in force |
 | [updates-without-a-sequence](updates-without-a-sequence.md) | Numbering updates with no clock |
 

@@ -5,23 +5,18 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
-- [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
-- [After a dead zone and a move, a few connections still wait long for a paused balancer](dead-zone-move-still-waits.md)
+- [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
+- [A silent session can spend an ID that it keeps for moves on a port that then fails](checks-spend-kept-ids.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
-- [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
-- [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
-- [A balancer with an empty disk trusts itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [After a balancer's drain of under a second, its successor at a new address rotates no key](short-drain-leaves-its-name.md)
-- [After every balancer has drained, one at a new address can end living sessions beyond a cut](successor-misses-a-drained-balancer.md)
-- [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
+- [A JetStream stream that is away still misses some events](stream-misses-events.md)
+- [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
 
@@ -31,7 +26,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
-- [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
@@ -42,14 +36,15 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
+- [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
+- [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)
 - [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
+- [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
-- [A full gateway resets streams that are read slowly](steady-slow-readers-are-reset.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
-- [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 
 ## Proven impossible to fix
 
@@ -63,6 +58,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
 - [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
+- [While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift](old-backend-restamps-a-revocation.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
@@ -70,7 +66,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
-- [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
 - [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
 - [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 
@@ -94,6 +89,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A burst of downloads through a gateway had sessions closed for memory](burst-of-downloads-closes-sessions.md)
 - [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
 - [One client's cancelled upload destroyed another's accepted upload](cancel-cuts-another-clients-upload.md)
+- [In Kotlin, cancelling the reader of outcomes before `shutdown()` lost a receipt or a refusal](cancelled-reader-loses-an-outcome.md)
 - [An upload that was cancelled in a dead zone was sent afterwards](cancelled-upload-is-sent.md)
 - [Cancelled HTTP/3 uploads kept their streams](cancelled-uploads-block-session.md)
 - [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
@@ -114,6 +110,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing connect` gave up its working path when a route came back briefly](connect-flap-drops-working-path.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
+- [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
@@ -121,7 +118,9 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
+- [After a dead zone and a move, a few connections still waited long for a paused balancer](dead-zone-move-still-waits.md)
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
+- [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
@@ -176,6 +175,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [A fleet that kept every disk counted as blank, and a lost backend's phones got no reset](kept-disks-count-as-blank.md)
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
+- [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [In Kotlin, a timeout around `read` silently cut bytes out of a stream](kotlin-read-timeout-drops-bytes.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
@@ -186,11 +186,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
+- [A service's `Content-Length` trailer ended an HTTP/3 client's session](length-in-a-trailer-ends-a-session.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
 - [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
+- [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
@@ -216,12 +218,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
+- [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
 - [Sequences that a backend of release 0.2 had picked turned off renumbering](old-backends-picks-count-as-own.md)
 - [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
 - [Behind balancers of 0.1, `offline` and `revoked` were false](old-balancers-false-offline.md)
 - [With one listed balancer down, returning phones' old IDs cost every balancer its majority](old-ids-cost-the-majority.md)
 - [An update showed twice when the app replaced its client](old-reader-shows-update-twice.md)
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
+- [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
@@ -231,17 +235,18 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend dropped pages of `homing.online` when the answers added up to 16 MiB](online-pages-dropped.md)
 - [When only one of three backends had NATS, the other two kept their phones](only-backend-with-nats-gets-no-phones.md)
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
+- [An `openStream()` that waited for a stream stayed with the draining session, and failed with it](open-stream-waits-on-a-draining-session.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
-- [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
+- [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
 - [A maintenance page in front of the bucket gave false conflicts and false receipts](redirect-gives-false-conflict.md)
 - [A refused reload still chose the backend's store](refused-reload-pins-its-store.md)
 - [A service's 413 became a reset or a 502](refused-upload-loses-response.md)
@@ -261,7 +266,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
 - [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
-- [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
@@ -287,9 +291,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A worker went back to the old secret when it restarted, or learnt of a balancer that had not answered](secret-comes-back.md)
 - [After a change of secret, a dead backend's quiet phones got no reset](secret-dead-backend.md)
 - [A balancer that came back with the old file moved every worker back, and the last step then stopped the fleet](secret-step-4-stops-every-balancer.md)
+- [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
 - [A `--set` before a subcommand was dropped, so an import went to the wrong store](set-before-subcommand-is-dropped.md)
 - [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [Photos queued before a driver's first session were stored as the next driver's](shift-change-takes-photos.md)
+- [After a balancer's drain of under a second, its successor at a new address rotated no key](short-drain-leaves-its-name.md)
 - [Kotlin's `shutdown()` hung, or left the folder locked](shutdown-depends-on-readers.md)
 - [A balancer whose packets reach no worker stays ready on their signs of life](signs-of-life-hide-a-one-way-cut.md)
 - [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
@@ -307,13 +313,16 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
 - [Acknowledgements that came by the standby hid a dead downlink](standby-acks-hide-a-deaf-path.md)
+- [Quick soft moves with a standby stalled a session, and about 20 ended it](standby-forgets-an-overtaken-move.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
+- [A full gateway resets streams that are read slowly](steady-slow-readers-are-reset.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A stopping backend idled through its drain, and then dropped events that had waited for a stream](stop-drops-a-large-held-backlog.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
+- [After every balancer had drained, one at a new address ended living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
@@ -323,14 +332,17 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
+- [A phone with two networks could not connect for as long as a flood of handshakes lasted](two-networks-never-knock-twice.md)
 - [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
 - [On MinIO, a photo whose name ends in `__XLDIR__` could not be read once it had a text type](typed-hidden-photo-cannot-be-read.md)
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
 - [Putting the old secret file back during the second step stopped every balancer](undoing-step-2-stops-every-balancer.md)
+- [An update was `unknown` just after a drain, though the phone was there](unknown-just-after-a-drain.md)
 - [A control message of kind 0x10, or an unknown one over 65,536 bytes, closed the session](unknown-kind-closes-session.md)
 - [One draining backend turned `offline` and `revoked` into `unknown` for the whole fleet](unknown-while-draining.md)
 - [A bucket that could not be listed passed `create`, and gave receipts for a minute](unlistable-bucket-passes-check.md)
+- [A session whose certificate could not be read would never have expired](unreadable-certificate-never-expires.md)
 - [One unreadable file held up every other photo's outcome](unreadable-photo-stalls-queue.md)
 - [One backend that could not read its state file stopped every backend's receipts](unreadable-state-stops-the-fleet.md)
 - [`check` and `status` passed over a balancer whose name did not resolve](unresolved-balancer-is-not-missed.md)
@@ -348,8 +360,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Updates that followed `via` went on reaching a driver's older phone](via-sticks-to-older-phone.md)
 - [A connection that waited in `homing connect` was reset with the draining session](waiting-connections-die-with-old-session.md)
 - [Small requests to a slow service had sessions closed for memory](waiting-gets-are-evicted.md)
+- [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
 - [A balancer with an empty disk gave restarting balancers no vote, so the smaller side ended living sessions](wiped-balancer-forgets-restarting-seeds.md)
+- [A balancer that restarted with an empty disk behind a cut stayed ready](wiped-balancer-stays-ready-behind-a-cut.md)
+- [The side of a cut that has every seed and loses every disk resets living sessions](wiped-side-takes-itself-for-new.md)
 - [Writes to a service that had closed went on succeeding, and ended cleanly](writes-to-dead-service-succeed.md)
 - [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
