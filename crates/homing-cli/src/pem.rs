@@ -1,14 +1,20 @@
 //! Certificates and keys from PEM files.
 
+use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rustls::RootCertStore;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use x509_parser::prelude::{ASN1Time, X509Certificate};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::ParsedCertificate;
+use x509_parser::prelude::{ASN1Time, GeneralName, X509Certificate};
 
 use crate::files::{self, unmarked};
+
+/// With RSA, and with ECDSA.
+const SHA1_SIGNATURES: [&str; 2] = ["1.2.840.113549.1.1.5", "1.2.840.10045.4.1"];
 
 /// At least one certificate.
 pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
@@ -51,7 +57,7 @@ pub fn key(path: &Path) -> Result<PrivateKeyDer<'static>> {
         .with_context(|| format!("{} holds no unencrypted PEM private key", path.display()))
 }
 
-/// Fails if every phone whose clock is right would refuse this chain from a server.
+/// Fails if phones would refuse this chain from a server, as far as that shows without their roots.
 pub fn ensure_acceptable(chain: &[CertificateDer<'_>]) -> Result<()> {
     let leaf = parse(&chain[0])?;
     let subject = leaf.subject();
@@ -65,8 +71,12 @@ pub fn ensure_acceptable(chain: &[CertificateDer<'_>]) -> Result<()> {
         "the certificate of {subject} is not for server authentication"
     );
     ensure!(
-        leaf.subject_alternative_name()?.is_some(),
-        "the certificate of {subject} has no subjectAltName"
+        !names(chain)?.is_empty(),
+        "the certificate of {subject} has no subjectAltName that is a DNS name or an address"
+    );
+    ensure!(
+        !SHA1_SIGNATURES.contains(&&*leaf.signature_algorithm.algorithm.to_id_string()),
+        "the certificate of {subject} is signed with SHA-1"
     );
     for der in chain {
         let certificate = parse(der)?;
@@ -83,6 +93,60 @@ pub fn ensure_acceptable(chain: &[CertificateDer<'_>]) -> Result<()> {
             dates.not_before
         );
     }
+    if chain.len() > 1 {
+        ensure_issued(chain).with_context(|| {
+            format!(
+                "the certificate of {subject} was issued by none of those that follow it: put that of {} there",
+                leaf.issuer()
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// Fails unless one of the chain has signed its first, which may have signed itself.
+fn ensure_issued(chain: &[CertificateDer<'_>]) -> Result<()> {
+    let mut anchors = RootCertStore::empty();
+    anchors.add_parsable_certificates(chain.iter().cloned());
+    Ok(verify_server_cert_signed_by_trust_anchor(
+        &ParsedCertificate::try_from(&chain[0])?,
+        &anchors,
+        &[],
+        UnixTime::now(),
+        (homing::tls::provider().signature_verification_algorithms).all,
+    )?)
+}
+
+/// The DNS names and addresses by which a phone can dial the chain's server.
+pub fn names(chain: &[CertificateDer<'_>]) -> Result<Vec<String>> {
+    let leaf = parse(&chain[0])?;
+    let name = |name: &GeneralName<'_>| match *name {
+        GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+        GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+            .or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from))
+            .map(|ip| ip.to_string())
+            .ok(),
+        _ => None,
+    };
+    let all = leaf.subject_alternative_name()?;
+    let all = all.iter().flat_map(|it| &it.value.general_names);
+    Ok(all.filter_map(name).collect())
+}
+
+/// Fails if no name that phones can dial today would work with the `new` chain.
+pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
+    let (old, new) = (names(old).unwrap_or_default(), names(new)?);
+    let covers = |pattern: &str, name: &str| {
+        let parent = name.split_once('.').map(|it| it.1);
+        pattern == name || parent.is_some() && pattern.strip_prefix("*.") == parent
+    };
+    let is_kept = |old: &String| new.iter().any(|new| covers(new, old) || covers(old, new));
+    ensure!(
+        old.is_empty() || old.iter().any(is_kept),
+        "the certificate is for {}, but the one in force is for {}: if you mean to drop every name, restart the backend",
+        new.join(", "),
+        old.join(", ")
+    );
     Ok(())
 }
 
@@ -96,4 +160,65 @@ pub fn expiry_s(chain: &[CertificateDer<'_>]) -> Result<i64> {
     chain.iter().try_fold(i64::MAX, |soonest, der| {
         Ok(soonest.min(parse(der)?.validity().not_after.timestamp()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType,
+    };
+
+    use super::*;
+
+    fn authority(name: &str) -> CertifiedIssuer<'static, KeyPair> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+    }
+
+    fn named(name: &str) -> CertificateParams {
+        CertificateParams::new([name.to_owned()]).unwrap()
+    }
+
+    fn alone(params: CertificateParams) -> [CertificateDer<'static>; 1] {
+        let key = KeyPair::generate().unwrap();
+        [params.self_signed(&key).unwrap().into()]
+    }
+
+    #[test]
+    fn a_chain_of_several_must_hold_the_issuer_of_its_first() {
+        let [issuer, other, namesake] = ["r11", "r10", "r11"].map(authority);
+        let leaf = named("a.example").signed_by(&KeyPair::generate().unwrap(), &issuer);
+        let leaf = leaf.unwrap();
+        let judge = |rest: &[&CertifiedIssuer<'_, KeyPair>]| {
+            let chain = [leaf.der()].into_iter();
+            let chain = chain.chain(rest.iter().map(|it| it.der()));
+            ensure_acceptable(&Vec::from_iter(chain.cloned()))
+        };
+        judge(&[]).unwrap();
+        judge(&[&issuer]).unwrap();
+        judge(&[&other, &issuer]).unwrap();
+        for wrong in [&other, &namesake] {
+            let refusal = judge(&[wrong]).unwrap_err().to_string();
+            assert!(refusal.contains("put that of CN=r11 there"), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_certificate_needs_a_name_that_a_phone_can_dial() {
+        ensure_acceptable(&alone(named("::1"))).unwrap();
+        let mut params = CertificateParams::default();
+        params.subject_alt_names = vec![SanType::Rfc822Name("a@b.example".try_into().unwrap())];
+        ensure_acceptable(&alone(params)).unwrap_err();
+    }
+
+    #[test]
+    fn a_renewal_keeps_a_name() {
+        let follows = |old, new| ensure_successor(&alone(named(old)), &alone(named(new))).is_ok();
+        assert!(follows("a.example", "A.example") && follows("10.0.0.1", "10.0.0.1"));
+        assert!(follows("a.b.example", "*.b.example") && follows("*.b.example", "a.b.example"));
+        assert!(!follows("a.example", "b.example") && !follows("one", "two"));
+        assert!(!follows("a.a.b.example", "*.b.example"));
+    }
 }

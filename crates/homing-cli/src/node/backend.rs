@@ -69,6 +69,10 @@ impl Offer {
                 "phones may refuse this backend"
             );
         }
+        if let Some(offer) = in_force.filter(|offer| offer.chain != tls.chain) {
+            crate::pem::ensure_successor(&offer.chain, &tls.chain)
+                .with_context(|| config.origin.at("backend.certificate"))?;
+        }
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
             tls.log_keys_to(&path)
                 .with_context(|| config.origin.at("log.tls_keys"))?;

@@ -49,6 +49,19 @@ async fn a_reload_keeps_the_old_certificate_if_the_new_one_is_out_of_date() {
 }
 
 #[tokio::test]
+async fn a_reload_keeps_the_old_certificate_if_the_new_one_has_another_name() {
+    let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let new = rcgen::generate_simple_self_signed(["other.example".into()]).unwrap();
+    let key = new.signing_key.serialize_pem();
+    fs::write(fleet.dir().join("server.pem"), new.cert.pem()).unwrap();
+    fs::write(fleet.dir().join("server.key"), key).unwrap();
+    fleet.nodes(Role::Backend)[0].signal(nix::sys::signal::Signal::SIGHUP);
+    let cause = "the certificate is for other.example";
+    until(cause, async || fleet.log().contains(cause)).await;
+    stock::session(&fleet).await;
+}
+
+#[tokio::test]
 async fn a_reload_can_add_an_application_and_reports_what_needs_a_restart() {
     let fleet = Fleet::up(&[]).await;
     assert!(!stock::is_served(&stock::endpoint(&fleet), fleet.manifest.public).await);
