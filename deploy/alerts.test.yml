@@ -20,6 +20,8 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="a",reason="flood"}', values: 0+900000x1700}
       - {series: 'homing_load{instance="b"}', values: 0x1700}
       - {series: 'homing_photo_store_ready{instance="b"}', values: 1x1700}
+      - {series: 'homing_photos_total{instance="b",outcome="stored"}', values: 0+100x1700}
+      - {series: 'homing_photos_total{instance="b",outcome="failed"}', values: 3x1700}
       - {series: 'homing_dispatch_connected{instance="b"}', values: 1x1700}
       - {series: 'homing_dispatch_backends{instance="b"}', values: 2x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 5x1700}
@@ -48,6 +50,7 @@ tests:
       - {series: 'homing_dropped_packets_total{instance="b",reason="send_to_phone_failed"}', values: 0+9000x1700}
       - {series: 'homing_load{instance="b"}', values: 1x1700}
       - {series: 'homing_photo_store_ready{instance="b"}', values: 0x1700}
+      - {series: 'homing_photos_total{instance="b",outcome="failed"}', values: 0+1x1700}
       - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 0+1x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="retired_secret"}', values: 0+1x1700}
@@ -78,5 +81,6 @@ tests:
           - {labels: '{alertname="HomingCertificateExpiring"}', value: 1}
           - {labels: '{alertname="HomingPhotoStoreUnusable"}', value: 1}
           - {labels: '{alertname="HomingNoPhotoStore"}', value: 1}
+          - {labels: '{alertname="HomingPhotosFail"}', value: 1}
           - {labels: '{alertname="HomingDispatchCutOff"}', value: 1}
           - {labels: '{alertname="HomingDispatchDropping"}', value: 1}

@@ -54,6 +54,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No backend can store photos"}
 
+      - alert: HomingPhotosFail
+        expr: rate(homing_photos_total{outcome="failed"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The photo store keeps refusing photos from {{ $labels.instance }}"}
+
       - alert: HomingDispatchCutOff
         expr: homing_dispatch_connected == 0 or homing_dispatch_backends < scalar(max(homing_dispatch_backends))
         for: 1m

@@ -4,11 +4,11 @@
 use std::io::{self, ErrorKind};
 
 use futures_util::future::join_all;
-use object_store::PutPayload;
+use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::Races;
 use crate::claims::{self, Storage};
-use crate::layout::{self, CHECKS, LABEL};
+use crate::layout::{self, CHECKS, CLAIMS, LABEL, PHOTOS};
 use crate::objects::Objects;
 
 const RACERS: usize = 8;
@@ -29,7 +29,7 @@ impl Races {
             }
             Err(error) => return Err(error),
         };
-        let races = match Self::CreateIfAbsent.check(objects, true).await {
+        let races = match Self::CreateIfAbsent.trial(objects, true).await.map(drop) {
             Err(error) if error.kind() == ErrorKind::Unsupported => Self::Claims,
             Ok(()) if !is_labelled => Self::CreateIfAbsent,
             outcome => return outcome,
@@ -57,8 +57,16 @@ impl Races {
         objects.delete(&key).await
     }
 
-    /// Tests what this way and every step rely on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
+    /// An operator's trial, which also fails if the bucket's key lacks a right.
     pub(crate) async fn check(self, objects: &Objects, is_thorough: bool) -> io::Result<()> {
+        let deletion = self.trial(objects, is_thorough).await?;
+        expect_rights(objects, PHOTOS).await?;
+        expect_rights(objects, CLAIMS).await?;
+        deletion.0
+    }
+
+    /// Tests what this way and every step rely on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
+    pub(crate) async fn trial(self, objects: &Objects, is_thorough: bool) -> io::Result<Deletion> {
         let parent = format!("{CHECKS}/{}", layout::fresh_name());
         let (key, copy) = (format!("{parent}/race"), format!("{parent}/copy"));
         objects.put(&key, PutPayload::new()).await?;
@@ -82,9 +90,35 @@ impl Races {
         };
         let outcome = outcome.await;
         // What is left is swept away with the marks of dead backends.
-        _ = tokio::join!(objects.delete(&key), objects.delete(&copy));
-        outcome
+        let (deleted, _) = tokio::join!(objects.delete(&key), objects.delete(&copy));
+        outcome.map(|()| {
+            Deletion(deleted.map_err(|error| {
+                io::Error::other(format!(
+                    "the bucket's key must be allowed to delete, and a deletion failed: {error}"
+                ))
+            }))
+        })
     }
+}
+
+/// How a trial's deletion went. No receipt rests on one, but without them the bucket fills.
+#[derive(Debug)]
+pub(crate) struct Deletion(pub io::Result<()>);
+
+/// Fails if the bucket's key may not read or write in `area`. A service judges rights before it looks
+/// for an object, so this reads and copies one that is absent, and nothing is put among the photos.
+async fn expect_rights(objects: &Objects, area: &str) -> io::Result<()> {
+    // No name has a dot, since dots are escaped.
+    let [absent, key] = [CHECKS, area].map(|it| layout::path(&format!("{it}/.rights/.trial")));
+    let (absent, key) = (absent?, key?);
+    let (read, written) = tokio::join!(objects.1.get(&key), objects.1.copy(&absent, &key));
+    for (right, error) in [("read", read.err()), ("write", written.err())] {
+        if let Some(error @ object_store::Error::PermissionDenied { .. }) = error {
+            let fault = format!("the bucket's key must be allowed to {right} under {area}/");
+            return Err(io::Error::other(format!("{fault}: {error}")));
+        }
+    }
+    Ok(())
 }
 
 /// Sees that the service still refuses to overwrite, which costs one request. It races nothing.
@@ -185,6 +219,28 @@ mod tests {
             let refusal = races.check(&objects, false).await.unwrap_err();
             assert!(refusal.to_string().contains("CopyObject"), "{refusal}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_may_not_read_or_write_photos_or_claims_fails_the_trial() {
+        for (right, area) in [("read", PHOTOS), ("write", PHOTOS), ("write", CLAIMS)] {
+            let (service, objects) = bucket();
+            service.denies.set((right, area)).unwrap();
+            let refusal = Races::Claims.check(&objects, false).await.unwrap_err();
+            let lack = format!("to {right} under {area}/");
+            assert!(refusal.to_string().contains(&lack), "{refusal}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_trial_reports_a_key_that_may_not_delete_and_puts_nothing_among_the_photos() {
+        let (service, objects) = bucket();
+        let deletion = async || Races::Claims.trial(&objects, false).await.unwrap().0;
+        deletion().await.unwrap();
+        service.denies.set(("delete", "")).unwrap();
+        deletion().await.unwrap_err();
+        Races::Claims.check(&objects, false).await.unwrap_err();
+        assert!(objects.names(PHOTOS).await.unwrap().is_empty());
     }
 
     #[tokio::test]

@@ -1,8 +1,10 @@
 //! A bucket in memory, which says in S3's words that a key is missing.
 
 use std::fmt;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -15,6 +17,22 @@ pub struct Service {
     pub lets_racers_win: AtomicBool,
     pub lists_nothing: AtomicBool,
     pub refuses_copies: AtomicBool,
+    /// A right that the key lacks, and the prefix under which it does.
+    pub denies: OnceLock<(&'static str, &'static str)>,
+}
+
+impl Service {
+    fn allow(&self, right: &str, path: &Path) -> Result<()> {
+        match (self.denies.get()).filter(|it| it.0 == right && path.as_ref().starts_with(it.1)) {
+            Some(_) => Err(forbidden(path)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn forbidden(path: &Path) -> Error {
+    let (path, source) = (path.to_string(), "403 Forbidden".into());
+    Error::PermissionDenied { path, source }
 }
 
 impl fmt::Display for Service {
@@ -47,6 +65,7 @@ impl ObjectStore for Service {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.allow("read", path)?;
         let outcome = self.objects.get_opts(path, options).await;
         outcome.map_err(|_| Error::NotFound {
             path: path.to_string(),
@@ -58,7 +77,10 @@ impl ObjectStore for Service {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        match self.allow("delete", &Path::default()) {
+            Ok(()) => self.objects.delete_stream(paths),
+            Err(_) => paths.map(|path| Err(forbidden(&path?))).boxed(),
+        }
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -74,9 +96,9 @@ impl ObjectStore for Service {
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
         if self.refuses_copies.load(Relaxed) {
-            let (path, source) = (to.to_string(), "403 Forbidden".into());
-            return Err(Error::PermissionDenied { path, source });
+            return Err(forbidden(to));
         }
+        self.allow("write", to)?;
         self.objects.copy_opts(from, to, options).await
     }
 }

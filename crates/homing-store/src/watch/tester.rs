@@ -43,7 +43,11 @@ impl Tester {
             tokio::join!(trial::write_and_read(shelf, &key, PROBE_BYTES), async {
                 match identity {
                     Identity::Bucket(races, _) => {
-                        races.check(&shelf.objects, self.has_failed_races).await
+                        let deletion = races.trial(&shelf.objects, self.has_failed_races).await?;
+                        if let Err(error) = deletion.0 {
+                            tracing::warn!(%error, "the photo store keeps what should be deleted");
+                        }
+                        Ok(())
                     }
                     Identity::Folder { .. } => Ok(()),
                 }
