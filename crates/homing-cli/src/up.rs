@@ -220,6 +220,9 @@ impl Manifest {
             };
             let fault = || format!("courier.photos: cannot use {}", store.location());
             store.check_copy().await.with_context(fault)?;
+            for dir in crate::photos::memories(&config)? {
+                store.check_memory(dir).await.with_context(fault)?;
+            }
         }
         let seed = config.seeds().await?[0];
         let ports = config.fleet.backend_ports;

@@ -102,6 +102,12 @@ async fn up_takes_no_new_store_and_no_copy_where_its_backends_have_used_one() {
     copy(&fleet.dir().join("unmounted"), &store);
     let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
     assert!(error.contains("the folder is a copy"), "{error}");
+
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(fleet.dir().join("unmounted"), &store).unwrap();
+    fs::remove_dir_all(store.join("v1/checks")).unwrap();
+    let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
+    assert!(error.contains("courier.photos: cannot use"), "{error}");
 }
 
 #[tokio::test]
