@@ -187,10 +187,16 @@ impl Debts {
 
     /// Forgets the events that were added from this number on, which NATS itself may have missed.
     pub fn take_back(&mut self, first: u64) {
+        self.take_back_if(first, |_| true);
+    }
+
+    /// Forgets only some kinds of those.
+    pub fn take_back_if(&mut self, first: u64, is_missed: impl Fn(Class) -> bool) {
+        let goes = |it: &Debt| it.first >= first && is_missed(it.record.class());
         for queue in self.streams.iter_mut().flat_map(|it| &mut it.queues) {
-            let taken = queue.sent.extract_if(first.., |_, it| it.first >= first);
+            let taken = queue.sent.extract_if(first.., |_, it| goes(it));
             queue.sent_bytes -= taken.map(|(_, it)| it.weight()).sum::<usize>();
-            queue.unsent.retain(|it| it.first < first);
+            queue.unsent.retain(|it| !goes(it));
         }
     }
 

@@ -128,10 +128,18 @@ impl Kept {
     }
 
     /// Takes out the oldest. Call [`Self::settle`] before the next.
-    pub fn lend(&mut self, with_events: bool, allowed_bytes: usize) -> Vec<Record> {
+    pub fn lend(
+        &mut self,
+        with_events: bool,
+        with_pings: bool,
+        allowed_bytes: usize,
+    ) -> Vec<Record> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let events = with_events.then_some(&mut self.events);
-        for lane in events.into_iter().chain([&mut self.pings]) {
+        for lane in events
+            .into_iter()
+            .chain(with_pings.then_some(&mut self.pings))
+        {
             while bytes < allowed_bytes
                 && let Some(record) = lane.pop()
             {
@@ -284,7 +292,7 @@ pub mod tests {
         (0..=255).for_each(|number| kept.pings.put(ping(&[number; 65_536])));
         assert!(kept.pings.bytes <= 16 << 20);
         assert_eq!((kept.events.dropped, kept.pings.dropped), (0, 257));
-        let batch = kept.lend(true, MOST_BYTES);
+        let batch = kept.lend(true, true, MOST_BYTES);
         assert_eq!(batch[0].event().body, b"photo");
         assert_eq!(batch[1].event().body[0], 1);
     }
@@ -303,11 +311,11 @@ pub mod tests {
         kept.events.put(photo(b"photo"));
         kept.pings.put(ping(b"1"));
         kept.pings.put(ping(b"2"));
-        let batch = kept.lend(true, MOST_BYTES);
+        let batch = kept.lend(true, true, MOST_BYTES);
         kept.pings.put(ping(b"3"));
         assert_eq!(kept.len(), 5);
         kept.settle(batch, None);
-        let again = kept.lend(true, MOST_BYTES);
+        let again = kept.lend(true, true, MOST_BYTES);
         let bodies = Vec::from_iter(again.iter().map(|it| it.event().body));
         assert_eq!(bodies, [&b"photo"[..], b"1", b"2", b"3"]);
         assert_eq!(kept.events.dropped, 1);

@@ -17,6 +17,7 @@ mod message;
 mod nats;
 mod outbox;
 mod publisher;
+mod refusals;
 mod request;
 mod service;
 mod stranded;

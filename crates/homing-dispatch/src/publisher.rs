@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::agent::PAGE;
 use crate::allowance::Allowance;
 use crate::debts::Ticket;
-use crate::events::{Record, session};
+use crate::events::{Class, Record, session};
 use crate::nats::{Outgoing, Subscriber};
 use crate::outbox::Weigh;
 use crate::service::Shared;
@@ -24,6 +24,8 @@ const PACE: Duration = Duration::from_millis(10);
 const LOOK: Duration = Duration::from_millis(50);
 /// An echo that is this late is followed by another, which shows whether it was lost.
 const ECHO_AGAIN: Duration = Duration::from_secs(1);
+/// A kind of event that the server has refused waits for this long, while the other kind goes on.
+const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// No stream can have this name, so a stream refuses a message that expects it.
 const NO_STREAM: &str = "not.yet";
 
@@ -59,6 +61,7 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
     };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     let mut owes = false;
+    let (mut events_due, mut pings_due) = (Instant::now(), Instant::now());
     loop {
         while events.kept.lock().len() == 0 {
             if !owes {
@@ -84,13 +87,16 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
             allowance = Allowance::default();
         }
         // What must not be sent twice is written only to a connection that has just proved to work.
-        let has_events = events.kept.lock().events.len() > 0;
+        let has_events = began >= events_due && events.kept.lock().events.len() > 0;
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
-        let (after, batch) = {
+        let (after, mut batch) = {
             let mut kept = events.kept.lock();
-            (kept.pings_before(), kept.lend(has_events, allowance.bytes))
+            (
+                kept.pings_before(),
+                kept.lend(has_events, began >= pings_due, allowance.bytes),
+            )
         };
         let (lent, first) = (Instant::now(), shared.debts.lock().next_number());
         let mut bytes = batch.iter().map(Weigh::weight).sum();
@@ -105,10 +111,20 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
             let ticket = shared.debts.lock().add(&subject, record, after);
             publish(subject, record, ticket).await;
         }
-        let doubtful = if echo.returns_on(connection).await {
+        let has_returned = echo.returns_on(connection).await;
+        let refused = shared.refusals.lock().judge(&batch, &events.prefix);
+        let doubtful = if has_returned {
+            for &class in &refused {
+                shared.debts.lock().take_back_if(first, |it| it == class);
+                match class {
+                    Class::Ping => pings_due = Instant::now() + AFTER_REFUSAL,
+                    _ => events_due = Instant::now() + AFTER_REFUSAL,
+                }
+            }
             allowance.carried(bytes, lent.elapsed());
             shared.debts.lock().review(Instant::now());
-            Vec::new()
+            batch.retain(|it| !refused.is_empty() && refused.contains(&it.class()));
+            batch
         } else {
             shared.debts.lock().take_back(first);
             batch

@@ -20,6 +20,7 @@ use crate::message::{BackendId, Verdict};
 use crate::nats::{Access, Client, Event, ServerAddr};
 use crate::outbox::Outbox;
 use crate::publisher::{self, Census};
+use crate::refusals::Refusals;
 use crate::switchboard::Switchboard;
 use crate::{Ledger, Prefix, streams};
 
@@ -52,6 +53,7 @@ pub(crate) struct Shared {
     stopped: watch::Sender<bool>,
     pub client: Client,
     pub overruns: AtomicU64,
+    pub refusals: Mutex<Refusals>,
     /// NATS has refused the latest request for JetStream's streams.
     pub may_not_list: AtomicBool,
 }
@@ -99,6 +101,7 @@ impl Dispatch {
             stopped: watch::Sender::new(false),
             client: Client::default(),
             overruns: 0.into(),
+            refusals: Mutex::default(),
             may_not_list: false.into(),
         });
 
@@ -222,6 +225,7 @@ impl Dispatch {
                 ("ping", kept.pings.dropped),
                 ("stream", debts.unkept),
                 ("oversized", oversized),
+                ("denied", shared.refusals.lock().count),
                 ("incoming", shared.overruns.load(Relaxed)),
             ],
         }
@@ -247,7 +251,10 @@ impl Shared {
             Event::Trouble(cause) if cause.contains(streams::LIST) => {
                 self.may_not_list.store(true, Relaxed);
             }
-            Event::Trouble(cause) => tracing::warn!(cause, "trouble with NATS"),
+            Event::Trouble(cause) => {
+                self.refusals.lock().hear(&cause);
+                tracing::warn!(cause, "trouble with NATS");
+            }
         }
     }
 }

@@ -159,16 +159,18 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     assert_eq!(backend.metric(dropped).await, 0.0);
 }
 
+fn deny_publishing(settings: &std::path::Path, subjects: &str) {
+    let user =
+        format!("{{user: u, password: u, permissions: {{publish: {{deny: [{subjects:?}]}}}}}}");
+    let text = format!("no_auth_user: u\nauthorization {{users: [{user}]}}\n");
+    std::fs::write(settings, text).unwrap();
+}
+
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn events_that_nats_refused_for_a_while_are_published_once_it_takes_them() {
     let settings = tempfile::NamedTempFile::new().unwrap();
-    let deny = |subjects: &str| {
-        let user =
-            format!("{{user: u, password: u, permissions: {{publish: {{deny: [{subjects:?}]}}}}}}");
-        let text = format!("no_auth_user: u\nauthorization {{users: [{user}]}}\n");
-        std::fs::write(&settings, text).unwrap();
-    };
+    let deny = |subjects| deny_publishing(settings.path(), subjects);
     deny("other");
     let nats = Nats::start(1, &["-c", settings.path().to_str().unwrap()]).await;
     let fleet = fleet(&nats, 1).await;
@@ -188,4 +190,35 @@ async fn events_that_nats_refused_for_a_while_are_published_once_it_takes_them()
     nats.signal(0, Signal::SIGHUP);
     phone.courier.ping_confirmed(b"after").await.unwrap();
     while next(&mut pings).await.payload != "after" {}
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_kind_of_event_that_nats_refuses_is_counted_and_kept_while_the_other_goes_on() {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    deny_publishing(settings.path(), "homing.photo.>");
+    let nats = Nats::start(1, &["-c", settings.path().to_str().unwrap()]).await;
+    let fleet = fleet(&nats, 1).await;
+    let dispatcher = Dispatcher::connect(&nats).await;
+    let mut pings = dispatcher.follow("homing.ping.*").await;
+    let mut photos = dispatcher.follow("homing.photo.*").await;
+    let (phone, backend) = (
+        Phone::of(&fleet, "ann").await,
+        &fleet.nodes(Role::Backend)[0],
+    );
+    phone.upload("parcel").await.unwrap();
+    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
+    until("the count", async || backend.metric(denied).await > 0.0).await;
+    phone.courier.ping_confirmed(b"first").await.unwrap();
+    assert_eq!(next(&mut pings).await.payload, "first");
+
+    deny_publishing(settings.path(), "homing.ping.>");
+    nats.signal(0, Signal::SIGHUP);
+    assert_eq!(json(&next(&mut photos).await)["delivery"], "parcel");
+    phone.courier.ping_confirmed(b"second").await.unwrap();
+    let refusal = async || fleet.log().contains("homing.ping.ann");
+    until("a refused ping", refusal).await;
+    deny_publishing(settings.path(), "other");
+    nats.signal(0, Signal::SIGHUP);
+    assert_eq!(next(&mut pings).await.payload, "second");
 }
