@@ -154,6 +154,10 @@ fn backend(config: &Config) -> Result<[String; 2]> {
         .collect();
     Ok([
         format!("applications  {}", protocols.join(", ")),
-        format!("certificate   expires in {} days", left_s / 86_400),
+        format!(
+            "certificate   expires in {} days, and is for {}",
+            left_s / 86_400,
+            crate::pem::names(&tls.chain)?.join(", ")
+        ),
     ])
 }
