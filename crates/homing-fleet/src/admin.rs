@@ -10,6 +10,10 @@ use crate::keys::Keys;
 use crate::message::{Body, Message, Stamp};
 use crate::{Fingerprint, Report, Secrets, Wait};
 
+/// Workers take a lower count of the fleet only after two beats. Until this long after
+/// [`Request::ForgetAbsent`], they would give the old one back if every balancer restarted.
+pub const FORGETTING: std::time::Duration = std::time::Duration::from_secs(3);
+
 /// Each is safe to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use homing_fleet::Role;
-use homing_fleet::admin::{Request, Response};
+use homing_fleet::admin::{FORGETTING, Request, Response};
 use homing_fleet::replacement::Addresses;
 
 use super::NotYet;
@@ -29,6 +29,7 @@ pub async fn run(args: ForgetArgs) -> Result<String> {
         let answer = link::ask(&link.secrets, balancer, Request::ForgetAbsent).await;
         answers.push((balancer, answer));
     }
+    tokio::time::sleep(FORGETTING).await;
     report(answers)
 }
 

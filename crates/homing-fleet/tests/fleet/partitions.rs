@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use homing_fleet::Event;
+use homing_fleet::admin::{FORGETTING, Request};
 
-use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
+use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secrets, secs, worker};
 
 fn touches(sent: &Datagram, node: SocketAddr) -> bool {
     [sent.from, sent.to].contains(&node)
@@ -243,27 +244,48 @@ fn a_balancer_that_falls_silent_while_it_drains_is_not_taken_to_have_stopped() {
     assert!(rig.deaths().is_empty());
 }
 
-#[test]
-fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
+/// Ten of twelve workers end as `life` says, and `then` follows. Every balancer restarts, a balancer
+/// and a worker are lost, and phones offer the ten's IDs. Says whether that worker is found dead in time.
+fn is_judged_among_old_ids(life: Life, then: impl Fn(&mut Rig)) -> bool {
     let mut rig = Rig::busy(3, 12, 120);
     let old: Vec<_> = rig
         .phones
         .drain(..)
         .map(|it| (it.address(0), it.last_sent))
         .collect();
-    (2..12).for_each(|index| rig.workers[index].life = Life::Vanished);
-    (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
-    // The lost workers vote for ten minutes. Balancers that start after that know nothing of them.
-    rig.run(secs(615));
+    (2..12).for_each(|index| rig.workers[index].life = life);
+    then(&mut rig);
     (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
     rig.run(secs(3));
     (rig.balancers[2].life, rig.workers[1].life) = (Life::Vanished, Life::Vanished);
     for (from, packet) in &old {
         (0..2).for_each(|index| _ = rig.arrive(index, *from, packet));
     }
-    rig.until(secs(13), "a verdict", |rig| {
-        rig.deaths().contains(&worker(1))
-    });
+    rig.run(secs(13));
+    rig.deaths().contains(&worker(1))
+}
+
+#[test]
+fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
+    assert!(is_judged_among_old_ids(Life::Killed, |rig| rig.run(secs(15))));
+    assert!(is_judged_among_old_ids(Life::Vanished, |rig| {
+        rig.run(secs(15));
+        for index in 0..3 {
+            rig.ask(&secrets(), balancer(index), Request::ForgetAbsent);
+        }
+        rig.run(FORGETTING);
+    }));
+    assert!(is_judged_among_old_ids(Life::Vanished, |rig| {
+        (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+        // Lost workers vote for ten minutes.
+        rig.run(secs(615));
+    }));
+}
+
+/// The three that are left cannot tell this from a cut, beyond which twelve nodes serve that worker.
+#[test]
+fn workers_that_vanish_as_every_balancer_restarts_keep_their_votes() {
+    assert!(!is_judged_among_old_ids(Life::Vanished, |_| {}));
 }
 
 #[test]
