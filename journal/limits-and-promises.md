@@ -13,12 +13,12 @@ Release 0.2's manual listed limits beside [its promises](../docs/promises.md). T
 | A server on its own tells nobody of its crash | No promise is broken. P2's times are given a serving balancer, and the session still ends with a typed timeout. |
 | Quick resets need ICMP | No promise is broken. A dropped report is a loss, and P2's bound for silence then holds. |
 | A rejecting firewall makes a backend look dead | Fixed while its heartbeats pass, and otherwise [a known issue](bugs/rejecting-firewall.md) |
-| A partition of 12 s ends the smaller side's sessions | No promise is broken, since P3 covers an owner that is cut off for 8 s. [Backends that start there](bugs/returning-nodes-are-outvoted.md) are a known issue. |
+| A partition of 12 s ends the smaller side's sessions | No promise is broken, since P3 covers an owner that is cut off for 8 s. [Backends that start there](bugs/returning-nodes-are-outvoted.md) are no longer outvoted, and the README has what is left. |
 | Silences add up, and our client leaves a silent session | No promise is broken. P3 says both, and nothing acknowledged is dropped. |
 | A cut link loses packets for 1 to 2 s | [Known issue](bugs/cut-link-loses-packets.md) |
 | A balancer that is cut off takes traffic for 3 to 5 s | Known issue, against P4 |
 | Restarted balancers wait for a backend | No promise is broken. P4 has one that cannot route take no traffic. |
-| A balancer can be seven epochs stale at most | No promise is broken while it hears any node, since it learns the epoch within a second. [Across a cut](bugs/ids-from-beyond-a-cut-are-dropped.md) it is a known issue. |
+| A balancer can be seven epochs stale at most | No promise is broken while it hears any node, since it learns the epoch within a second. [Across a cut](bugs/ids-from-beyond-a-cut-are-dropped.md) it is fixed. |
 | A new fleet drops valid IDs | [Fixed](bugs/new-fleet-drops-valid-ids.md) |
 | Sessions go unanswered when a third of a large fleet is lost | Known issue, against P4. It has not been run again. |
 | Floods and shedding drop valid packets | Past capacity P11 allows it. [Under a light load](bugs/light-load-loses-packets.md) it is fixed. |
@@ -35,7 +35,7 @@ Release 0.2's manual listed limits beside [its promises](../docs/promises.md). T
 | Two dead claimants block a delivery | [Fixed](bugs/two-dead-claimants.md), unless one is of release 0.2 |
 | One driver can fill the store | [Known issue](bugs/one-driver-fills-the-store.md) |
 | Work falls past capacity, and full links clear slowly | Known issue ([work](bugs/overload-outlasts-its-cause.md), [links](bugs/full-link-stays-full.md)) |
-| A gateway's clients have no share of memory | [Fixed](bugs/eviction-frees-nothing-and-closes-everyone.md). Closing sessions under many stalled uploads is a known issue. |
+| A gateway's clients have no share of memory | [Fixed](bugs/eviction-frees-nothing-and-closes-everyone.md). |
 | Pings that meet a failed balancer take up to 1.1 s at p99.9 | Known issue. It misses the design's 500 ms, and has not been measured again. |
 | Stock clients wait for the router | No promise is broken. P2 and P8 exclude a failed balancer, and the session survives it. |
 | Pings repeat, or the oldest are dropped | No promise is broken. An unconfirmed ping has no promise, and a repeat has the same `Nats-Msg-Id`. |
@@ -48,7 +48,7 @@ Release 0.2's manual listed limits beside [its promises](../docs/promises.md). T
 | A replay draws a worker's heartbeats to 16 addresses | No promise is broken. It needs the private network, and P6 is about the public side. |
 | The fleet secret lets one pose as either end of a resumed session, and derived keys are not wiped | No promise is broken. Both need a node's secret or memory, and the threat model claims neither. |
 | Whoever publishes on NATS can revoke drivers | No promise is broken. That is dispatch's interface, and NATS controls who may use it. |
-| A subject or header that is not UTF-8 makes a backend reconnect to NATS | Known issue, of the same kind as [a wide space](bugs/wide-space-drops-nats.md) |
+| A subject or header that is not UTF-8 makes a backend reconnect to NATS | [Fixed](bugs/wide-space-drops-nats.md) |
 | XDP without AES instructions may leak an ID key by timing | No promise is broken. It needs code on the balancer's machine, which is no outsider. |
 
 ## Where that manual contradicted itself

@@ -2,6 +2,7 @@
 
 import json
 from itertools import pairwise
+from types import SimpleNamespace as Event
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
@@ -120,16 +121,30 @@ def epoch_starts(record: Record) -> dict[int, float]:
     return starts
 
 
+def silences(fault: Event, balancers: set[str]) -> bool:
+    """Whether a backend's fault keeps its heartbeats from one of these balancers, with no goodbye."""
+    if fault.what == "sever":
+        return fault.peer in balancers
+    return fault.what in ("pause", "cut", "mute", "vanish", "kill")
+
+
 def signals(record: Record) -> set[int]:
     """The epochs that tell of a cut. A balancer that goes missing brings one, and so does each
-    backend that fails meanwhile. The repeats, 100 s apart, are slower than the story's schedule."""
+    backend that falls silent meanwhile. The repeats, 100 s apart, are slower than the story's schedule."""
     news = record.logged(r"balancer (\S+) is (missing|back)", record.public)
     backends = [fault for fault in record["fault"] if fault.node not in record.public]
     epochs = set()
     for (_, before), (epoch, t) in pairwise(epoch_starts(record).items()):
         latest = {(node, it[1]): (at, it[2]) for at, node, it in news if at < t + 0.5}
         losses = [at for at, what in latest.values() if what == "missing"]
-        failed = [fault for fault in backends if fault.since < t < fault.t]
+        watchers = {
+            node for (node, _), (_, what) in latest.items() if what == "missing"
+        }
+        failed = [
+            fault
+            for fault in backends
+            if fault.since < t < fault.t and silences(fault, watchers)
+        ]
         # Balancers notice one loss at slightly different times.
         if any(at > before + 1 for at in losses):
             epochs.add(epoch)

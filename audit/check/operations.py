@@ -40,13 +40,13 @@ def record_is_whole(record: Record, verdict: Verdict) -> None:
 
 
 def store_tried(record: Record, start: Event) -> float | None:
-    """When a backend without dispatch had its store, if that is all that it lacked 3 s after its start."""
+    """When a backend with slowed syncs and no dispatch had its store, if it lacked only that 3 s after its start."""
 
     def first(message: str) -> float:
         times = (t for t, _, _ in record.logged(message, [start.node]))
         return next((t for t in times if t >= start.t - 0.001), NEVER)
 
-    if start.public or "NATS" in record.logs[start.node]:
+    if not start.slow_syncs or "NATS" in record.logs[start.node]:
         return None
     if first("now ready") > start.t + 3:
         return None

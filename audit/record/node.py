@@ -81,6 +81,7 @@ class Node:
             disk=disk,
             old_secret=config != CONFIG,
             misled=misled,
+            slow_syncs=self.traced,
             binary=self.binary,
             stale_clock=bool(self.environment),
         )

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from faults.cases.closes import expect_resets, expect_rotation, lose_every_disk
+from faults.cases.isolation import expect_service_or_withdrawal
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
 from faults.rig.network import cut, drop
@@ -36,8 +37,7 @@ def expect_to_live(phones: list[Stock], seconds: int) -> None:
     expect(not has_ended, "a living session is reset")
 
 
-@case(tries=3)
-def backend_outside_the_network(control: bool) -> None:
+def restart_beside_a_newcomer(control: bool) -> tuple[Node, list[Stock]]:
     """The balancer restarts with the IPv6 network of a new backend alone. In the control it holds the old one too."""
     fleet = Fleet()
     balancer = ipv6_node(fleet, "balancer", "fd00::1", HOMING, *LISTEN)
@@ -49,6 +49,20 @@ def backend_outside_the_network(control: bool) -> None:
     network = WIDE if control else NARROW
     newcomer = ipv6_node(fleet, "backend", "fd00:1:2::2", ECHO)
     wait_ready(balancer.start(*network), newcomer.start(*network))
+    return balancer, phones
+
+
+@case()
+def lone_narrow_balancer_drops_a_backend(control: bool) -> None:
+    """The only balancer's network leaves out a living backend. In the control it does not."""
+    balancer, phones = restart_beside_a_newcomer(control)
+    expect_service_or_withdrawal(balancer, phones)
+
+
+@case(tries=3)
+def backend_outside_the_network(control: bool) -> None:
+    """That balancer ends none of the backend's sessions, and serves them once it is mended."""
+    balancer, phones = restart_beside_a_newcomer(control)
     expect_to_live(phones, 40)
     if not control:
         expect("cannot route" in balancer.process.log(), "its log gives no warning")

@@ -18,4 +18,4 @@ of its namesake. In an IPv6 network wider than a /96, a worker resets nothing un
 
 **Rejected.** Widening the range by itself. Some pairs of IPv6 addresses fit no range, and the range is what makes forged IDs rare.
 
-**Test.** `faults/run backend-outside-the-network narrow-network-drops-a-backend namesake-resets-an-outsiders-sessions`. The first used to expect service through the narrow balancer. It now expects the warning, and that the same sessions go on once the network is right.
+**Test.** `faults/run backend-outside-the-network narrow-network-drops-a-backend namesake-resets-an-outsiders-sessions`. The first used to expect service through the narrow balancer. It now expects the warning, and that the same sessions go on once the network is right. `lone-narrow-balancer-drops-a-backend` shows what is left.

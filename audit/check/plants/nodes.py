@@ -82,6 +82,15 @@ def backend_idles_after_finding_its_store(record: Record) -> None:
     next(e for e in changes if e.status == "ready").t = max(start.t + 3, found) + 0.6
 
 
+@caught_by(operations.nodes_stay_up, "stalls")
+def backend_is_slow_to_find_a_sound_store(record: Record) -> None:
+    start = next(event for event in record["started"] if not event.public)
+    log = record.logs[start.node]
+    record.logs[start.node] = log.replace("the photo store is ready", "")
+    changes = (e for e in record["status"] if e.node == start.node)
+    next(e for e in changes if e.status == "ready").t = start.t + 5
+
+
 @caught_by(operations.bad_settings)
 def bad_key_passes_in_silence(record: Record) -> None:
     record.logs[record["survivor"][0].node] = ""

@@ -2,10 +2,11 @@
 
 import json
 from datetime import UTC, datetime
+from types import SimpleNamespace as Event
 
 from .. import admission, identity, keys, photos
 from ..frames import INITIAL, RETRY, Frame
-from ..record import Record
+from ..record import NEVER, Record
 from ..sessions import each
 from .tools import caught_by, delay, healthy_session
 
@@ -87,8 +88,7 @@ def epoch_runs_ahead(record: Record) -> None:
         record.meanings[wire] = meaning._replace(epoch=meaning.epoch * 2)
 
 
-@caught_by(keys.rotates_by_itself)
-def one_loss_brings_many_rotations(record: Record) -> None:
+def add_rotations(record: Record) -> None:
     """They come within the half second after a loss's own, and outnumber the backends' faults."""
     starts = keys.epoch_starts(record)
     t, node = starts[min(keys.signals(record))], min(record.public)
@@ -97,6 +97,20 @@ def one_loss_brings_many_rotations(record: Record) -> None:
         message = f"now in key epoch {max(starts) + n}"
         line = json.dumps({"timestamp": timestamp, "message": message})
         record.logs[node] += f"{line}\n"
+
+
+@caught_by(keys.rotates_by_itself)
+def one_loss_brings_many_rotations(record: Record) -> None:
+    add_rotations(record)
+
+
+@caught_by(keys.rotates_by_itself, "partitions")
+def drains_bring_rotations(record: Record) -> None:
+    add_rotations(record)
+    node = next(event.node for event in record["started"] if not event.public)
+    record["fault"].extend(
+        Event(node=node, what="drain", since=0, t=NEVER) for _ in range(8)
+    )
 
 
 @caught_by(keys.state_is_kept, "upgrade")

@@ -46,6 +46,8 @@ pub(super) struct FaultLog {
     backends: Vec<Vec<Span>>,
     /// The grace period of each stop that the scenario has for a node.
     pub graces: Vec<(Node, Range<Duration>)>,
+    /// The starts of nodes that kept their disks.
+    pub kept_disks: Vec<(Node, Duration)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
     /// The links between balancers and backends were made to lose packets.
@@ -264,7 +266,7 @@ impl FaultLog {
     }
 
     /// Whether a node was away for all of this time, after a goodbye that no fault kept from anyone.
-    /// A known issue: a balancer that has restarted since has forgotten it.
+    /// A known issue: a balancer that has lost its disk since has forgotten it.
     fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
         let deaths = self.during(node, from, from);
         let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
@@ -276,8 +278,12 @@ impl FaultLog {
             };
             let restarted = |node: Node| {
                 let mut spans = self.during(node, at, until);
+                let kept = |it: &Span| {
+                    let mut starts = self.kept_disks.iter();
+                    starts.any(|start| start.0 == node && (it.from..=it.until).contains(&start.1))
+                };
                 matches!(node, Node::Balancer(_))
-                    && spans.any(|it| it.fault == Fault::Dead && it.until < until)
+                    && spans.any(|it| it.fault == Fault::Dead && it.until < until && !kept(it))
             };
             self.during(node, at, at).any(stopped)
                 && !self.nodes().any(restarted)

@@ -794,6 +794,26 @@ fn p2_is_not_excused_by_nodes_that_drained_are_unwell_or_were_briefly_silent() {
 }
 
 #[test]
+fn p2_is_excused_after_a_scale_down_only_by_a_balancer_that_has_lost_its_disk() {
+    let unclosed = |keeps_its_disk: bool| {
+        let (mut run, last) = (Run::new(), Node::Balancer(0));
+        run.judge.expect_fleet(4, 4);
+        for node in [1, 2, 3].map(Node::Balancer) {
+            run.begin(node, Fault::Stopping).begin(node, Fault::Dead);
+        }
+        run.wait(20_000).begin(last, Fault::Dead).wait(100);
+        if keeps_its_disk {
+            run.judge.kept_disk(run.now, last);
+        }
+        run.judge.fault_ended(run.now, last, Fault::Dead);
+        run.wait(20_000).begin(OWNER, Fault::Cut).send(PING);
+        run.wait(16_000).broken()
+    };
+    assert_eq!(unclosed(false), []);
+    assert_eq!(unclosed(true), [Promise::P2]);
+}
+
+#[test]
 fn p4_gives_a_cut_balancer_only_the_time_to_find_a_relay_or_stand_aside() {
     let ignored = |faults: &[(Node, Fault)], packets| {
         let mut run = Run::new();
