@@ -46,6 +46,7 @@ and doubt latched. Each gave false receipts or none for good (see the bugs that 
 | Balancers hand out the greatest note of each standing, and set silent backends apart | No sample shows that nobody is proven | Collecting every note takes ten minutes with 400 backends |
 | The step is the start of the mark's name | Release 0.2 reads the note, witnesses it and finds its mark, so a fleet upgrades node by node | A new form of note would let two old backends found a store beside new ones |
 | An acceptance is dated by the store's clock, and later steps are numbered above it. One that appears while a backend waits needs no clock. | Operators' clocks were an hour out | Taking any acceptance that is new to a backend would take every store that was ever created |
+| An acceptance names the store, the steps and the waiting marks that `create` saw | [It is copied with the rest](bugs/accepted-backup-serves-half-copied.md), and [can come back](bugs/checks-last-accepts-itself.md) | Remembering the last acceptance fails for a backend with no state |
 | Each proof begins a new trail | Two backends may start from one image of a disk | |
 
 Only the latest step needs to travel. A backend posts one in its note [before each batch of receipts](bugs/young-copy-gets-receipts.md), and an idle one each minute.

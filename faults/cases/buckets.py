@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from collections import Counter
+from datetime import datetime
 
 from faults.cases.store import have_receipts, upload, wait_for_store
 from faults.rig.bucket import PORT
@@ -267,6 +268,32 @@ def restore_under_way_gives_receipts(control: bool) -> None:
         }
     time.sleep(5)
     expect_no_second_receipt(fleet)
+
+
+@case()
+def create_dates_a_copy_too_late(control: bool) -> None:
+    """Backends take a restored copy while `homing photos create` is slow to end. In the control they are stopped."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    backup, taken = back_up(service), time.time()
+    time.sleep(2)
+    need(have_receipts([upload(fleet, "bob", "parcel", 5000)], 30), "no receipt")
+    if control:
+        drain(*fleet.backends)
+    service.objects = dict(backup)
+
+    def is_used() -> bool:
+        new = back_up(service).keys() - backup.keys()
+        return any(is_step(key) and "/operator/" not in key for key in new)
+
+    def hold(method: str, key: str) -> None:
+        if method == "PUT" and re.fullmatch(r"v1/checks/operator/\d+", key):
+            until(lambda: control or is_used(), 10)
+
+    service.hold = hold
+    said = fleet.homing("photos", "create").stdout.partition("used it at ")[2][:20]
+    date = datetime.fromisoformat(said).timestamp()
+    expect(date <= taken, "the copy is dated after its backup")
 
 
 @case()

@@ -5,7 +5,7 @@ Status: fixed
 The independent test of the fix for restores found it. If a new bucket got its label first, running backends then saw the original's acceptance
 appear. They excused every step, and gave receipts before the photos came.
 
-An acceptance counts as having appeared only if the bucket's own origin has been accepted, which no copy brings.
+An acceptance counts as having appeared only if [`create` answered the backend's own mark](checks-last-accepts-itself.md), which no copy brings.
 
 It costs nothing that can be measured.
 

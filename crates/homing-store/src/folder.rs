@@ -17,8 +17,8 @@ use crate::StoreError;
 use crate::directory::{self, Directory, is_in_doubt};
 use crate::layout::{CHECKS, INCOMING, LABEL, PHOTOS};
 use crate::shelf::Identity;
+use crate::trail::acceptance::OPERATOR;
 use crate::trail::origin::Origin;
-use crate::trail::step::OPERATOR;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
 const LANES: u8 = 64;

@@ -30,11 +30,13 @@ use crate::folder::Lineage;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use crate::trail::Trail;
+use crate::trail::acceptance::Acceptance;
 use crate::trail::memory::{HEARD_FILE, Memory, NOTE_FILE};
 use crate::trail::origin::Origin;
-use crate::trail::step::{Acceptance, Step};
+use crate::trail::step::Step;
 pub(crate) use doubt::Doubt;
 pub use note::Peers;
+pub(crate) use note::acceptance_beside;
 use note::{Note, Others, Standing};
 
 /// A founder waits for longer than a heartbeat, since the balancer may have just started too.
@@ -97,7 +99,7 @@ pub(crate) struct Proof {
     witnessed: HashSet<String>,
     /// The operator's last acceptance of the store that holds the mark.
     acceptance: Option<u64>,
-    /// That acceptance appeared while this backend waited, and no step has gone missing since.
+    /// That acceptance was given while this backend waited, and no step has gone missing since.
     is_accepted: bool,
     founding_since: Option<Instant>,
     /// Since when only a witness or an operator could prove it.
@@ -247,7 +249,8 @@ impl Proof {
                 async { io::Result::Ok(!is_rechecked || trail.leads_to(shelf).await?) },
                 self.lacks_a_step(site, &others, true),
                 OptionFuture::from(
-                    (errand == Some(Errand::Post) && !is_recent).then(|| Acceptance::of(shelf))
+                    (errand == Some(Errand::Post) && !is_recent)
+                        .then(|| Acceptance::of(shelf, site.identity))
                 ),
             );
             if leads_here? && !lacks? && trail.is_open() {
@@ -418,28 +421,28 @@ impl Proof {
         if !look && self.acceptance.is_some() {
             return Ok(());
         }
-        let acceptance = Acceptance::of(shelf).await?;
+        let acceptance = Acceptance::of(shelf, site.identity).await?;
         if !shelf.objects.exists(&self.note.mark()).await? {
             (self.is_accepted, self.founding_since) = (false, None);
             self.announce(Note::new(self.note.standing, self.note.step().as_ref()));
             return self.write_mark(shelf).await;
         }
-        if self.acceptance.is_some_and(|it| it < acceptance.number)
-            && Acceptance::was_given_here(shelf, site.identity).await?
+        if self.acceptance.is_some_and(|it| it < acceptance.number())
+            && shelf.objects.exists(&self.note.accepted()).await?
         {
-            let mut excuses = acceptance.excuses;
+            let mut excuses = 0;
             for step in self.steps(trail, others) {
                 // A backend that is away may have gone on from a lost step. A step that the store
                 // holds may follow the acceptance, so nothing after it is excused.
                 let is_lost = step.is_lacking(shelf, site.identity).await?;
                 excuses = excuses.max(step.number.saturating_add(UNPOSTED * u64::from(is_lost)));
             }
-            if excuses > acceptance.excuses {
-                Acceptance::extend(shelf, excuses).await?;
+            if excuses > acceptance.ceiling() {
+                acceptance.extend(shelf, excuses).await?;
             }
             self.is_accepted = true;
         }
-        self.acceptance = Some(acceptance.number);
+        self.acceptance = Some(acceptance.number());
         Ok(())
     }
 
@@ -531,7 +534,7 @@ impl Proof {
             self.note.mark()
         };
         let (acceptance, lacks, has_proof, ()) = tokio::try_join!(
-            Acceptance::of(shelf),
+            Acceptance::of(shelf, site.identity),
             self.lacks_a_step(site, others, is_witnessed),
             shelf.objects.exists(&proof),
             shelf.confirm(site.identity),
@@ -616,7 +619,7 @@ impl Proof {
         acceptance: Option<Acceptance>,
         now: Instant,
     ) -> io::Result<()> {
-        trail.stay_above(acceptance.map_or(0, |it| it.excuses));
+        trail.stay_above(acceptance.as_ref().map_or(0, Acceptance::ceiling));
         let posted = trail.post(shelf, acceptance.is_some()).await?;
         let note = Note::new(Standing::Proven, Some(&posted));
         // A backend of an earlier release stops if it cannot find the marks of the proven ones.
@@ -652,6 +655,7 @@ impl Proof {
                 objects.delete(&note.mark()).await?;
                 if !note.is_proven() {
                     objects.delete(&note.witness()).await?;
+                    objects.delete(&note.accepted()).await?;
                 }
                 if let Some(path) = folder.as_ref().map(|it| it.root.join(note.directory())) {
                     _ = blocking(move || std::fs::remove_dir(path)).await;

@@ -17,8 +17,9 @@ use crate::proof::{self, Doubt};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
 use crate::trail::Trail;
+use crate::trail::acceptance::Acceptance;
 use crate::trail::locate::Sample;
-use crate::trail::step::{self, Acceptance};
+use crate::trail::step;
 use crate::{Races, StoreError, Upload};
 
 /// A store that any number of processes may share. Clones share one budget.
@@ -95,6 +96,12 @@ impl PhotoStore {
     /// Like [`connect`](Self::connect), but makes the store if there is none. A copy or an older
     /// state of a store becomes a store in its own right. A bucket must exist already.
     pub async fn create(location: Location) -> io::Result<Self> {
+        Ok(Self::create_dated(location).await?.0)
+    }
+
+    /// Like [`create`](Self::create), but also says when a backend had last used the store.
+    /// No photo that was confirmed later is in it, unless imported.
+    pub async fn create_dated(location: Location) -> io::Result<(Self, Option<SystemTime>)> {
         let store = Self::new(location.clone())?;
         let former = store.run(async |it| it.0.shelf.identify().await).await;
         match store.0.shelf.folder.clone() {
@@ -105,20 +112,18 @@ impl PhotoStore {
                     .await?
             }
         }
-        store
+        let used = store
             .run(async move |it| {
                 let identity = it.0.shelf.identify().await?;
                 // Running backends go on with their trails until they notice a new label.
                 let former = former.ok().and_then(Identity::origin);
-                if let Some((here, former)) = identity.origin().zip(former) {
-                    Acceptance::take_in(&it.0.shelf, here, former, u64::MAX).await?;
-                }
+                Acceptance::take_in(&it.0.shelf, identity, former, u64::MAX).await?;
                 it.0.shelf.restore_hidden(identity).await?;
                 let now = Acceptance::date(&it.0.shelf, step::now()).await?;
                 Acceptance::give(&it.0.shelf, now).await
             })
             .await?;
-        Self::connect(location).await
+        Ok((Self::connect(location).await?, used))
     }
 
     /// Creates or opens a folder for a fleet on one machine, and blocks meanwhile. Nothing checks that
@@ -171,12 +176,6 @@ impl PhotoStore {
             return Ok(());
         };
         self.run(async move |it| races.check(&it.0.shelf.objects, true).await)
-            .await
-    }
-
-    /// When a backend last used the store. No photo that was confirmed later is in it, unless imported.
-    pub async fn last_used(&self) -> io::Result<Option<SystemTime>> {
-        self.run(async |it| step::latest(&it.0.shelf.objects).await)
             .await
     }
 

@@ -4,6 +4,7 @@
 //! has everything that this backend has answered for, and no earlier state of the store has it.
 //! The [watch](crate::watch) takes the step, and lets the write be answered once the fleet knows of it.
 
+pub(crate) mod acceptance;
 pub(crate) mod locate;
 pub(crate) mod memory;
 pub(crate) mod origin;

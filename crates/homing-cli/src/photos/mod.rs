@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use homing_courier::Name;
 use homing_store::{PhotoStore, Races};
@@ -51,9 +51,9 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     let config = args.config.load()?;
     match args.command {
         PhotosCommand::Create => {
-            let store = create(&config).await?;
-            let used = store.last_used().await.context("cannot list the store")?;
-            let since = used.map_or_else(String::new, |time| {
+            let (store, used) = settings::create_dated(&config).await?;
+            let unused = "\nNo backend has left a step in it. If you meant a store that was in use, check the path and its mount.";
+            let since = used.map_or(unused.into(), |time| {
                 let time = humantime::format_rfc3339_seconds(time);
                 format!("\nBackends last used it at {time}. If it is a copy, it lacks the photos that were confirmed after that.")
             });

@@ -1,6 +1,7 @@
 //! From `courier.photos` and `[courier.s3]` to a store.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use homing_store::{Bucket, Credentials, Location, PhotoStore};
@@ -76,9 +77,14 @@ pub async fn connect(config: &Config) -> Result<PhotoStore> {
 }
 
 pub async fn create(config: &Config) -> Result<PhotoStore> {
+    Ok(create_dated(config).await?.0)
+}
+
+/// Also says when a backend had last used the store.
+pub async fn create_dated(config: &Config) -> Result<(PhotoStore, Option<SystemTime>)> {
     let location = location(config)?;
     let fault = fault(config, &location);
-    PhotoStore::create(location).await.context(fault)
+    PhotoStore::create_dated(location).await.context(fault)
 }
 
 /// The state directories here whose backends remember a store.

@@ -6,7 +6,12 @@ use crate::trail::step::Step;
 
 const NUMBER_DIGITS: usize = 14;
 const TRAIL_DIGITS: usize = 24;
-const FRESH_DIGITS: usize = 16;
+const FRESH_DIGITS: usize = 15;
+/// The last digit of a name tells `homing photos create` whose marks to answer.
+const WAITING: &str = "1";
+const NOT_WAITING: &str = "0";
+const MARK: &str = "/mark";
+const ACCEPTED: &str = "/accepted";
 
 /// What the fleet tells a backend about the other live ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +58,11 @@ impl Note {
         let mut note = Self {
             standing,
             name: "0".repeat(NUMBER_DIGITS + TRAIL_DIGITS) + &layout::fresh_name()[..FRESH_DIGITS],
+        };
+        note.name += if note.is_proven() {
+            NOT_WAITING
+        } else {
+            WAITING
         };
         note.set_step(step);
         note
@@ -104,12 +114,23 @@ impl Note {
     }
 
     pub fn mark(&self) -> String {
-        self.directory() + "/mark"
+        self.directory() + MARK
     }
 
     pub fn witness(&self) -> String {
         self.directory() + "/witness"
     }
+
+    /// No copy of a store has this, unless an operator accepted the store while it held the mark.
+    pub fn accepted(&self) -> String {
+        self.directory() + ACCEPTED
+    }
+}
+
+/// The key of [`Note::accepted`], if `key` is the mark of a backend that is not proven.
+pub(crate) fn acceptance_beside(key: &str) -> Option<String> {
+    let directory = key.strip_suffix(MARK)?;
+    (directory.ends_with(WAITING)).then(|| format!("{directory}{ACCEPTED}"))
 }
 
 /// The notes of [`Peers`].

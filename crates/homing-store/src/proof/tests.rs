@@ -8,6 +8,7 @@ mod folders;
 mod world;
 
 use super::*;
+use crate::Races;
 use crate::trail::step::forget_the_dead;
 use world::{Bucket, Disk, SECOND, World, now};
 
@@ -190,6 +191,46 @@ async fn an_acceptance_that_arrives_with_a_copy_is_not_the_operators() {
         (story.world.machines.iter_mut()).for_each(|it| it.bucket = Some(bucket.clone()));
         story.world.run(20 * SECOND).await;
         assert_eq!(story.world.giving_receipts(), [0; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_stores_own_acceptance_that_comes_back_from_a_backup_excuses_nothing_since() {
+    let mut story = Story::new(0, 3).await;
+    let (backup, bucket) = (story.store.copy(), story.store.copy());
+    story.age().await;
+    let objects = bucket.shelf().objects;
+    let mut checks = objects.under(crate::layout::CHECKS);
+    while let Some(object) = futures_util::StreamExt::next(&mut checks).await {
+        objects.delete(&object.unwrap().key).await.unwrap();
+    }
+    (story.world.machines.iter_mut()).for_each(|it| it.bucket = Some(bucket.clone()));
+    story.world.run(20 * SECOND).await;
+    (backup.copy_into(&bucket, |key| key.starts_with(crate::layout::CHECKS))).await;
+    story.world.run(20 * SECOND).await;
+    assert_eq!(story.world.giving_receipts(), [0; 0]);
+    story.world.accept(&bucket, 0).await;
+    story.recover("`homing photos create`").await;
+}
+
+#[tokio::test]
+async fn an_acceptance_of_a_backup_excuses_nothing_in_a_copy_of_it() {
+    for is_created_first in [false, true] {
+        let (mut story, bucket) = (Story::new(0, 3).await, Bucket::default());
+        if is_created_first {
+            bucket.clone().create(now()).await;
+        }
+        story.age().await;
+        (story.world.machines.iter_mut()).for_each(|it| it.bucket = None);
+        story.world.run(3 * SECOND).await;
+        let backup = story.store.half_copy().await.create(now() + 60 * DAY).await;
+        (backup.copy_into(&bucket, |key| key.starts_with(crate::layout::CHECKS))).await;
+        Races::settle(&bucket.shelf().objects).await.unwrap();
+        (story.world.machines.iter_mut()).for_each(|it| it.bucket = Some(bucket.clone()));
+        story.world.run(20 * SECOND).await;
+        assert_eq!(story.world.giving_receipts(), [0; 0]);
+        story.world.accept(&bucket, now()).await;
+        story.recover("`homing photos create`").await;
     }
 }
 
@@ -448,7 +489,7 @@ async fn two_groups_that_began_on_different_stores_both_stop_until_one_is_accept
 async fn a_busy_fleet_leaves_few_objects_behind() {
     use futures_util::TryStreamExt;
     const BACKENDS: usize = 3;
-    // The store has an acceptance, its origin and the key that tests refusals. Each backend keeps
+    // The store has an acceptance under two names, and the key that tests refusals. Each backend keeps
     // its mark, its posted step, the step that moves, and the posted step before.
     const LASTING: usize = 3 + 4 * BACKENDS;
     let Story {
@@ -486,6 +527,8 @@ async fn what_dead_backends_left_is_aged_by_the_stores_clock_and_steps_outlast_m
         ("b/mark", 31, true),
         ("c/mark", 40, false),
         ("c/17", 40, true),
+        ("d/17", 400, false),
+        (&format!("e/{}", now()), 400, true),
     ];
     let key = |name| format!("v1/checks/{name}");
     for (name, days, _) in keys {
@@ -513,17 +556,16 @@ async fn an_acceptance_is_dated_by_the_store_if_the_operators_clock_is_wrong() {
 
 #[tokio::test]
 async fn a_restored_store_keeps_the_steps_that_date_it() {
-    use crate::trail::step::latest;
     let Story {
         mut world, store, ..
     } = Story::new(1, 1).await;
     let copy = store.copy();
-    let objects = copy.shelf().objects;
-    let date = latest(&objects).await.unwrap();
+    let date = Acceptance::give(&copy.copy().shelf(), now()).await.unwrap();
     world.run(8 * SECOND).await;
-    world.machines[0].bucket = Some(copy);
+    world.machines[0].bucket = Some(copy.clone());
     world.run(30 * SECOND).await;
-    assert!(date.is_some() && latest(&objects).await.unwrap() == date);
+    let later = Acceptance::give(&copy.shelf(), now()).await.unwrap();
+    assert!(date.is_some() && later == date);
 }
 
 /// Release 0.2 names a mark at random, and looks for it under the whole of a note's name.

@@ -18,7 +18,8 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::step::{Acceptance, Step};
+use super::acceptance::Acceptance;
+use super::step::Step;
 use super::{Trail, insist};
 use crate::StoreError;
 use crate::claims::Storage;
@@ -133,7 +134,10 @@ async fn anchor(shelf: &Shelf, step: &Step, stem: &str) -> io::Result<Option<Lef
             return Ok(Some(anchor));
         }
     }
-    let is_excused = step.may_be_swept() || step.number <= Acceptance::of(shelf).await?.excuses;
+    let is_excused = step.may_be_swept()
+        || Acceptance::of(shelf, shelf.identify().await?)
+            .await?
+            .excuses(step);
     is_excused.then_some(None).ok_or_else(astray)
 }
 
