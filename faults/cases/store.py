@@ -288,6 +288,19 @@ def newcomer_waits_for_a_lost_machine(control: bool) -> None:
 
 
 @case()
+def check_passes_a_read_only_folder(control: bool) -> None:
+    """The store's folder is mounted read-only. In the control it can be written."""
+    fleet = Fleet()
+    fleet.homing("photos", "create")
+    need(not fleet.homing("check", check=False).returncode, "the check fails anyway")
+    if not control:
+        photos = fleet.home / "photos"
+        sh(f"mount --bind {photos} {photos}; mount -o remount,bind,ro {photos}")
+        refusal = fleet.homing("check", check=False).stderr
+        expect("read-only" in refusal, "the check passes a read-only folder")
+
+
+@case()
 def check_passes_an_older_store(control: bool) -> None:
     """A stopped backend is given a store that was made before its own. In the control it keeps its own."""
     fleet, wrong = stopped_beside_an_earlier_store()

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use homing_fleet::AddressError;
+use homing_store::Location;
 use nix::errno::Errno;
 use nix::unistd::{AccessFlags, access};
 
@@ -60,6 +61,11 @@ pub async fn run(args: CheckArgs) -> Result<String> {
                 let store = photos::connect(&config).await?;
                 let fault = || format!("courier.photos: cannot use {}", store.location());
                 store.check_copy().await.with_context(fault)?;
+                if let Location::Folder(root) = store.location() {
+                    // Any other refusal may be this user's alone.
+                    let is_read_only = access(root, AccessFlags::W_OK) == Err(Errno::EROFS);
+                    ensure!(!is_read_only, "{}: it is mounted read-only", fault());
+                }
                 let memories = photos::memories(&config)?;
                 for dir in &memories {
                     let by = format!("{}, by what {} remembers", fault(), dir.display());
