@@ -24,7 +24,7 @@ HUNG_PORTS = """table inet router {
 
 
 class NarrowLink(Request):
-    """It carries a photo in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
+    """It carries a photo or its claim in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
 
     carrying: list["NarrowLink"]
     takes_turns: bool
@@ -33,7 +33,9 @@ class NarrowLink(Request):
     is_open = threading.Event()
 
     def serve(self) -> None:
-        if "/v1/photos/" not in self.path or self.carry():
+        is_photo = any(it in self.path for it in ("/v1/photos/", "/v1/claims/"))
+        has_body = int(self.headers.get("content-length", 0)) > 0
+        if not (is_photo and has_body) or self.carry():
             super().serve()
 
     def carry(self) -> bool:
@@ -54,8 +56,8 @@ class NarrowLink(Request):
     do_PUT = serve
 
 
-def burst_on_a_narrow_link(takes_turns: bool) -> None:
-    service = Service()
+def burst_on_a_narrow_link(takes_turns: bool, is_sent_twice: bool = True) -> None:
+    service = Service(refuses_overwrites=is_sent_twice)
     NarrowLink.carrying, NarrowLink.takes_turns = [], takes_turns
     service.RequestHandlerClass = NarrowLink
     fleet = running_fleet()
@@ -65,7 +67,7 @@ def burst_on_a_narrow_link(takes_turns: bool) -> None:
     need(NarrowLink.carrying, "no photo is written")
     NarrowLink.is_open.set()
     has_receipt = until(lambda: any(it.child.poll() == 0 for it in apps), 18)
-    expect(has_receipt, "no photo is stored in 18 s, where six fit")
+    expect(has_receipt, "no photo is stored in 18 s, where six can be sent")
 
 
 @case(tries=2)
@@ -78,7 +80,14 @@ def suddenly_slow_store_takes_no_photo(control: bool) -> None:
 def buffered_photos_jam_a_slow_link(control: bool) -> None:
     """32 photos meet a narrow link that keeps those which are given up. In the control they take turns on it."""
     NarrowLink.has_buffers = True
-    burst_on_a_narrow_link(takes_turns=control)
+    burst_on_a_narrow_link(takes_turns=control, is_sent_twice=False)
+
+
+@case(tries=2)
+def photos_wait_behind_buffered_claims(control: bool) -> None:
+    """32 claims take turns on such a link, and each photo is then sent again. In the control the service copies it into place."""
+    NarrowLink.has_buffers = True
+    burst_on_a_narrow_link(takes_turns=True, is_sent_twice=not control)
 
 
 @case(tries=3)

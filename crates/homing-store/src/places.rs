@@ -31,6 +31,8 @@ pub(crate) struct Places {
     queue: Mutex<()>,
     /// How many photos' writes have ended well.
     written: AtomicU64,
+    /// Tells the writes with no place of a jam, in which they would only delay the one that goes on.
+    jam: Notify,
 }
 
 impl Default for Places {
@@ -39,6 +41,7 @@ impl Default for Places {
             room: Arc::new(Semaphore::new(ROOM as usize)),
             queue: Mutex::default(),
             written: AtomicU64::new(0),
+            jam: Notify::new(),
         }
     }
 }
@@ -111,7 +114,12 @@ impl Health {
                         may_give_way = false;
                         if self.places.written() == written && pace.lock().is_slow() {
                             place = Some(self.place_in_a_jam()?);
+                            self.places.jam.notify_waiters();
                         }
+                    }
+                    () = self.places.jam.notified(), if may_give_way => {
+                        may_give_way = false;
+                        place = Some(self.place_in_a_jam()?);
                     }
                     () = sleep_until(asked + late), if !is_late => {
                         is_late = true;
@@ -138,12 +146,13 @@ impl Health {
         Some(outcome)
     }
 
-    /// Each write that is caught in a jam halves the places, so only the first one or two keep going.
+    /// Each write that is caught in a jam halves the places. The first takes most of the room, so only it keeps going.
     fn place_in_a_jam(&self) -> Place {
         let mut pace = self.pace.lock();
         pace.halve_places();
         let room = self.places.room.clone();
-        room.try_acquire_many_owned(ROOM / pace.places()).ok()
+        let share = (ROOM / pace.places()).max(ROOM / 2 + 1);
+        room.try_acquire_many_owned(share).ok()
     }
 }
 
