@@ -23,13 +23,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use object_store::PutPayload;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Races, StoreError};
 pub(crate) use names::longest_name;
 use names::{Ballot, Digest, Listing, VOID};
 
 const ROUNDS: u64 = 10;
+/// MinIO hangs up after it refuses a write, so the next one on that connection fails at once.
+const HANG_UPS: u32 = 4;
+const AT_ONCE: Duration = Duration::from_secs(1);
 /// An answer waits this long for claims to be deleted, since they take room, and a tool may exit.
 const CLEARING: Duration = Duration::from_secs(2);
 
@@ -117,6 +120,7 @@ async fn contend(
         digest: Digest::of(&photo),
         photo,
         seen: Listing::default(),
+        hang_ups: 0,
     };
     for round in 0..ROUNDS {
         if round > 0 {
@@ -145,6 +149,7 @@ struct Writer<'a, S> {
     digest: Digest,
     /// The latest list of the delivery's ballots and claims.
     seen: Listing,
+    hang_ups: u32,
 }
 
 impl<S: Storage> Writer<'_, S> {
@@ -152,7 +157,9 @@ impl<S: Storage> Writer<'_, S> {
     async fn try_ballot(&mut self) -> Result<bool, StoreError> {
         let ballot = self.seen.next_ballot();
         let opening = self.place(ballot);
-        self.storage.put_once(&opening, PutPayload::new()).await?;
+        if !self.write(&opening, PutPayload::new()).await? {
+            return Ok(false);
+        }
         self.look().await?;
         if self.seen.has_claims() && self.is_stored().await? {
             return self.repeat(ballot).await;
@@ -165,10 +172,12 @@ impl<S: Storage> Writer<'_, S> {
         };
         let digest = rival.map_or(self.digest, |rival| rival.digest);
         let claim = self.place(self.seen.name_claim(digest, ballot));
-        match rival.map(|rival| self.place(&rival.name)) {
-            None => self.storage.put_once(&claim, self.photo.clone()).await?,
-            Some(theirs) if self.storage.relay(&theirs, &claim).await? => {}
-            Some(_) => return Ok(false),
+        let is_claimed = match rival.map(|rival| self.place(&rival.name)) {
+            None => self.write(&claim, self.photo.clone()).await?,
+            Some(theirs) => self.storage.relay(&theirs, &claim).await?,
+        };
+        if !is_claimed {
+            return Ok(false);
         }
         self.look().await?;
         if !self.seen.allows(ballot, digest) {
@@ -186,6 +195,19 @@ impl<S: Storage> Writer<'_, S> {
             .ok_or(StoreError::Conflict)
     }
 
+    /// Writes a ballot or a claim, and says whether it did. Its key is never written again, so
+    /// a write that fails at once is made good by another ballot, as if its writer had died.
+    async fn write(&mut self, key: &str, bytes: PutPayload) -> io::Result<bool> {
+        let began = Instant::now();
+        match self.storage.put_once(key, bytes).await {
+            Err(_) if self.hang_ups < HANG_UPS && began.elapsed() < AT_ONCE => {
+                self.hang_ups += 1;
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     /// Gives `Conflict` if the delivery has another photo.
     async fn is_stored(&self) -> Result<bool, StoreError> {
         match self.storage.holds(self.key, &self.photo).await? {
@@ -196,10 +218,12 @@ impl<S: Storage> Writer<'_, S> {
 
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
     /// Writing the same bytes again is the only way to have the service confirm them.
-    async fn repeat(&self, ballot: Ballot) -> Result<bool, StoreError> {
+    async fn repeat(&mut self, ballot: Ballot) -> Result<bool, StoreError> {
         // The claim stays, since a try at the copy that timed out may still be reading it.
         let claim = self.place(self.seen.name_claim(self.digest, ballot));
-        self.storage.put_once(&claim, self.photo.clone()).await?;
+        if !self.write(&claim, self.photo.clone()).await? {
+            return Ok(false);
+        }
         self.settle_on(&claim, self.digest).await?;
         Ok(true)
     }

@@ -23,6 +23,8 @@ struct Model {
     lists_lag: bool,
     /// A write that arrives shows in every read, as it does where creates are refused.
     is_atomic: bool,
+    /// From the last, whether each write that is never repeated finds its connection closed.
+    hang_ups: Vec<bool>,
 }
 
 /// One writer's view. Its requests still arrive after it has died.
@@ -99,6 +101,9 @@ impl Storage for Client {
     }
 
     async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
+        if self.model.lock().hang_ups.pop() == Some(true) {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
         let may_erase = bytes.content_length() > 0;
         self.write(key, bytes.into(), may_erase).await
     }
@@ -378,4 +383,22 @@ fn no_claim_that_was_copied_is_deleted() {
             .count();
         assert_eq!(copies, 6);
     });
+}
+
+#[test]
+fn a_closed_connection_costs_a_ballot_and_not_the_photo() {
+    for (hang_ups, is_stored) in [
+        (vec![true], true),
+        (vec![true, false], true),
+        (vec![true; 100], false),
+    ] {
+        let model = Arc::new(Mutex::new(Model {
+            hang_ups,
+            ..Model::default()
+        }));
+        let outcome = seeded(0, store(Client::new(&model), "a"));
+        let is_reset = |it: &io::Error| it.kind() == io::ErrorKind::ConnectionReset;
+        assert_eq!(outcome.is_ok(), is_stored);
+        assert!(is_stored || matches!(outcome, Err(StoreError::Io(error)) if is_reset(&error)));
+    }
 }
