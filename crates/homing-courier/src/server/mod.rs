@@ -20,8 +20,8 @@ use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
+use self::line::Line;
 pub use self::line::PendingUpdate;
-use self::line::{Clock, Line};
 pub use self::relay::Relay;
 use self::roster::Roster;
 use self::task::SessionTask;
@@ -158,7 +158,7 @@ impl Courier {
     /// the present time plus their lifetime.
     pub fn revoke(&self, driver: &Name, until_s: u64) -> usize {
         let mut roster = self.0.roster.lock();
-        roster.revoke(driver, until_s, Clock::start().now_us() / 1_000_000);
+        roster.revoke(driver, until_s);
         let mut sessions = roster.sessions(driver).to_vec();
         drop(roster);
         sessions.retain(|(_, line)| line.state.lock().protocol.expiry_s() <= until_s);

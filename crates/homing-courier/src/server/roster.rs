@@ -56,11 +56,31 @@ impl Roster {
         drivers.flat_map(|(driver, all)| all.iter().map(move |(visit, _)| (driver, *visit)))
     }
 
-    pub fn revoke(&mut self, driver: &Name, until_s: u64, now_s: u64) {
-        // A revocation is of no use once the tokens that it covers have expired.
-        if self.revoked.len() == self.revoked.capacity() {
-            self.revoked.retain(|_, until_s| *until_s > now_s);
+    /// Only a lift ends a revocation. A clock that says that its tokens have expired may be wrong.
+    pub fn revoke(&mut self, driver: &Name, until_s: u64) {
+        if until_s == 0 {
+            self.revoked.remove(driver);
+        } else {
+            self.revoked.insert(driver.clone(), until_s);
         }
-        self.revoked.insert(driver.clone(), until_s);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lift_ends_a_revocation_however_long_ago_its_time_seems() {
+        let mut roster = Roster::default();
+        let drivers = Vec::from_iter((0..100).map(|it| it.to_string().parse().unwrap()));
+        for driver in &drivers {
+            roster.revoke(driver, 1000);
+        }
+        assert!(drivers.iter().all(|it| roster.is_revoked(it, 1000)));
+        for driver in &drivers {
+            roster.revoke(driver, 0);
+        }
+        assert!(roster.revoked.is_empty());
     }
 }
