@@ -175,6 +175,7 @@ impl ServerBuilder {
         let server = Server {
             addresses: all_sockets.iter().map(Sockets::local_addr).collect(),
             workers: Arc::new(Workers {
+                best_informed: 0.into(),
                 states: watch::Sender::new(vec![Ok(State::Starting); hubs.len()]),
                 hubs,
                 grace: grace.into(),

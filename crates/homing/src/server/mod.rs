@@ -18,6 +18,7 @@ mod strain;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use homing_fleet::{Neighbours, Note, Secrets, State};
@@ -60,6 +61,8 @@ struct Workers {
     hubs: Vec<Arc<Hub<Backend>>>,
     /// For each worker, in order.
     states: watch::Sender<Vec<Result<State, WorkerFailed>>>,
+    /// The last worker to have exchanged notes. Those before it have stopped, and know less.
+    best_informed: AtomicUsize,
     /// For a drain that `homing drain` asks for.
     grace: parking_lot::Mutex<Duration>,
 }
@@ -169,7 +172,8 @@ impl Server {
     /// The other backends and some of their notes. `None` unless a ready balancer has described
     /// them in the last 3 s. A server with no fleet has no neighbours.
     pub fn neighbours(&self) -> Option<Neighbours> {
-        let mut hubs = self.workers.hubs.iter();
+        let first = self.workers.best_informed.load(Ordering::Relaxed);
+        let mut hubs = self.workers.hubs[first..].iter();
         hubs.find_map(|hub| match &hub.state.lock().core.engine {
             Engine::Member(worker) => worker.neighbours(hub.clock.now()),
             Engine::Alone(_) => Some(Neighbours::default()),
@@ -179,25 +183,27 @@ impl Server {
     /// Gives this backend's note to the balancers that answer, and brings [`Self::neighbours`] up to
     /// date. Says whether any answered, after about a second at most. It needs a tokio timer.
     pub async fn exchange_notes(&self) -> bool {
-        let Some(hub) = self.workers.hubs.first() else {
-            return true;
-        };
         // Polls are counted in place of time, so that a pause of this process uses none up.
-        for poll in 0..EXCHANGE_POLLS {
+        let (mut asker, mut poll) = (None, 0);
+        while poll < EXCHANGE_POLLS {
             {
+                let (index, hub) = self.workers.speaker();
                 let mut state = hub.state.lock();
                 let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
                 else {
                     return true;
                 };
-                if poll == 0 {
+                if asker.replace(index) != Some(index) {
+                    poll = 0;
                     worker.ask_balancers(now);
                     state.touch();
                 } else if worker.have_balancers_answered(now) {
+                    (self.workers.best_informed).fetch_max(index, Ordering::Relaxed);
                     return true;
                 }
             }
             tokio::time::sleep(Duration::from_micros(poll * 100)).await;
+            poll += 1;
         }
         false
     }
@@ -207,13 +213,11 @@ impl Server {
     /// is silent, cannot write, or is of release 0.2. It gives `false` if all the rest are still
     /// writing after 20 s. Make one call at a time. It needs a tokio timer.
     pub async fn keep_note(&self, note: &Note) -> bool {
-        let Some(hub) = self.workers.hubs.first() else {
-            return true;
-        };
         // Sleeps are added up in place of time, so that a pause of this process uses none up.
         let mut waited = Duration::ZERO;
         while waited < KEEPING_BY_ANY {
             {
+                let (_, hub) = self.workers.speaker();
                 let mut state = hub.state.lock();
                 let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
                 else {
@@ -291,6 +295,14 @@ impl Drop for Server {
 }
 
 impl Workers {
+    /// The worker that speaks for the backend: the first that runs, since a drain stops each as
+    /// soon as it is empty.
+    fn speaker(&self) -> (usize, &Hub<Backend>) {
+        let running = self.states.borrow().iter().position(|it| !is_over(it));
+        let index = running.unwrap_or(self.hubs.len() - 1);
+        (index, &self.hubs[index])
+    }
+
     fn drain(&self, grace: Duration) {
         self.each(|engine, now| engine.drain(now, grace));
     }
@@ -318,6 +330,9 @@ fn all_ready(states: &[Result<State, WorkerFailed>]) -> bool {
 }
 
 fn all_stopped(states: &[Result<State, WorkerFailed>]) -> bool {
-    let is_over = |state: &_| matches!(state, Ok(State::Stopped) | Err(_));
     states.iter().all(is_over)
+}
+
+fn is_over(state: &Result<State, WorkerFailed>) -> bool {
+    matches!(state, Ok(State::Stopped) | Err(_))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homing::fleet::{BackendRange, Secrets, WorkerConfig};
+use homing::fleet::{BackendRange, Note, Secrets, State, WorkerConfig};
 use homing::{FleetConfig, Server};
 use homing_balancer::Balancer;
 use tempfile::TempDir;
@@ -124,6 +124,36 @@ async fn replies_from_an_address_without_direct_return_go_through_the_balancer()
         let client = client(public);
         let mut stream = client.session().await.unwrap().open_bi().await.unwrap();
         assert_echoes(&mut stream, 500_000).await;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn notes_are_exchanged_and_kept_while_any_worker_has_yet_to_drain() {
+    bounded(async {
+        let fleet = fleet();
+        let (server, _client, _stream) = loop {
+            let server = join(&fleet).await;
+            let client = client(fleet.balancer.public_addr());
+            let mut stream = client.session().await.unwrap().open_bi().await.unwrap();
+            assert_echoes(&mut stream, 10).await;
+            if server.reports()[1].sessions == 1 {
+                break (server, client, stream);
+            }
+            server.drain(Duration::ZERO);
+            server.stopped().await.unwrap();
+        };
+        server.drain(Duration::from_secs(600));
+        while server.reports()[0].state != State::Stopped {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let note = Note::new(b"lasting").unwrap();
+        server.set_note(Some(note.clone()));
+        assert!(server.keep_note(&note).await);
+        while !server.exchange_notes().await {}
+        while server.neighbours().unwrap().greatest_ever.as_ref() != Some(&note) {
+            server.exchange_notes().await;
+        }
     })
     .await
 }
