@@ -120,6 +120,8 @@ pub(crate) struct Tail {
     pub awaited: Option<Note>,
     /// From a balancer, in its answer to that.
     pub keeping: Option<Keeping>,
+    /// From a balancer: backends that its outlook leaves out may be serving phones beyond a cut.
+    pub may_undercount: bool,
 }
 
 /// Tells whether two balancers know the same workers.

@@ -46,6 +46,10 @@ pub(super) struct Footing {
     pub may_miss_every_worker: bool,
     /// Since when that has not been so.
     pub sees_workers_since: Option<Time>,
+    /// A balancer that it does not hear may be running.
+    may_miss_a_balancer: bool,
+    /// When that was last so while it also lacked a backend, which the other could be serving.
+    may_have_been_split: Option<Time>,
     /// It hears more than half of the fleet, or just half with the balancer of the lowest address.
     pub leads: bool,
     /// Its own count of the fleet, once it knows the fleet. Until then it goes by what it is told.
@@ -81,6 +85,15 @@ impl Footing {
     /// It has been fit for long enough to have heard every node that runs.
     pub fn is_settled(&self, now: Time) -> bool {
         self.fit_since.is_some_and(|since| now - since >= UNHEARD)
+    }
+
+    /// Whether backends that it does not count may be serving phones. A verdict does not stop one
+    /// that another balancer answers, and it serves on for nearly a verdict's time after that ends.
+    pub fn may_undercount(&self, now: Time) -> bool {
+        // A verdict may have come since the last tick.
+        self.fit_since.is_none()
+            || self.may_miss_a_balancer && self.absent.votes() > 0
+            || (self.may_have_been_split).is_some_and(|it| now - it < SILENT_VERDICT)
     }
 
     /// A worker has been declared dead, with no sign from it or its machine since it was `heard`.
@@ -197,11 +210,19 @@ impl Balancer {
             // With every balancer accounted for, new backends can be taken to replace the old.
             let size = told.filter(|_| whole).map(|it| VOTE * u64::from(it.nodes));
             let (_, known) = self.votes(now, false, |_| true);
-            (self.footing.absent).inherit(now, known, floor.min(size.unwrap_or(floor)));
+            let counted = floor.min(size.unwrap_or(floor));
+            let nameless = told.is_some_and(|it| !self.peers.make_up(now, it, false));
+            (self.footing.absent).inherit(now, known, counted, nameless);
         }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
         let footing = &mut self.footing;
+        let lacks_a_node = !is_sure || footing.absent.votes() > 0 || known + VOTE / 2 < floor;
+        footing.may_miss_a_balancer =
+            misses_a_balancer || informed && !whole || footing.absent.has_a_balancer();
+        if lacks_a_node && footing.may_miss_a_balancer {
+            footing.may_have_been_split = Some(now);
+        }
         footing.sees_workers_since =
             (!footing.may_miss_every_worker).then(|| footing.sees_workers_since.unwrap_or(now));
         footing.count = count;
@@ -325,7 +346,7 @@ impl Balancer {
         }
         self.peers.dismiss_unheard(now);
         (self.footing.absent, self.footing.drained_before) = Default::default();
-        self.footing.turnover = Turnover::default();
+        (self.footing.turnover, self.footing.may_have_been_split) = Default::default();
         (self.footing.forgot, self.footing.is_presumed) = (Some(now), false);
         let (_, known) = self.votes(now, false, |_| true);
         (self.footing.agreed, self.footing.proposed) = (Some(known), None);

@@ -246,6 +246,7 @@ impl Balancer {
         beat.tail = Some(Tail {
             roll: self.roll(now),
             out_of_touch: self.footing.fit_since.is_none(),
+            may_undercount: self.footing.may_undercount(now),
             known: self.census.known,
             is_veteran: self.is_veteran(now),
             restarting: self.peers.seen_restarting(now) + self.peers.draining(now),

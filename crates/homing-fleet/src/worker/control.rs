@@ -266,7 +266,8 @@ impl Worker {
         self.control.attendance.answered(now, silence, condemned);
         if let Some(outlook) = &beat.extras.outlook {
             let backends = outlook.neighbours.backends.saturating_add(1);
-            self.control.attendance.count(now, stamp, backends);
+            let may_be_short = beat.tail.as_ref().is_some_and(|it| it.may_undercount);
+            (self.control.attendance).count(now, stamp, backends, may_be_short);
         }
         if condemned {
             self.beat_all(now);

@@ -17,7 +17,8 @@ pub struct Presence {
     /// For how much longer they will, even if they hear no more of it.
     pub counted_on: Duration,
     /// How many backends live, this one included. `None` unless a balancer has said so in the last
-    /// 3 s, and had listened for as long as a living backend may be silent.
+    /// 3 s, had listened for as long as a living backend may be silent, and saw no sign of a cut
+    /// with a balancer and a backend beyond it.
     pub backends: Option<u32>,
     /// How many backends the balancers know of, which may be too few.
     pub known: Option<u32>,
@@ -59,7 +60,7 @@ impl Attendance {
     }
 
     /// Takes a balancer's count. Its clock, in `stamp`, began when it started.
-    pub fn count(&mut self, now: Time, stamp: Stamp, backends: u32) {
+    pub fn count(&mut self, now: Time, stamp: Stamp, backends: u32, may_be_short: bool) {
         self.any.take(now, backends);
         self.runs
             .retain(|_, (_, last)| now - *last < SILENT_VERDICT);
@@ -69,7 +70,7 @@ impl Attendance {
         let was_there = self.since.is_some_and(|since| *first - since <= FRESH);
         let has_listened = Duration::from_micros(stamp.micros) >= SILENT_VERDICT
             && (was_there || now - *first >= SILENT_VERDICT);
-        if has_listened {
+        if has_listened && !may_be_short {
             self.complete.take(now, backends);
         }
     }

@@ -111,6 +111,78 @@ fn the_count_of_backends_is_complete_or_absent_while_balancers_restart() {
     rig.until(secs(15), "a count", |rig| count(rig) == Some(3));
 }
 
+/// Runs for `seconds`, in which each of the `workers` is served and has no count but one of `allowed`.
+fn assert_counts(rig: &mut Rig, seconds: u32, workers: &[usize], allowed: &[Option<u32>]) {
+    for step in 0..seconds * 10 {
+        rig.run(secs(1) / 10);
+        for &index in workers {
+            let count = rig.workers[index].core.presence(rig.now).unwrap().backends;
+            assert!(allowed.contains(&count), "{index}: {count:?} at {step}");
+        }
+    }
+}
+
+fn settled(balancers: usize, workers: usize) -> Rig {
+    let mut rig = Rig::new(balancers, workers);
+    rig.until(secs(15), "a count", |rig| count(rig).is_some());
+    rig.run(secs(3));
+    rig
+}
+
+#[test]
+fn no_count_leaves_out_the_backends_beyond_a_cut() {
+    let restarts: [&[usize]; 5] = [&[], &[2], &[0], &[0, 1], &[0, 1, 2]];
+    for (restarted, disk) in restarts
+        .iter()
+        .flat_map(|it| [(it, Disk::Kept), (it, Disk::Empty)])
+    {
+        for after_s in [5, 20] {
+            println!("{restarted:?} restart after {after_s} s with {disk:?}");
+            let (mut rig, all) = (settled(3, 3), [0, 1, 2]);
+            rig.cut_off([balancer(2), worker(2)]);
+            assert_counts(&mut rig, after_s, &all, &[None, Some(3)]);
+            for &index in *restarted {
+                rig.start_balancer(index, disk);
+            }
+            assert_counts(&mut rig, 45, &all, &[None, Some(3)]);
+            rig.heal();
+            assert_counts(&mut rig, 16, &all, &[None, Some(3)]);
+            assert_counts(&mut rig, 1, &all, &[Some(3)]);
+        }
+    }
+}
+
+#[test]
+fn a_fleet_that_has_lost_a_zone_has_a_count_again_on_an_operators_word() {
+    for size in [2, 3] {
+        let (mut rig, last) = (settled(size, size), size - 1);
+        rig.cut_off([balancer(last), worker(last)]);
+        rig.run(secs(20));
+        assert_counts(&mut rig, 700, &[0], &[None]);
+        for index in 0..last {
+            let answer = rig.ask(&secrets(), balancer(index), Request::ForgetAbsent);
+            assert!(matches!(answer, Some(Response::Forgotten)));
+        }
+        rig.run(secs(14));
+        assert_counts(&mut rig, 5, &[0], &[Some(last as u32)]);
+    }
+}
+
+#[test]
+fn losing_only_a_balancer_or_only_a_backend_leaves_a_count() {
+    let mut rig = settled(2, 3);
+    rig.cut_off([worker(2)]);
+    assert_counts(&mut rig, 30, &[0], &[Some(3), Some(2)]);
+    assert_eq!(count(&rig), Some(2));
+
+    let mut rig = settled(2, 3);
+    rig.cut_off([balancer(1)]);
+    assert_counts(&mut rig, 30, &[0], &[Some(3)]);
+    rig.start_balancer(0, Disk::Kept);
+    rig.run(secs(15));
+    assert_counts(&mut rig, 30, &[0], &[Some(3)]);
+}
+
 #[test]
 fn a_worker_that_may_have_been_taken_for_dead_is_counted_anew() {
     let mut rig = Rig::new(2, 3);

@@ -21,6 +21,8 @@ struct Unseen {
     votes: u64,
     /// The votes in that count. As the fleet grows back to it, these are taken to have come.
     of: u64,
+    /// One is a balancer whose address this one does not know.
+    has_a_balancer: bool,
     since: Time,
 }
 
@@ -30,12 +32,17 @@ impl Absent {
     }
 
     /// The fleet was `counted` at this many votes, and only `known` of them have shown themselves.
-    pub fn inherit(&mut self, now: Time, known: u64, counted: u64) {
+    pub fn inherit(&mut self, now: Time, known: u64, counted: u64, has_a_balancer: bool) {
         self.unseen = Some(Unseen {
             votes: counted.saturating_sub(known),
             of: counted,
+            has_a_balancer,
             since: now,
         });
+    }
+
+    pub fn has_a_balancer(&self) -> bool {
+        self.unseen.as_ref().is_some_and(|it| it.has_a_balancer)
     }
 
     pub fn includes(&self, worker: SocketAddrV4) -> bool {
