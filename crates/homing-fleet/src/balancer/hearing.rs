@@ -291,8 +291,8 @@ impl Balancer {
                     peer.publics = beat.extras.publics.clone().unwrap_or_default();
                     peer.is_veteran = beat.tail.as_ref().is_some_and(|it| it.is_veteran);
                     peer.restarting = beat.tail.as_ref().map_or(0, |it| it.restarting);
-                    peer.knows_more =
-                        (beat.tail.as_ref()).is_some_and(|it| it.known.exceeds(self.census.known));
+                    let known = beat.tail.as_ref().map(|it| it.known);
+                    peer.knows_more = known.filter(|it| it.exceeds(self.census.known));
                 }
                 self.learn(now, beat);
                 self.knows_epoch |= beat.report.state.has_caught_up();

@@ -334,6 +334,7 @@ impl Balancer {
                 self.find_footing(now);
                 // Another may catch up from the heartbeat below, and must get the hold with it.
                 self.hold_unknown_keys();
+                self.hold_keys_of_the_lost(now);
                 self.count_needs(now);
             }
             if state.is_leaving() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use homing_quic::Time;
 
 use super::footing::Footing;
+use crate::message::Known;
 use crate::node::Contact;
 use crate::roll::{Names, Roll};
 use crate::timing::{FRESH, MEMORY, MISSING, SILENT_VERDICT, UNHEARD};
@@ -25,8 +26,8 @@ pub(super) struct Peers {
 pub(super) struct Peer {
     pub contact: Contact,
     pub report: Option<Report>,
-    /// By its last heartbeat, it knew a worker that this balancer did not.
-    pub knows_more: bool,
+    /// The workers of its last heartbeat, if this balancer lacked one, and has not known the same since.
+    pub knows_more: Option<Known>,
     /// By its last heartbeat, it has run for longer than any phone keeps a dead worker's IDs.
     pub is_veteran: bool,
     /// By its last heartbeat, how many balancers it has seen drain that may be starting again.
@@ -227,6 +228,13 @@ impl Peers {
     /// Whether one that has run is silent, and may be serving workers beyond a cut.
     pub fn any_lost(&self, now: Time) -> bool {
         (self.peers.values()).any(|it| it.may_be_running(now) && !it.is_heard(now))
+    }
+
+    /// This balancer now knows these workers.
+    pub fn compare_workers(&mut self, known: Known) {
+        for peer in self.peers.values_mut() {
+            peer.knows_more.take_if(|it| *it == known);
+        }
     }
 
     pub fn hears_a_veteran(&self, now: Time) -> bool {

@@ -114,7 +114,11 @@ impl Balancer {
 
     /// A balancer that is lost may have been the last to know of a silent worker, and of its needs.
     pub(super) fn hold_secrets_of_peer(&mut self, peer: SocketAddr, report: Report, heard: Time) {
-        if self.peers.get(peer).is_some_and(|it| it.knows_more) {
+        if self
+            .peers
+            .get(peer)
+            .is_some_and(|it| it.knows_more.is_some())
+        {
             let until = heard + self.config.phone_memory;
             self.node.hold_secrets(report.secrets.needed(), until);
         }
@@ -122,7 +126,10 @@ impl Balancer {
 
     /// Runs every tick.
     pub(super) fn hold_keys_of_the_lost(&mut self, now: Time) {
-        let unheard = self.peers.iter().filter(|(_, it)| !it.is_heard(now));
+        // One that has just started knows less than any other, until the workers have reported.
+        self.peers.compare_workers(self.census.known);
+        let has_caught_up = self.state() != State::Starting;
+        let unheard = (self.peers.iter()).filter(|(_, it)| has_caught_up && !it.is_heard(now));
         let unheard = unheard.filter_map(|(peer, it)| Some((peer, it.report?, it.contact.heard?)));
         for (peer, report, heard) in unheard.collect::<Vec<_>>() {
             self.hold_secrets_of_peer(peer, report, heard);

@@ -356,6 +356,22 @@ fn the_old_secret_outlasts_a_lost_workers_phones_and_every_balancer() {
 }
 
 #[test]
+fn a_balancer_that_starts_as_another_fails_holds_no_secret_once_it_knows_the_same_workers() {
+    for life in [Life::Paused, Life::Killed] {
+        let mut rig = Rig::busy(3, 3, 4);
+        (0..3).for_each(|index| rig.cut_between(balancer(0), worker(index)));
+        rig.start_balancer(0, Disk::Kept);
+        rig.run(ms(100));
+        rig.balancers[1].life = life;
+        rig.heal();
+        rig.run(secs(5));
+        rig.start_balancer(1, Disk::Kept);
+        set_secrets_everywhere(&mut rig, &both());
+        rig.until(secs(20), "it can be retired", |rig| can_retire(rig, 0));
+    }
+}
+
+#[test]
 fn a_replacement_only_goes_forward() {
     let mut rig = Rig::busy(2, 2, 8);
     rig.balancers[0].core.set_secrets(rig.now, both());
