@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import signal
 import time
 from pathlib import Path
@@ -25,9 +26,20 @@ def start_nats(*options: str) -> Process:
     return server
 
 
+def pause(process: Process) -> None:
+    process.child.send_signal(signal.SIGSTOP)
+    # Its other threads run on until the one that takes the signal gets a core.
+    os.waitid(os.P_PID, process.child.pid, os.WSTOPPED)
+
+
 async def start(*options: str, backends: int = 1) -> tuple[Fleet, Client]:
     """Gives a fleet and a dispatcher's connection. The options are the NATS server's."""
     start_nats(*options)
+    return await join(backends)
+
+
+async def join(backends: int = 1) -> tuple[Fleet, Client]:
+    """The same, with a NATS server that runs already."""
     setting = f'dispatch.nats="nats://{BACKENDS_WAY}:4222"'
     fleet = Fleet().start(1, backends, PUBLIC, HOMING, [setting])
     backend = fleet.backends[0]
@@ -332,14 +344,16 @@ def hung_backend_swallows_requests(control: bool) -> None:
 
     async def story() -> None:
         fleet, dispatcher = await start(backends=2)
-        have_met = until(
-            lambda: fleet.backends[0].metric("homing_dispatch_backends ") == 2, 30
-        )
-        need(have_met, "the backends have not met")
-        if not control:
-            fleet.backends[1].signal(signal.SIGSTOP)
         # A malformed request is answered by whichever backend takes it.
         headers = {"Homing-Sequence": "none"}
+        answered = 'homing_dispatch_answers_total{result="invalid"}'
+        end = time.monotonic() + 30
+        while not all(it.metric(answered) for it in fleet.backends):
+            need(time.monotonic() < end, "a backend takes no requests")
+            with contextlib.suppress(nats.errors.NoRespondersError):
+                await dispatcher.request("homing.update.ann", b"", 10, headers=headers)
+        if not control:
+            pause(fleet.backends[1].process)
         requests = [
             dispatcher.request("homing.update.ann", b"", 10, headers=headers)
             for _ in range(40)
