@@ -9,23 +9,25 @@ import time
 import nats
 from nats.aio.client import Client
 
-from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start
+from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start, start_nats
 from faults.cases.store import wait_for_store
-from faults.rig.case import case, expect, need
-from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
-from faults.rig.network import drop
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import PUBLIC, Fleet, addresses, drain, setting, wait_ready
+from faults.rig.network import cut, drop
 from faults.rig.process import HOMING, Probe
 
 
-async def revoke(dispatcher: Client, headers: dict[str, str] | None = None) -> None:
-    """Revokes Ann. It retries, since a fleet answers `unknown` in its first seconds."""
+async def revoke(
+    dispatcher: Client, headers: dict[str, str] | None = None, driver: str = "ann"
+) -> None:
+    """It retries, since a fleet answers `unknown` in its first seconds."""
     end = time.monotonic() + 90
     while True:
         with contextlib.suppress(
             nats.errors.TimeoutError, nats.errors.NoRespondersError
         ):
             answer = await dispatcher.request(
-                "homing.revoke.ann", b"", 10, headers=headers
+                f"homing.revoke.{driver}", b"", 10, headers=headers
             )
             if json.loads(answer.data)["result"] == "revoked":
                 return
@@ -137,3 +139,56 @@ def restamped_lift_supersedes_a_revocation(control: bool) -> None:
         need(result == "revoked", f"the revocation is {result}")
 
     asyncio.run(story())
+
+
+async def ask_across_a_cut(starts_later: bool, is_cut: bool) -> None:
+    """Ann is served by a backend beside the third balancer, which NATS does not reach."""
+    start_nats()
+    table = f'dispatch.nats="nats://{BACKENDS_WAY}:4222"'
+    fleet = Fleet(seeds=3)
+    for listen in None, None, PUBLIC:
+        fleet.balancer(listen=listen).start()
+    near, far = (
+        fleet.backend(*setting(table), program=HOMING),
+        fleet.backend(program=HOMING),
+    )
+    wait_ready(near.start())
+    dispatcher = await nats.connect("nats://127.0.0.1:4222")
+
+    async def ask(subject: str) -> str:
+        answer = await dispatcher.request(subject, b"", 10)
+        return str(json.loads(answer.data)["result"])
+
+    await revoke(dispatcher, driver="bob")
+    if not starts_later:
+        wait_ready(far.start())
+        await asyncio.sleep(2)
+    if is_cut:
+        cut(
+            addresses([fleet.balancers[2], far]),
+            addresses([*fleet.balancers[:2], near]),
+        )
+    if starts_later:
+        far.start()
+        need(until(lambda: "now ready" in far.process.log(), 30), "it did not join")
+        await asyncio.sleep(4)
+    elif is_cut:
+        has_verdict = until(lambda: "is gone" in fleet.balancers[0].process.log(), 40)
+        need(has_verdict, "the backend is not declared dead")
+        await asyncio.sleep(4)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    app.do("ping")
+    for _ in range(3):
+        expect(
+            await ask("homing.update.ann") != "offline",
+            "a driver who is served is offline",
+        )
+    expect(
+        await ask("homing.revoke.ann") != "revoked", "a driver who is served is revoked"
+    )
+
+
+@case()
+def cut_off_zone_is_left_out(control: bool) -> None:
+    """A balancer and a backend are cut off together, and serve on past the verdict. The control has no cut."""
+    asyncio.run(ask_across_a_cut(starts_later=False, is_cut=not control))
