@@ -42,7 +42,7 @@ def read_while_the_app_stalls(control: bool) -> None:
 
 @case()
 def cancelled_call_loses_an_update(control: bool) -> None:
-    """The result of `nextUpdate` is dropped unnoticed, as Kotlin drops one that has waited 200 ms to leave a block which is then cancelled. The control calls `peekUpdate`."""
+    """The result of `nextUpdate` is dropped unnoticed, as Kotlin drops one on its way out of a block that is cancelled. The control calls `peekUpdate`."""
 
     async def story() -> None:
         fleet, dispatcher = await start()

@@ -7,19 +7,12 @@ Where it was a conflict, the refused photo was deleted too.
 
 **Cause.** Rust deleted the outcome's file, and Kotlin then saw the cancellation and kept the result in that `Courier`'s memory alone. `nextUpdate` had the same fault, and dispatch was told `read`.
 
-**Fix.** What the folder keeps leaves it only when it is confirmed. Outcomes now have a peek and a confirm, as updates have, and the manual uses them.
-Kotlin's `nextPhotoOutcome` and `nextUpdate` are a peek, so a cancelled one takes nothing. Their confirmation follows at the next call, at a shutdown, or 200 ms later.
+**Fix.** What the folder keeps is never held in Kotlin's memory. `nextPhotoOutcome` and `nextUpdate` take their result in the poll that ends them, and then return it even if they have just been cancelled.
+A call that throws has taken nothing. Outcomes also have a peek and a confirm now, as updates have, and the manual uses them.
 
-The same delay serves against `withTimeout`, `withContext` and `async`, which drop a value on its way out of them. If such a block has been cancelled by then, the result is in doubt.
-An outcome then comes again, an update gets `unknown`, and a stream refuses further reads. Until now only `read` was guarded, and only against a timeout directly around it.
+**What cannot be closed.** `withTimeout`, `withContext` and `async` drop a value on its way out of them. A block that drops its value and one whose code has used the value look the same to the library,
+as in [an app that stalls](read-while-the-app-stalls.md). The peeks are safe in such blocks.
 
-**What cannot be closed.** A block that drops its value and one whose code has used the value look the same to the library. So doubt must cost a repeat or a loss, and it must end at some time.
-A result that waits over 200 ms for its dispatcher and is then dropped is still lost, as in [an app that stalls](read-while-the-app-stalls.md). A dropped stream from `acceptStream` is reset when it is released.
+**What failed.** The first fix made both calls a peek, confirmed it later, and [guessed whether a block had dropped the result](kotlin-guesses-at-dropped-results.md).
 
-**Cost.** An outcome from Kotlin's `nextPhotoOutcome` can come twice, if the app is killed or its block is cancelled before its next call and within 200 ms.
-A stream whose reading block was cancelled between two calls throws `InvalidInput`, though the app may have had the bytes. An update that a cancelled `nextUpdate` had reached stays `unknown` if the app then ends.
-
-**What was rejected.** Confirming before the call returns puts a write to the disk after the last look at the cancellation. Giving a result back to Rust comes too late if `shutdown()` has freed the folder.
-
-**Tests.** `checkCancelledOutcomes` and `checkDroppedReads` in `crates/homing-mobile/e2e/Phone.kt`. In the courier, `an_outcome_that_is_peeked_at_stays_in_the_folder_until_it_is_confirmed`
-and `an_update_in_doubt_is_neither_called_read_nor_shown_again`.
+**Tests.** `checkCancelledOutcomes` in `crates/homing-mobile/e2e/Phone.kt`, and `an_outcome_that_is_peeked_at_stays_in_the_folder_until_it_is_confirmed` in the courier.

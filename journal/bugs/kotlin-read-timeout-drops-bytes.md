@@ -7,7 +7,7 @@ The independent test of the clients found it. With `withTimeoutOrNull(5) { strea
 **Cause.** UniFFI's Kotlin polls a call inside `suspendCancellableCoroutine`. If the coroutine is cancelled during the poll that takes the bytes, it frees the result unread,
 and Rust is not told. `acceptStream`, `nextUpdate` and `nextPhotoOutcome` lost their results in the same way. Swift cannot cancel a call, and loses nothing.
 
-**Fix.** `homing-bindgen` mends the Kotlin that it writes. A call that is ready always yields its result, and those four keep it for the next call if the coroutine is cancelled by then.
+**Fix.** `homing-bindgen` mends the Kotlin that it writes. A call that is ready always yields its result, and `read` and `acceptStream` keep it for the next call if the coroutine is cancelled by then.
 
 `withTimeout` itself drops a value if its time runs out between the call's return and the block's, and no library can know whether it did. So if the last read returned
 inside a timeout that then ran out, the stream throws `InvalidInput`. The new `readable()` takes nothing, so a timeout around it is always safe.

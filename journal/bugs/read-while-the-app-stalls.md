@@ -10,7 +10,7 @@ It is what remained of [an earlier bug](read-but-the-app-was-killed.md). With th
 
 **Test.** `faults/run read-while-the-app-stalls`.
 
-**What is left.** What happens after the library has returned is beyond its sight. Kotlin [keeps the result of a call that is cancelled late](kotlin-read-timeout-drops-bytes.md) for a next call, which may never come, and any app can stall before it uses one.
+**What is left.** What happens after the library has returned is beyond its sight. A Kotlin block that is cancelled [can drop a result](kotlin-guesses-at-dropped-results.md), and any app can stall before it uses one.
 `faults/run cancelled-call-loses-an-update` shows the first, through the calls that Kotlin gets.
 
 **Why one call cannot do better.** An app that has shown the update and makes no further call, and one that lost it and makes no further call, do the same things to the library.

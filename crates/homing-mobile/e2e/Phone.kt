@@ -7,8 +7,9 @@ import java.io.File
 import java.net.InetAddress
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.locks.LockSupport
-import kotlin.system.measureTimeMillis
 import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.flow
 
 interface Libc : Library {
     fun setsockopt(descriptor: Int, level: Int, option: Int, value: String, length: Int): Int
@@ -54,32 +55,50 @@ suspend fun checkCancelledReads(stream: ByteStream) = coroutineScope {
         }
         check(back.contentEquals(byteArrayOf(byte.toByte())))
     }
+    stream.write(ByteArray(1))
+    var hasRead = false
+    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; awaitCancellation() }
+    stream.write(ByteArray(1))
+    check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
 }
 
-/** Each of these makes a call in a block, and has Kotlin drop its result on the way out. */
-val drops = listOf<suspend CoroutineScope.(suspend () -> Any?) -> Unit>(
-    { call -> launch { withTimeout(60_000) { call().also { cancel() } } }.join() },
-    { call -> async { call().also { cancel() } }.join() },
-    { call ->
-        // The block ends well, and its caller is cancelled while it waits for its one thread.
-        runBlocking {
-            val (block, isSuspended) = CompletableFuture<Job>() to Job()
-            val caller = launch(start = CoroutineStart.UNDISPATCHED) {
-                withContext(Dispatchers.IO) { block.complete(coroutineContext.job); isSuspended.join(); call() }
-            }
-            isSuspended.complete()
-            while (!block.get().isCompleted) Thread.sleep(1)
-            caller.cancel()
-        }
-    },
+/** Each of these makes one call in a block, and is cancelled though the app has the result. */
+val lateCancels = listOf<suspend CoroutineScope.(suspend () -> Unit) -> Unit>(
+    { call -> launch { withContext(Dispatchers.IO) { call() }; cancel() }.join() },
+    { call -> launch { coroutineScope { call(); cancel() } }.join() },
+    { call -> launch { withContext(Dispatchers.IO) { cancel(); withContext(NonCancellable) { call() } } }.join() },
+    { call -> flow { coroutineScope { while (true) emit(call()) } }.first() },
 )
 
-suspend fun checkDroppedReads(client: StreamClient) = coroutineScope {
-    for (drop in drops) client.openStream().use { stream ->
-        stream.write(ByteArray(1))
-        drop { stream.read() }
-        stream.write(ByteArray(1))
-        check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
+suspend fun checkReadsBeforeACancel(stream: ByteStream) = coroutineScope {
+    for ((number, cancelAfter) in lateCancels.withIndex()) {
+        val byte = byteArrayOf(number.toByte())
+        stream.write(byte)
+        cancelAfter { check(stream.read().contentEquals(byte)) }
+    }
+    stream.write(ByteArray(1))
+    var hasRead = false
+    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; stream.readable() }
+    stream.write(ByteArray(1))
+    check(stream.read().contentEquals(ByteArray(1)))
+}
+
+/** Shuts down among updates again and again, half of the time after a cancel, until one says "end". */
+suspend fun readThroughShutdowns(open: () -> Courier) = coroutineScope {
+    var (round, hasEnded) = 0 to false
+    while (!hasEnded) {
+        val (courier, isUnderWay) = open() to CompletableFuture<Unit>()
+        val reader = untilShutdown {
+            val update = courier.nextUpdate().decodeToString()
+            if (update == "end") hasEnded = true
+            println("shown $update")
+            if (!update.startsWith("route")) isUnderWay.complete(Unit)
+        }
+        isUnderWay.get()
+        LockSupport.parkNanos(round * 37_000L % 1_500_000)
+        if (round++ % 2 == 1) reader.cancelAndJoin()
+        courier.shutdown()
+        reader.join()
     }
 }
 
@@ -94,22 +113,7 @@ suspend fun checkCancelledOutcomes(networks: Networks, openOn: (Networks) -> Cou
     courier.shutdown()
     courier = open()
     val seen = mutableListOf<String>()
-    for (drop in drops) {
-        // A loan lasts 200 ms, so a drop that took longer than that proves nothing.
-        var dropped: String? = null
-        val isPrompt = measureTimeMillis { drop { dropped = courier.nextPhotoOutcome().delivery } } < 190
-        courier.shutdown()
-        courier = open()
-        check(courier.peekPhotoOutcome().delivery == dropped || !isPrompt && seen.add(dropped!!)) { "a dropped outcome is lost" }
-    }
-    // Blocks that end well drop nothing, even inside one that is cancelled.
-    launch {
-        coroutineScope {
-            cancel()
-            withContext(NonCancellable) { repeat(3) { seen += withTimeout(60_000) { courier.nextPhotoOutcome() }.delivery } }
-            withContext(NonCancellable) { courier.peekPhotoOutcome() }
-        }
-    }.join()
+    for (cancelAfter in lateCancels) cancelAfter { seen += courier.nextPhotoOutcome().delivery }
     var nanos = 10_000L
     while (deliveries.last() !in seen) {
         val (before, isUnderWay) = seen.size to CompletableFuture<Unit>()
@@ -131,7 +135,7 @@ suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): Strin
     val client = StreamClient(settings, "homing/tcp", networks)
     try {
         client.openStream().use { checkCancelledReads(it) }
-        checkDroppedReads(client)
+        client.openStream().use { checkReadsBeforeACancel(it) }
         client.openStream().use { stream ->
             val writer = launch { stream.write(data); stream.finish() }
             var back = ByteArray(0)
@@ -192,8 +196,10 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                 "list" -> println("waiting ${courier.queuedPhotos().joinToString(",")}")
                 "cancel" -> {
                     val tokens = object : TokenProvider { override suspend fun token() = words[2] }
-                    checkCancelledOutcomes(networks) { Courier(settings, "$folder-${words[1]}", tokens, it, words[1]) }
+                    val openOn = { on: Networks -> Courier(settings, "$folder-${words[1]}", tokens, on, words[1]) }
+                    checkCancelledOutcomes(networks, openOn)
                     println("cancelled ${words[1]}")
+                    readThroughShutdowns { openOn(networks) }
                 }
                 "echo" -> {
                     val (data, roots, identity) = words.drop(1).map(::File)

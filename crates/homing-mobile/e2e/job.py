@@ -20,11 +20,12 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 
 import nats
+from nats.aio.client import Client
 from rig import check, shell, start_fleet, wait_until
 from roaming import PUBLIC_IP, SUBNETS, Laptop
 
@@ -78,25 +79,46 @@ class Echo(socketserver.BaseRequestHandler):
             self.request.sendall(data)
 
 
+async def settle(client: Client, driver: str, update: str, sequence: int) -> bool:
+    """Retries an update until it is read or void, and says whether it was read."""
+    subject, headers = f"homing.update.{driver}", {"Homing-Sequence": str(sequence)}
+    while True:
+        with suppress(nats.errors.Error):
+            answer = await client.request(subject, update.encode(), 3, headers=headers)
+            result: str = json.loads(answer.data)["result"]
+            if result in ("read", "superseded"):
+                return result == "read"
+        await asyncio.sleep(0.05)
+
+
 async def push(updates: list[str]) -> None:
     """Pushes each update until the phone has read it, with a new sequence only once one is void."""
     client = await nats.connect(NATS)
     for update in updates:
-        result, sequence = "superseded", 0
-        while result != "read":
-            if result == "superseded":
-                sequence = time.time_ns() // 1000
-            headers = {"Homing-Sequence": str(sequence)}
-            try:
-                subject = f"homing.update.{DRIVER}"
-                answer = await client.request(
-                    subject, update.encode(), 3, headers=headers
-                )
-                result = json.loads(answer.data)["result"]
-            except nats.errors.Error:
-                result = "unknown"
+        is_read = False
+        while not is_read:
+            is_read = await settle(client, DRIVER, update, time.time_ns() // 1000)
             await asyncio.sleep(0.05)
     await client.close()
+
+
+async def push_bursts(driver: str, has_ended: Callable[[], bool]) -> list[str]:
+    """Pushes updates eight at a time and then "end", and gives those that were read. One that stays unknown holds it up."""
+    client, read = await nats.connect(NATS), list[str]()
+    for _ in range(80):
+        first = time.time_ns() // 1000
+        burst = range(first, first + 8)
+        fates = await asyncio.gather(
+            *(settle(client, driver, str(n), n) for n in burst)
+        )
+        read += (str(n) for n, is_read in zip(burst, fates, strict=True) if is_read)
+    while not has_ended():
+        headers = {"Homing-Sequence": str(time.time_ns() // 1000)}
+        with suppress(nats.errors.Error):
+            await client.request(f"homing.update.{driver}", b"end", 3, headers=headers)
+        await asyncio.sleep(0.05)
+    await client.close()
+    return read
 
 
 def sessions_of(admin: str) -> int:
@@ -243,6 +265,17 @@ class Job:
         if self.is_kotlin:
             token = self.command("token", "bob").decode().strip()
             self.phone.ask(f"cancel bob {token}", "cancelled bob")
+            self.push_through_shutdowns("bob")
+
+    def push_through_shutdowns(self, driver: str) -> None:
+        started = time.monotonic()
+        bursts = push_bursts(driver, lambda: "shown end" in self.phone.lines)
+        read = asyncio.run(asyncio.wait_for(bursts, 120))
+        shown = [update for update in self.phone.said("shown") if update.isdigit()]
+        check(shown == read, f"{read} were read, but {shown} were shown")
+        print(
+            f"shutdowns: {len(read)} updates were shown and read in {time.monotonic() - started:.1f} s"
+        )
 
     def check_everything(self) -> None:
         self.phone.ask("list", "waiting ")

@@ -6,32 +6,10 @@
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-const COURIER_MEMBERS: &str = "
-    private val updates = Loans(::confirmUpdate, ::doubtUpdate)
-    private val outcomes = Loans(::confirmPhotoOutcome) {}
-    private fun endLoans(caller: Job?) = listOf(updates, outcomes).forEach { it.end(caller) }";
-
-/// For each class, the members that it gains and the calls that get new bodies. The body that
+/// For each class, the member that it gains and the calls that get new bodies. The body that
 /// UniFFI wrote for a call stays, under its name with `Once`.
 type Class = (&'static str, &'static str, &'static [[&'static str; 2]]);
-const CLASSES: [Class; 3] = [
-    (
-        "Courier",
-        COURIER_MEMBERS,
-        &[
-            ["nextUpdate", "updates.take { peekUpdateOnce() }"],
-            ["peekUpdate", "updates.look { peekUpdateOnce() }"],
-            [
-                "nextPhotoOutcome",
-                "outcomes.take { peekPhotoOutcomeOnce() }",
-            ],
-            [
-                "peekPhotoOutcome",
-                "outcomes.look { peekPhotoOutcomeOnce() }",
-            ],
-            ["shutdown", "run { endLoans(currentJob()); shutdownOnce() }"],
-        ],
-    ),
+const CLASSES: [Class; 2] = [
     (
         "StreamClient",
         "private val streams = Handover(isStream = false)",
@@ -81,8 +59,7 @@ fn mend(mut source: String) -> String {
     };
     replace(
         "import kotlinx.coroutines.suspendCancellableCoroutine",
-        "import kotlin.coroutines.jvm.internal.CoroutineStackFrame
-import kotlinx.coroutines.ensureActive
+        "import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.sync.withLock",
     );
     replace("suspendCancellableCoroutine<Byte>", "awaitPoll");
@@ -106,15 +83,13 @@ import kotlinx.coroutines.sync.withLock",
         let start = start.unwrap_or_else(|| panic!("UniFFI's Kotlin has changed near {old}"));
         source.replace_range(start..start + old.len(), new);
     };
-    for (class, members, calls) in CLASSES {
-        replace_in(class, "\n{", &format!("\n{{\n{members}\n"));
+    for (class, member, calls) in CLASSES {
+        replace_in(class, "\n{", &format!("\n{{\n{member}\n"));
         for [call, body] in calls {
             let head = format!("override suspend fun `{call}`(");
             let new = format!("{head}) = {body}\n\n    private suspend fun `{call}Once`(");
             replace_in(class, &head, &new);
         }
     }
-    let destroy = "override fun destroy() {";
-    replace_in("Courier", destroy, &format!("{destroy} endLoans(null)"));
     source + include_str!("bindgen.kt")
 }

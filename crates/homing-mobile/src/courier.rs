@@ -115,12 +115,10 @@ impl Courier {
 
     /// Tells dispatch that the update which `peek_update` gave was read.
     pub fn confirm_update(&self) -> Result<(), HomingError> {
-        self.end_peek(Updates::confirm)
-    }
-
-    /// Passes over the update which `peek_update` gave, and tells dispatch `unknown`.
-    pub fn doubt_update(&self) -> Result<(), HomingError> {
-        self.end_peek(Updates::doubt)
+        self.link.client()?;
+        let is_busy = |_| HomingError::invalid("another call is reading updates");
+        self.updates.try_lock().map_err(is_busy)?.confirm();
+        Ok(())
     }
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has it.
@@ -175,14 +173,5 @@ impl Courier {
     pub async fn shutdown(&self) {
         self.client.close();
         self.link.shutdown().await;
-    }
-}
-
-impl Courier {
-    fn end_peek(&self, end: fn(&mut Updates)) -> Result<(), HomingError> {
-        self.link.client()?;
-        let is_busy = |_| HomingError::invalid("another call is reading updates");
-        end(&mut *self.updates.try_lock().map_err(is_busy)?);
-        Ok(())
     }
 }

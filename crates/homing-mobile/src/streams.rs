@@ -145,8 +145,8 @@ impl ByteStream {
     }
 
     /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end.
-    /// A call that is cancelled takes nothing. If a Kotlin block such as `withTimeout` is cancelled after
-    /// this call has returned inside it, the bytes may be dropped, and later calls throw `InvalidInput`.
+    /// A call that is cancelled takes nothing, but a Kotlin block around it can drop what it returned.
+    /// If a timeout ends the block in which the last call returned, later calls throw `InvalidInput`.
     pub async fn read(&self) -> Result<Option<Vec<u8>>, HomingError> {
         let mut data = Vec::new();
         let mut take = |piece: &[u8]| {

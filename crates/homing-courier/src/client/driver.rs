@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientError;
 use super::credentials::Credentials;
-use super::updates::{Fate, Hatch};
+use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Persistence, Phone, PhoneEvent, Photo, Sessions};
 use crate::{Fault, Name};
 
@@ -93,11 +93,7 @@ impl Driver {
                 () = poll_fn(|cx| poll_abandoned(&mut self.uploads, cx)) => {}
                 (number, event) = poll_fn(|cx| self.links.poll(cx)) => self.handle(number, event),
                 session = when(self.next_session.as_mut()) => self.dialled(session),
-                fate = self.updates.emptied() => match fate {
-                    Fate::Read => self.phone.finish_update(&mut self.links, true),
-                    Fate::Doubted => self.phone.doubt_next_update(&mut self.links),
-                    Fate::Discarded => self.phone.finish_update(&mut self.links, false),
-                },
+                was_read = self.updates.emptied() => self.phone.finish_update(&mut self.links, was_read),
                 is_fresh = self.credentials.fetched() => if is_fresh { self.renew() },
                 () = when(deadline) => {}
                 command = commands.recv() => match command {

@@ -32,21 +32,12 @@ struct Absence {
     ended: oneshot::Receiver<()>,
 }
 
-/// What became of the update on offer.
-pub(super) enum Fate {
-    Read,
-    /// The application cannot tell whether it was seen.
-    Doubted,
-    Discarded,
-}
-
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
 #[derive(Debug)]
 pub struct Updates {
     offers: mpsc::Receiver<Offer>,
-    /// `None` says that the update is in doubt.
-    taken: mpsc::Sender<Option<Absence>>,
+    taken: mpsc::Sender<Absence>,
     away: Option<oneshot::Sender<()>>,
     next: Option<Next>,
     gate: Arc<Gate>,
@@ -66,7 +57,7 @@ struct Next {
 /// The end of [`Updates`] that the client's task holds.
 pub(super) struct Hatch {
     offers: mpsc::Sender<Offer>,
-    taken: mpsc::Receiver<Option<Absence>>,
+    taken: mpsc::Receiver<Absence>,
     is_occupied: bool,
     folder: Option<Arc<Folder>>,
     confirming: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
@@ -132,15 +123,6 @@ impl Updates {
         }
     }
 
-    /// Says that the update which [`Self::peek`] gave, if any, may not have been seen. It is not
-    /// given again, and its outcome stays unknown.
-    pub fn doubt(&mut self) {
-        if self.next.take_if(|next| next.was_shown).is_some() {
-            self.log(UpdateLog::finish);
-            _ = self.taken.try_send(None);
-        }
-    }
-
     /// Waits until there is a next update, and a loss of power can no longer have it shown again.
     async fn prepare(&mut self) -> Option<()> {
         self.away = None;
@@ -173,10 +155,10 @@ impl Updates {
         let (update, (away, ended)) = (self.next.take()?.update, oneshot::channel());
         self.away = Some(away);
         let began = Arc::new(OnceLock::new());
-        _ = self.taken.try_send(Some(Absence {
+        _ = self.taken.try_send(Absence {
             began: began.clone(),
             ended,
-        }));
+        });
         // Waking the client's task can cost this thread its turn, so that comes first.
         _ = began.set(Instant::now());
         Some(update)
@@ -208,26 +190,21 @@ impl Hatch {
         _ = self.offers.try_send(offer);
     }
 
-    /// Waits for the update on offer to go. It is cancel-safe.
-    pub async fn emptied(&mut self) -> Fate {
+    /// Waits for the update on offer to go, and says whether the application read it. It is cancel-safe.
+    pub async fn emptied(&mut self) -> bool {
         if !self.is_occupied {
             return std::future::pending().await;
         }
-        let fate = loop {
-            if let Some(confirming) = &mut self.confirming {
-                confirming.await;
-                break Fate::Read;
-            }
-            match self.taken.recv().await {
-                Some(Some(absence)) => {
-                    self.confirming = Some(Box::pin(confirm(absence, self.folder.clone())));
-                }
-                Some(None) => break Fate::Doubted,
-                None => break Fate::Discarded,
-            }
-        };
-        (self.is_occupied, self.confirming) = (false, None);
-        fate
+        if self.confirming.is_none()
+            && let Some(absence) = self.taken.recv().await
+        {
+            self.confirming = Some(Box::pin(confirm(absence, self.folder.clone())));
+        }
+        if let Some(confirming) = &mut self.confirming {
+            confirming.await;
+        }
+        self.is_occupied = false;
+        self.confirming.take().is_some()
     }
 }
 

@@ -337,29 +337,6 @@ async fn an_update_that_is_peeked_at_is_read_only_once_it_is_confirmed() {
 }
 
 #[tokio::test]
-async fn an_update_in_doubt_is_neither_called_read_nor_shown_again() {
-    let (depot, _server) = Depot::start(config()).await;
-    let folder = tempfile::tempdir().unwrap();
-    let send = |it| (depot.courier).send_numbered_update(&driver(), id(it), &[it as u8]);
-    for run in 0..2 {
-        until(|| depot.courier.present().is_empty()).await;
-        let (courier, mut updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
-        soon(courier.upload(0.into(), vec![0])).await.unwrap();
-        if run == 0 {
-            let first = send(1).unwrap();
-            assert_eq!(soon(updates.peek()).await, Some(vec![1]));
-            updates.doubt();
-            updates.confirm();
-            assert_eq!(soon(first).await, UpdateOutcome::Unknown);
-        }
-        let (retry, next) = (send(1).unwrap(), send(2 + run).unwrap());
-        assert_eq!(soon(updates.recv()).await, Some(vec![2 + run as u8]));
-        assert_eq!(soon(retry).await, UpdateOutcome::Unknown);
-        assert_eq!(soon(next).await, UpdateOutcome::Read);
-    }
-}
-
-#[tokio::test]
 async fn an_outcome_that_is_peeked_at_stays_in_the_folder_until_it_is_confirmed() {
     let (depot, _server) = Depot::start(config()).await;
     let folder = tempfile::tempdir().unwrap();

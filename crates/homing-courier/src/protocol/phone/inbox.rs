@@ -52,10 +52,6 @@ impl Inbox {
         }
     }
 
-    pub fn next_id(&self) -> Option<UpdateId> {
-        self.unread.front()?.id
-    }
-
     pub fn next_chooser(&self) -> Option<Chooser> {
         self.unread.front()?.chooser
     }
@@ -101,7 +97,7 @@ impl Inbox {
         if !was_read {
             return self.answer(sessions, links, UpdateOutcome::Unknown.into());
         }
-        if let Some(id) = self.next_id() {
+        if let Some(id) = self.unread.front().and_then(|update| update.id) {
             self.read.remember(id);
             self.read.mark(self.next_chooser());
         }

@@ -236,16 +236,6 @@ impl Phone {
         }
     }
 
-    /// The application may have read the next update. It is not shown again, and its outcome is unknown.
-    pub fn doubt_next_update(&mut self, sessions: &mut impl Sessions) {
-        let chooser = self.next_update_chooser();
-        if let Some(id) = self.inbox.as_deref().and_then(Inbox::next_id) {
-            self.doubt_update(id);
-            self.mark_update(chooser);
-        }
-        self.finish_update(sessions, false);
-    }
-
     /// Counts an update as read, because an earlier run of the application read it.
     pub fn remember_update(&mut self, id: UpdateId) {
         self.inbox.get_or_insert_default().read.remember(id);
