@@ -131,12 +131,15 @@ mod tests {
         let [copy, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let [source, target] = [&copy, &other].map(|it| PhotoStore::open(it.path()).unwrap());
         let (names, photo) = (
-            ("b.ob__XLDIR__".into(), "a.d/1".into()),
+            ("b.ob__XLDIR__".to_owned(), "a.d/1".to_owned()),
             Bytes::from("a porch"),
         );
         let objects = &source.0.shelf.objects;
-        let twin = listed_key(TWINS, &names).unwrap();
-        objects.put(&twin, photo.clone().into()).await.unwrap();
+        let key = layout::key(&names.0, &names.1);
+        objects.put(&key, photo.clone().into()).await.unwrap();
+        objects.keep_twin(&key).await.unwrap();
+        objects.delete(&key).await.unwrap();
+        assert_eq!(objects.get(&key).await.unwrap(), None);
 
         let outcomes = futures_util::StreamExt::map(target.import_all(&source).unwrap(), |it| it.1);
         assert_eq!(
