@@ -26,3 +26,20 @@ overwrite a photo [long after the read that allowed it](bugs/front-404-overwrite
 
 The model runs 20,000 seeds of delays, failures, erasing puts and deaths, and 20,000 with both kinds of writer. It finds two photos as soon as
 either check after the second list is taken out.
+
+## Votes
+
+At first the claim was also the ballot's vote, so every ballot sent the photo and kept a copy. [Writers duelled](bugs/resent-photo-duels-with-itself.md), and [retries filled the bucket](bugs/retries-fill-a-bucket-with-claims.md).
+A vote is now an empty object that names a digest, and only votes choose the photo. A claim just holds the bytes.
+
+A writer votes only once a claim of that photo is confirmed. So any vote can be carried on, and a vote in a claim's own ballot tells later writers that the claim is safe to copy.
+Where the service refuses creates, any listed claim serves, since no write there is undone. Votes name the digest, so only progress depends on that.
+
+| Option | Verdict |
+|---|---|
+| One key for each digest | A second put that fails can erase the first on Garage. |
+| Empty claims, with the bytes under another name | A writer of 0.2.0 would carry an empty claim on as the photo. |
+| Using an old claim for a repeat | An operator may be deleting it during the copy. |
+
+A ballot's claim is never made void, since another writer may be voting for it, and it is what holds a writer of 0.2.0 back. So if two different photos were claimed and neither was put in place,
+a backend of 0.2.0 refuses that delivery until a newer one has settled it.

@@ -2,6 +2,7 @@
 
 from faults.cases import (
     buckets,
+    claims,
     closes,
     dispatch,
     folders,
@@ -25,6 +26,7 @@ from faults.rig.case import CASES
 __all__ = [
     "CASES",
     "buckets",
+    "claims",
     "closes",
     "dispatch",
     "folders",

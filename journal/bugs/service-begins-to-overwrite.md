@@ -17,7 +17,7 @@ That was taken for a proof that nothing could be done. It shows only that two di
 **Second fix.** [Ballots](../ballots-for-claims.md) choose the photo on every service. Where the label says create-if-absent, the chosen photo is then written on that condition,
 which settles a race with release 0.2, and the claims are deleted. That is safe because a writer reads the photo's key after its last listing.
 
-**Its cost.** On such a service a new photo takes eight more requests, seven of them in a row, and is sent twice. A bucket that keeps versions needs a rule to expire those under `v1/claims/`.
+**Its cost.** On such a service a new photo takes ten more requests, eight of them in a row, and is sent twice. A bucket that keeps versions needs a rule to expire those under `v1/claims/`.
 
 **What was set aside.** A conditional copy would save sending the photo again, but services differ in whether they keep to one. A claim without the photo's bytes could not be carried on,
 so a dead writer would block its delivery. Labelling every bucket for claims is not safe beside release 0.2.

@@ -4,13 +4,18 @@
 //! Writers choose the photo by numbered ballots, as in Disk Paxos, and each step is a write to a key
 //! that nobody else uses, and then a list:
 //!
-//! 1. A writer opens a *ballot*, and looks for the *claim* with the highest ballot.
-//! 2. It claims that photo under its own ballot, or its own photo if there was no claim.
-//! 3. If it has seen no higher ballot, the photo is chosen, and it copies the claim to the photo's key.
+//! 1. A writer opens a *ballot*, and looks for the *vote* with the highest ballot.
+//! 2. It takes that vote's photo, or its own if there was no vote. Unless a confirmed *claim* holds
+//!    the photo's bytes already, it stores one.
+//! 3. It votes for that photo in its own ballot.
+//! 4. If it has seen no higher ballot, the photo is chosen, and it copies the claim to the photo's key.
 //!
-//! A higher ballot that the writer did not see was opened after its claim was confirmed, so it finds
-//! that claim and carries the same photo on. Only one photo is ever copied, however long a writer
+//! A higher ballot that the writer did not see was opened after its vote was confirmed, so it finds
+//! that vote and carries the same photo on. Only one photo is ever copied, however long a writer
 //! pauses, and a later writer finishes the work of any that died. No clock takes part in that.
+//!
+//! Ballots and votes are empty, and a claim serves every later ballot. So a writer that is outbid,
+//! or that tries again after a failure, needs no more room and sends no more claims.
 //!
 //! In a store that is labelled for create-if-absent, release 0.2 makes no claims. So the chosen photo
 //! is put in place on that condition, which only that release depends on, and the claims are then deleted.
@@ -27,9 +32,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Races, StoreError};
 pub(crate) use names::longest_name;
-use names::{Ballot, Digest, Listing, VOID};
+use names::{Ballot, Claim, Digest, Listing, VOID};
 
-const ROUNDS: u64 = 10;
+const ROUNDS: u32 = 10;
+const LEAST_PACE: Duration = Duration::from_millis(100);
+const MOST_PACE: Duration = Duration::from_secs(2);
+/// An opening, a vote and a list after each.
+const REQUESTS_IN_A_BALLOT: u32 = 4;
 /// MinIO hangs up after it refuses a write, so the next one on that connection fails at once.
 const HANG_UPS: u32 = 4;
 const AT_ONCE: Duration = Duration::from_secs(1);
@@ -39,7 +48,7 @@ const CLEARING: Duration = Duration::from_secs(2);
 /// The calls that claims are made of. A write that fails may still take effect, at any later time.
 ///
 /// A `put` that fails may also erase what its key held, as Garage 2's does. So a photo's key is only
-/// ever written by `copy`, and a ballot's or a claim's by one request.
+/// ever written by `copy`, and a ballot's, a vote's or a claim's by one request.
 pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn put(&self, key: &str, bytes: PutPayload) -> impl Future<Output = io::Result<()>> + Send;
     /// Like `put`, but the request is never repeated.
@@ -120,11 +129,13 @@ async fn contend(
         digest: Digest::of(&photo),
         photo,
         seen: Listing::default(),
+        own_claim: None,
+        pace: LEAST_PACE,
         hang_ups: 0,
     };
     for round in 0..ROUNDS {
         if round > 0 {
-            sleep(Duration::from_millis(fastrand::u64(..100 * round))).await;
+            sleep((writer.pace * round).mul_f64(fastrand::f64())).await;
         }
         if writer.try_ballot().await? {
             return Ok(());
@@ -147,8 +158,12 @@ struct Writer<'a, S> {
     claims: &'a str,
     photo: PutPayload,
     digest: Digest,
-    /// The latest list of the delivery's ballots and claims.
+    /// The latest list of the delivery's ballots, votes and claims.
     seen: Listing,
+    /// A claim of its own photo that this writer has stored.
+    own_claim: Option<String>,
+    /// About how long a rival needs to finish a ballot.
+    pace: Duration,
     hang_ups: u32,
 }
 
@@ -161,33 +176,29 @@ impl<S: Storage> Writer<'_, S> {
             return Ok(false);
         }
         self.look().await?;
-        if self.seen.has_claims() && self.is_stored().await? {
-            return self.repeat(ballot).await;
+        if self.seen.has_photos() && self.is_stored().await? {
+            return self.repeat().await;
         }
-        let rival = match self.seen.choice() {
-            Ok(choice) if !self.seen.outbids(ballot) => {
-                choice.filter(|it| it.digest != self.digest)
-            }
+        let digest = match self.seen.choice() {
+            Ok(choice) if !self.seen.outbids(ballot) => choice.unwrap_or(self.digest),
             _ => return Ok(false),
         };
-        let digest = rival.map_or(self.digest, |rival| rival.digest);
-        let claim = self.place(self.seen.name_claim(digest, ballot));
-        let is_claimed = match rival.map(|rival| self.place(&rival.name)) {
-            None => self.write(&claim, self.photo.clone()).await?,
-            Some(theirs) => self.storage.relay(&theirs, &claim).await?,
+        let Some(claim) = self.claim(digest, ballot).await? else {
+            return Ok(false);
         };
-        if !is_claimed {
+        let vote = self.place(digest.voted_in(ballot));
+        if !self.write(&vote, PutPayload::new()).await? {
             return Ok(false);
         }
         self.look().await?;
         if !self.seen.allows(ballot, digest) {
-            // A claim that stays only makes the next writer carry its photo on.
-            _ = self.storage.put(&(claim + VOID), PutPayload::new()).await;
+            // A vote that stays only makes the next writer carry its photo on.
+            _ = self.storage.put(&(vote + VOID), PutPayload::new()).await;
             return Ok(false);
         }
         // Reading the photo after the list lets anyone delete the claims of stored photos.
-        if self.is_stored().await? && digest != self.digest {
-            return Ok(false);
+        if self.is_stored().await? {
+            return self.repeat().await;
         }
         self.settle_on(&claim, digest).await?;
         (digest == self.digest)
@@ -195,7 +206,35 @@ impl<S: Storage> Writer<'_, S> {
             .ok_or(StoreError::Conflict)
     }
 
-    /// Writes a ballot or a claim, and says whether it did. Its key is never written again, so
+    /// The key of a confirmed claim of this photo. One is stored only if none is known.
+    async fn claim(&mut self, digest: Digest, ballot: Ballot) -> io::Result<Option<String>> {
+        // A service that can refuse a create shows no write that it may yet undo.
+        let is_atomic = self.races == Races::CreateIfAbsent;
+        let is_confirmed = |claim: &&Claim| is_atomic || self.seen.confirms(claim);
+        if let Some(known) = self.seen.claims_of(digest).find(is_confirmed) {
+            return Ok(Some(self.place(&known.name)));
+        }
+        if digest == self.digest {
+            return self.claim_own(ballot).await;
+        }
+        let claim = self.place(self.seen.name_claim(digest, ballot));
+        for theirs in self.seen.claims_of(digest) {
+            if (self.storage.relay(&self.place(&theirs.name), &claim)).await? {
+                return Ok(Some(claim));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn claim_own(&mut self, ballot: Ballot) -> io::Result<Option<String>> {
+        let claim = self.place(self.seen.name_claim(self.digest, ballot));
+        if self.own_claim.is_none() && self.write(&claim, self.photo.clone()).await? {
+            self.own_claim = Some(claim);
+        }
+        Ok(self.own_claim.clone())
+    }
+
+    /// Writes a ballot, a vote or a claim, and says whether it did. Its key is never written again, so
     /// a write that fails at once is made good by another ballot, as if its writer had died.
     async fn write(&mut self, key: &str, bytes: PutPayload) -> io::Result<bool> {
         let began = Instant::now();
@@ -218,12 +257,15 @@ impl<S: Storage> Writer<'_, S> {
 
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
     /// Writing the same bytes again is the only way to have the service confirm them.
-    async fn repeat(&mut self, ballot: Ballot) -> Result<bool, StoreError> {
-        // The claim stays, since a try at the copy that timed out may still be reading it.
-        let claim = self.place(self.seen.name_claim(self.digest, ballot));
-        if !self.write(&claim, self.photo.clone()).await? {
-            return Ok(false);
+    async fn repeat(&mut self) -> Result<bool, StoreError> {
+        if self.races == Races::CreateIfAbsent {
+            return Ok(true);
         }
+        // An operator may be deleting older claims. This one stays, since a try at the copy that
+        // timed out may still be reading it.
+        let Some(claim) = self.claim_own(self.seen.next_ballot()).await? else {
+            return Ok(false);
+        };
         self.settle_on(&claim, self.digest).await?;
         Ok(true)
     }
@@ -244,7 +286,9 @@ impl<S: Storage> Writer<'_, S> {
     }
 
     async fn look(&mut self) -> io::Result<()> {
+        let began = Instant::now();
         self.seen = Listing::of(&self.storage.names(self.claims).await?);
+        self.pace = (began.elapsed() * REQUESTS_IN_A_BALLOT).clamp(LEAST_PACE, MOST_PACE);
         Ok(())
     }
 

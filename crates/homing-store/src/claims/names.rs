@@ -3,12 +3,14 @@
 //! | Name | Meaning |
 //! |---|---|
 //! | `NUMBER-RANDOM` | A ballot was opened. |
-//! | `DIGEST.NUMBER-RANDOM` | A claim in that ballot, which holds the photo. |
+//! | `DIGEST.NUMBER-RANDOM` | A claim, which holds the photo. It was stored during that ballot. |
+//! | `NUMBER-RANDOM-DIGEST` | A vote in that ballot. It is written after a claim of the photo is confirmed. |
 //! | `DIGEST.RANDOM` | A claim with no ballot, from release 0.2.0. |
-//! | Any claim's, with `.void` | Its writer will never copy it. |
+//! | Either of the last two, with `.void` | Its writer will never copy on the strength of it. |
 //!
 //! A writer with no ballot copies its claim if it then sees no claim for another photo. So no ballot
-//! may choose another photo while such a claim stands.
+//! may choose another photo while such a claim stands, and a ballot's claim is never made void.
+//! That writer takes any other name with a dot to hold a photo, so a vote's name has none.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -35,8 +37,15 @@ pub(super) struct Ballot {
 #[derive(Debug)]
 pub(super) struct Claim {
     pub name: String,
-    pub digest: Digest,
+    digest: Digest,
     ballot: Option<Ballot>,
+}
+
+#[derive(Debug)]
+struct Vote {
+    ballot: Ballot,
+    digest: Digest,
+    is_void: bool,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +53,7 @@ pub(super) struct Listing {
     highest: Option<Ballot>,
     /// Those that are not void.
     claims: Vec<Claim>,
+    votes: Vec<Vote>,
 }
 
 /// Two different photos may each have been chosen, for all that a listing shows.
@@ -51,7 +61,7 @@ pub(super) struct Undecided;
 
 /// A name as long as any that a delivery's first thousand ballots need.
 pub(crate) fn longest_name() -> String {
-    Digest([0; 20]).claimed_in(Ballot::fresh(999)) + VOID
+    Digest([0; 20]).voted_in(Ballot::fresh(999)) + VOID
 }
 
 impl Digest {
@@ -65,6 +75,10 @@ impl Digest {
             _ => BASE64.decode(text).ok()?,
         };
         bytes.first_chunk().copied().map(Self)
+    }
+
+    pub fn voted_in(self, ballot: Ballot) -> String {
+        format!("{ballot}-{}", BASE64.encode(self.0))
     }
 
     fn claimed_in(self, ballot: Ballot) -> String {
@@ -105,14 +119,32 @@ impl Listing {
                 ballot: Ballot::parse(ballot),
             })
         };
+        let vote = |name: &String| {
+            let (end, _) = name.match_indices('-').nth(1)?;
+            Some(Vote {
+                ballot: Ballot::parse(&name[..end])?,
+                digest: Digest::parse(&name[end + 1..])?,
+                is_void: voided.contains(name.as_str()),
+            })
+        };
         Self {
             highest: names.iter().filter_map(|name| Ballot::parse(name)).max(),
             claims: names.iter().filter(stands).filter_map(claim).collect(),
+            votes: names.iter().filter_map(vote).collect(),
         }
     }
 
-    pub fn has_claims(&self) -> bool {
-        !self.claims.is_empty()
+    pub fn has_photos(&self) -> bool {
+        !self.claims.is_empty() || !self.votes.is_empty()
+    }
+
+    pub fn claims_of(&self, digest: Digest) -> impl Iterator<Item = &Claim> {
+        self.claims.iter().filter(move |it| it.digest == digest)
+    }
+
+    /// Whether the claim's writer went on to vote, and so had the service's word for the claim.
+    pub fn confirms(&self, claim: &Claim) -> bool {
+        (self.votes.iter()).any(|it| Some(it.ballot) == claim.ballot && it.digest == claim.digest)
     }
 
     pub fn next_ballot(&self) -> Ballot {
@@ -133,15 +165,18 @@ impl Listing {
         self.highest > Some(ballot)
     }
 
-    /// The claim whose photo a new ballot must carry on, if there is one.
-    pub fn choice(&self) -> Result<Option<&Claim>, Undecided> {
-        match self.claims.iter().max_by_key(|claim| claim.ballot) {
-            Some(claim) if self.bars(claim.digest) => Err(Undecided),
+    /// The photo that a new ballot must carry on, if there is one.
+    pub fn choice(&self) -> Result<Option<Digest>, Undecided> {
+        let standing = self.votes.iter().filter(|vote| !vote.is_void);
+        let voted = standing.max_by_key(|vote| vote.ballot).map(|it| it.digest);
+        let unballoted = self.claims.iter().find(|claim| claim.ballot.is_none());
+        match voted.or(unballoted.map(|claim| claim.digest)) {
+            Some(digest) if self.bars(digest) => Err(Undecided),
             choice => Ok(choice),
         }
     }
 
-    /// Whether a claim that was confirmed before this listing is chosen.
+    /// Whether a vote that was confirmed before this listing is chosen.
     pub fn allows(&self, ballot: Ballot, digest: Digest) -> bool {
         !self.outbids(ballot) && !self.bars(digest)
     }

@@ -25,6 +25,12 @@ struct Model {
     is_atomic: bool,
     /// From the last, whether each write that is never repeated finds its connection closed.
     hang_ups: Vec<bool>,
+    /// How long a photo takes to send.
+    upload: Duration,
+    /// How many claims have been sent.
+    claims: usize,
+    /// Writes of the photo's key are refused.
+    is_full: bool,
 }
 
 /// One writer's view. Its requests still arrive after it has died.
@@ -105,10 +111,20 @@ impl Storage for Client {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
         let may_erase = bytes.content_length() > 0;
+        if may_erase {
+            self.model.lock().claims += 1;
+            let upload = self.model.lock().upload;
+            sleep(upload).await;
+        }
         self.write(key, bytes.into(), may_erase).await
     }
 
     async fn copy(&self, from: &str, to: &str) -> io::Result<()> {
+        if self.model.lock().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let source = self.model.lock().objects.get(from).map(|it| it.1);
+        assert_ne!(source, Some(false), "a copy's source may yet be undone");
         let bytes = self.get(from).await?.ok_or(io::ErrorKind::NotFound)?;
         self.write(to, bytes, false).await
     }
@@ -175,12 +191,36 @@ async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
 /// One round of a writer of release 0.2.0, which knows no ballots.
 async fn store_without_ballots(client: Client, photo: &'static str) -> Result<(), StoreError> {
     let digest = layout::digest([&Bytes::from(photo)]);
+    claim_without_ballots(client, &digest, photo.into()).await
+}
+
+/// A later round of that writer, in which it takes up the only photo that is claimed.
+async fn relay_without_ballots(client: Client) -> Result<(), StoreError> {
+    let names = client.names("claims").await?;
+    let standing = names.iter().filter(|name| stands(name, &names));
+    let photos = standing.filter_map(|name| Some((name.split_once('.')?.0, name)));
+    if let [(digest, name)] = Vec::from_iter(BTreeMap::from_iter(photos))[..]
+        && let Some(photo) = client.get(&format!("claims/{name}")).await?
+    {
+        assert!(!photo.is_empty(), "{name} is taken for a photo");
+        claim_without_ballots(client, digest, photo).await?;
+    }
+    Ok(())
+}
+
+fn stands(name: &str, names: &[String]) -> bool {
+    name.contains('.') && !name.ends_with(VOID) && !names.contains(&format!("{name}{VOID}"))
+}
+
+async fn claim_without_ballots(
+    client: Client,
+    digest: &str,
+    photo: Bytes,
+) -> Result<(), StoreError> {
     let claim = format!("claims/{digest}.{}", layout::fresh_name());
     client.put_once(&claim, photo.into()).await?;
     let names = client.names("claims").await?;
-    let is_void = |name: &str| name.ends_with(VOID) || names.contains(&format!("{name}{VOID}"));
-    let is_rival =
-        |name: &String| name.contains('.') && !name.starts_with(&digest) && !is_void(name);
+    let is_rival = |name: &String| stands(name, &names) && !name.starts_with(digest);
     if names.iter().any(is_rival) || client.get(PHOTO).await?.is_some() {
         return Ok(client.put(&(claim + VOID), PutPayload::new()).await?);
     }
@@ -294,7 +334,10 @@ fn only_one_photo_is_ever_written_while_a_fleet_is_upgraded() {
     async fn either(client: Client, photo: &'static str) -> Result<(), StoreError> {
         match fastrand::bool() {
             true => store(client, photo).await,
-            false => store_without_ballots(client, photo).await,
+            false => {
+                store_without_ballots(client.clone(), photo).await?;
+                relay_without_ballots(client).await
+            }
         }
     }
     let mut decided = 0;
@@ -400,5 +443,57 @@ fn a_closed_connection_costs_a_ballot_and_not_the_photo() {
         let is_reset = |it: &io::Error| it.kind() == io::ErrorKind::ConnectionReset;
         assert_eq!(outcome.is_ok(), is_stored);
         assert!(is_stored || matches!(outcome, Err(StoreError::Io(error)) if is_reset(&error)));
+    }
+}
+
+#[test]
+fn writers_that_race_over_a_slow_link_send_one_claim_each() {
+    for seed in 0..4000 {
+        seeded(seed, async {
+            let model = Arc::new(Mutex::new(Model {
+                is_atomic: seed % 2 == 0,
+                upload: Duration::from_secs(5),
+                ..Model::default()
+            }));
+            let second = ["a", "b"][seed as usize / 2 % 2];
+            let first = tokio::spawn(store(Client::new(&model), "a"));
+            sleep(Duration::from_millis(fastrand::u64(..5000))).await;
+            let outcomes = [
+                store(Client::new(&model), second).await,
+                first.await.unwrap(),
+            ];
+            let is_final = |it: &Result<_, _>| !matches!(it, Err(StoreError::Io(_)));
+            assert!(outcomes.iter().all(is_final), "seed {seed}");
+            let model = model.lock();
+            assert_eq!(
+                model.receipts,
+                1 + usize::from(second == "a"),
+                "seed {seed}"
+            );
+            assert!(model.claims <= 2, "seed {seed}: {} claims", model.claims);
+        });
+    }
+}
+
+#[test]
+fn a_photo_that_cannot_be_put_in_place_is_claimed_once_however_often_it_is_tried() {
+    for (is_atomic, last) in [(false, "a"), (false, "b"), (true, "a"), (true, "b")] {
+        seeded(0, async {
+            let model = Arc::new(Mutex::new(Model {
+                is_atomic,
+                is_full: true,
+                ..Model::default()
+            }));
+            for photo in ["a", "a", "b", "a"] {
+                let outcome = store(Client::new(&model), photo).await;
+                assert!(matches!(outcome, Err(StoreError::Io(_))));
+            }
+            model.lock().is_full = false;
+            let outcome = store(Client::new(&model), last).await;
+            assert_eq!(outcome.is_ok(), last == "a");
+            let model = model.lock();
+            assert_eq!(model.objects[PHOTO].0, "a");
+            assert_eq!(model.claims, 1);
+        });
     }
 }

@@ -1,0 +1,70 @@
+"""What a bucket's claims cost when a photo is tried again."""
+
+import re
+import signal
+import threading
+import time
+
+from faults.cases.buckets import running_fleet
+from faults.cases.store import have_receipts, upload
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import PUBLIC
+from faults.rig.process import UPLOAD, Process
+from faults.rig.service import Answer, Objects, Request, Service
+
+
+@case()
+def retries_fill_a_bucket_with_claims(control: bool) -> None:
+    """A photo of 2 MB is tried again in a bucket with room for 3 MB, which then gets room for 5 MB. In the control it has 5 MB at once."""
+    room = 5_000_000 if control else 3_000_000
+    ballots: set[str] = set()
+
+    class Small(Request):
+        def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+            if re.fullmatch(r"v1/claims/ann/parcel/\d+-\w{16}", key):
+                ballots.add(key)
+            used = sum(len(it[0]) for it in objects.values())
+            if self.command != "PUT" or used + len(body) <= room:
+                return super().act(objects, key, body)
+            return 403, b"<Error><Code>QuotaExceeded</Code></Error>"
+
+    Service().RequestHandlerClass = Small
+    app = upload(running_fleet(), "ann", "parcel", 2_000_000)
+    need(control or until(lambda: len(ballots) > 1, 60), "the photo is not tried again")
+    room = 5_000_000
+    expect(have_receipts([app], 45), "a photo with room for two gets no receipt")
+
+
+@case()
+def resent_photo_duels_with_itself(control: bool) -> None:
+    """A photo takes 3 s to reach the bucket, and its phone sends it to a second backend meanwhile. In the control it does not."""
+    claims: list[str] = []
+    may_land = threading.Event()
+
+    class Slow(Request):
+        def serve(self) -> None:
+            if "/claims/" in self.path and self.headers["content-length"] == "5000":
+                claims.append(self.path)
+                may_land.wait()
+                time.sleep(3)
+            super().serve()
+
+        do_PUT = serve
+
+    Service().RequestHandlerClass = Slow
+    fleet = running_fleet(2)
+    apps = [upload(fleet, "ann", "parcel", 5000)]
+    need(until(lambda: claims, 30), "no photo is claimed")
+    if not control:
+        # It finishes the photo in flight, and new phones go to the other.
+        busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
+        busy.signal(signal.SIGTERM)
+        need(until(lambda: "draining" in busy.process.log(), 30), "there is no drain")
+        phone = PUBLIC, "localhost", fleet.ca, fleet.token("ann")
+        apps.append(Process("again", UPLOAD, *phone, "parcel", "ann-parcel.jpg"))
+        need(until(lambda: len(claims) == 2, 30), "the photo is not claimed again")
+        time.sleep(0.5)
+    may_land.set()
+    is_stored = have_receipts(apps, 60)
+    expect(len(claims) <= len(apps), "a backend sends a photo's claim more than once")
+    expect(is_stored, "there is no receipt")
