@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use homing_fleet::{MAX_DATAGRAM, can_send_from};
 use homing_quic::Time;
@@ -57,8 +56,7 @@ impl Sockets {
                 socket,
                 batch: SendBatch::new(),
                 ways: Ways::default(),
-                // A false alarm costs only a detour, so a refusal never lapses.
-                routes: Routes::new(public.ip(), Duration::MAX),
+                routes: Routes::with_detour(public.ip()),
             })
         });
         Ok(Self {
