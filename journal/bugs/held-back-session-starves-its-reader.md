@@ -16,7 +16,7 @@ And a client repeats its stalled uploads' refused packets in turn with the wante
    not even what was lost. The RFC has other clients ignore such a frame, as release 0.2 does, so nothing is negotiated. Only the latest packet can lower a limit, and a later refusal repeats it.
 4. A stream whose service has yet to take its earlier bytes is not among the four, since the kernel takes megabytes of an upload that nobody reads. Ranks fade, so an idle stream loses its own.
 
-A client may think that bytes are lost which have arrived. So a whole stream is let go, and a client ignores a hold once the server could have forgotten the stream: it has sent everything, and the server has ended its half.
+A client may think that bytes are lost which have arrived. So a whole stream is let go, and the server [keeps it until the client has heard that](half-closed-upload-ignores-its-hold.md).
 
 **Measured.** An upload that shared its session with 90 unread ones, 40 ms away, moved at 680 kB a second from the start, with small or stock TCP buffers. It had crawled for 40 to 70 s. None of the 90 was reset.
 

@@ -16,7 +16,7 @@ One reset remains, for a stock client's upload that holds up its session for 180
 
 **Measured.** 270 uploads that were read at 400 bytes a second for 45 s, beside downloads at 800, all arrived through a worker of 32 MiB.
 
-**Cost.** A stream that has truly stalled keeps its memory until an end leaves, or until `http3.timeout` if it is the service that stalled. Its client's new streams are refused while the worker is full,
-and enough such clients keep it full for all.
+**Cost.** A stream that has truly stalled keeps its memory until an end leaves, or until `http3.timeout` if it is the service that stalled. Its client's new streams are refused while the worker is full.
+Enough such clients [lose sessions when small ones need the room](paused-downloads-shut-out-every-client.md).
 
 **Test.** `a_full_worker_keeps_every_upload_however_slowly_it_is_read`, in `crates/homing-gateway/tests/gateways/memory.rs`.

@@ -443,6 +443,18 @@ async fn is_reset(service: &TcpStream) -> bool {
     (timeout(PAUSE / 10, service.ready(Interest::ERROR)).await).is_ok()
 }
 
+/// Waits until the client has lost more packets than 16 kB had in flight.
+async fn await_refusals(client: &quinn::Connection) {
+    let lost = || client.stats().path.lost_packets;
+    let before = lost();
+    soon(async {
+        while lost() < before + 30 {
+            sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+}
+
 /// What begins an endless upload through each gateway, and the code that refuses one.
 fn upload_heads() -> [(&'static [u8], Vec<u8>, u64); 2] {
     let put = [&frame(1, PUT)[..], b"\0\xbf\xff\xff\xff."].concat();
@@ -508,40 +520,50 @@ async fn a_stock_clients_upload_gives_way_after_three_minutes_if_it_holds_up_ano
     for (alpn, head, _) in upload_heads() {
         let mut it = Clogged::start(alpn, &head).await;
         it.served.recv().await.unwrap();
-        let client = stock::connect(&it.rig, stock::without_congestion_control()).await;
-        let served = it.served.recv().await.unwrap();
-        let mut uploads = Vec::new();
-        for _ in 0..3 {
-            let (mut send, recv) = soon(client.open_bi()).await.unwrap();
-            soon(send.write_all(&head)).await.unwrap();
-            uploads.push((send, recv, it.rig.accept().await));
+        let (mut clients, mut uploads, mut idle) = (Vec::new(), Vec::new(), Vec::new());
+        // Each has a session of its own, whose losses show that it is being refused.
+        for has_waiting_reader in [true, true, false] {
+            let client = stock::connect(&it.rig, stock::without_congestion_control()).await;
+            let served = it.served.recv().await.unwrap();
+            let begin = async || {
+                let (mut send, recv) = soon(client.open_bi()).await.unwrap();
+                soon(send.write_all(&head)).await.unwrap();
+                (send, recv, it.rig.accept().await)
+            };
+            if has_waiting_reader {
+                idle.push(begin().await);
+            }
+            let mut upload = begin().await;
+            let id = StreamId(upload.0.id().into());
+            fill_socket(&mut upload.0, || client.stats().frame_rx.acks, &served, id).await;
+            uploads.push(upload);
+            clients.push(client);
         }
-        let [_idle, (stalled, _, unread), (slow, _, read)] = &mut uploads[..] else {
+        let [(stalled, _, unread), (slow, _, read), (lone, _, alone)] = &mut uploads[..] else {
             unreachable!()
         };
-        for send in [&mut *stalled, slow] {
-            let id = StreamId(send.id().into());
-            fill_socket(send, || client.stats().frame_rx.acks, &served, id).await;
-        }
         it.fill().await;
-        soon(stalled.write_all(&[0; 16_000])).await.unwrap();
+        for send in [stalled, lone] {
+            soon(send.write_all(&[0; 16_000])).await.unwrap();
+        }
         let reading = async {
             let mut piece = vec![0; 300_000];
             for seconds in (10..=600).step_by(10) {
+                if (170..=190).contains(&seconds) {
+                    await_refusals(&clients[0]).await;
+                }
+                if (170..=210).contains(&seconds) {
+                    await_refusals(&clients[2]).await;
+                }
                 it.wait(10).await;
                 if seconds % 100 == 0 {
                     soon(read.read_exact(&mut piece)).await.unwrap();
                 }
-                if seconds == 170 {
+                // The gateway first saw it standing at 10 s.
+                if seconds == 180 {
                     assert!(!is_reset(unread).await);
-                } else if seconds == 200 {
-                    // The clock stays short of the slow one's limit, however late a refusal comes.
-                    soon(async {
-                        while !is_reset(unread).await {
-                            it.wait(1).await;
-                        }
-                    })
-                    .await;
+                } else if seconds == 190 {
+                    soon(unread.ready(Interest::ERROR)).await.unwrap();
                 }
             }
         };
@@ -550,6 +572,7 @@ async fn a_stock_clients_upload_gives_way_after_three_minutes_if_it_holds_up_ano
             () = reading => {}
             () = writing => panic!("the upload that is being read was stopped"),
         }
+        assert!(!is_reset(alone).await, "it holds up no reader");
         assert!(!is_reset(read).await);
         assert_eq!(it.rig.server.stats().listener.overload.evictions, 0);
     }

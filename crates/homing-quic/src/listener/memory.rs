@@ -14,7 +14,7 @@
 //!
 //! A gateway's clients are held back before any is closed, the largest first: their new work waits,
 //! and then they are over their share. They then get only what a reader asks for, and the gateway
-//! refuses new streams.
+//! refuses new streams. Modest clients are held back only briefly, since the others may never let go.
 //!
 //! Handshakes from proven addresses borrow what is free. The loan counts as free for everyone else,
 //! since handshakes are closed as it is needed.
@@ -60,6 +60,8 @@ const LARGE_PART: usize = 16;
 const WAITING_SIXTEENTHS: [usize; 2] = [12, 14];
 /// Past these, large clients are over their share, then all but modest ones, and then all.
 const SHARE_SIXTEENTHS: [usize; 3] = [16, 17, 18];
+/// After this long past the last of those, modest clients go on, though larger ones may be closed for it.
+const MODEST_PATIENCE: Duration = Duration::from_secs(5);
 /// Past these, such clients' busiest streams get no more than their others.
 const BURST_SIXTEENTHS: [usize; 3] = [17, 18, 18];
 /// So that those steps can work, sessions are closed this much later for what gateways' clients hold.
@@ -162,6 +164,9 @@ pub(super) struct Ledger {
     roll_called: Time,
     /// Those that have not been heard since are silent.
     silent_before: Time,
+    /// When every gateway's client became over its share. It stands until only large ones are.
+    all_held_since: Option<Time>,
+    spares_modest: bool,
     accounts: Holders,
     accounts_remains: Holders,
     pub evictions: u64,
@@ -219,9 +224,21 @@ impl Ledger {
 
     /// Whether the worker is past the step of `sixteenths` that is for a client of this one's size.
     fn holds_back(&self, account: Account, sixteenths: &[usize], budget: usize) -> bool {
-        let sizes = [budget / LARGE_PART, budget / MODEST_PART, 0];
+        let modest = budget / MODEST_PART;
+        let sizes = [
+            budget / LARGE_PART,
+            modest,
+            usize::from(self.spares_modest) * modest,
+        ];
         let steps = (sixteenths.iter().zip(sizes)).take_while(|it| self.is_past(*it.0, budget));
         (steps.last()).is_some_and(|(_, size)| self.held_with_remains(account) > size)
+    }
+
+    fn time_holding(&mut self, now: Time, budget: usize) {
+        let [_, most, all] = SHARE_SIXTEENTHS;
+        let since = self.all_held_since.filter(|_| self.is_past(most, budget));
+        self.all_held_since = since.or(self.is_past(all, budget).then_some(now));
+        self.spares_modest = since.is_some_and(|it| now >= it + MODEST_PATIENCE);
     }
 
     fn restraint(&self, charge: Charge, budget: usize) -> Restraint {
@@ -457,6 +474,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Closes sessions until every limit is kept.
     #[inline]
     pub(super) fn keep_budget(&mut self, now: Time) {
+        if self.ledger.of_gateways > 0 || self.ledger.all_held_since.is_some() {
+            self.ledger.time_holding(now, self.config.memory);
+        }
         if self.ledger.is_overdrawn {
             self.call_roll(now);
             self.evict_starving(now);

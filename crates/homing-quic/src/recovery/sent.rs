@@ -53,6 +53,8 @@ pub(crate) enum SentFrame {
     StopSending(StreamId),
     MaxData,
     MaxStreamData(StreamId),
+    /// The MAX_STREAM_DATA that ends a stream's last hold.
+    Release(StreamId),
     MaxStreams(Dir),
     StreamsBlocked(Dir),
     NewId(u64),

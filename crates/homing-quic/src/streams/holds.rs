@@ -27,14 +27,25 @@ pub(crate) enum Leeway {
     Steps,
 }
 
+/// What the peer has been told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Notice {
+    #[default]
+    None,
+    /// It has been given a lower limit, so it must hear of every later one.
+    Lowered,
+    /// No more is wanted, but it may think that some is lost, and must be free to send that.
+    /// The stream is kept until it has heard so.
+    Releasing,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Hold {
     /// What has been read lately, since the window narrowed.
     score: u32,
     /// How far the peer may send beyond the reader, or 0 if the stream is not held.
     ahead: u16,
-    /// The peer has been given a lower limit, so it must hear of every later one.
-    is_told: bool,
+    pub notice: Notice,
     /// The reader passes bytes to a service that has yet to take earlier ones.
     is_behind: bool,
     is_refused: bool,
@@ -55,20 +66,27 @@ impl ReceiveHalf {
     /// Takes the place of `announcement` once the peer has been given a lower limit.
     pub(super) fn held_announcement(&self) -> Option<Option<u64>> {
         let lower = |limit: u64| self.ceiling().map_or(limit, |it| it.min(limit));
-        (self.hold.is_told).then(|| self.credit.announcement().map(lower))
+        (self.hold.notice != Notice::None).then(|| self.credit.announcement().map(lower))
     }
 
-    /// The peer may think that some of a whole stream is lost, and must be free to send that.
+    fn is_flowing(&self) -> bool {
+        self.state == ReceiveState::Open && !self.is_whole()
+    }
+
     #[inline]
-    pub(super) fn let_go_if_whole(&mut self) {
-        if self.hold.ahead > 0 && self.is_whole() {
+    pub(super) fn release_if_ended(&mut self) {
+        let is_told = self.hold.notice == Notice::Lowered;
+        if (is_told || self.hold.ahead > 0) && !self.is_flowing() {
             self.set_ahead(0);
+            if is_told {
+                self.hold.notice = Notice::Releasing;
+            }
         }
     }
 
     fn set_ahead(&mut self, ahead: u16) {
         self.hold.ahead = ahead;
-        if self.hold.is_told {
+        if self.hold.notice == Notice::Lowered {
             self.credit.set_announce(true);
         }
     }
@@ -110,12 +128,14 @@ impl Streams {
         for index in 0..self.table.len() {
             let Stream { id, receive, .. } = &self.table[index];
             let is_refused = *id == refused;
-            let is_sending = receive.state == ReceiveState::Open && !receive.is_whole();
+            let is_sending = receive.is_flowing();
             if id.dir() == Dir::Bidi && is_sending && (is_refused || receive.hold.ahead == 0) {
                 let ahead = self.allowance(index);
                 let receive = &mut self.table[index].receive;
                 receive.hold.is_refused |= is_refused;
-                receive.hold.is_told = self.is_peer_homing;
+                if self.is_peer_homing {
+                    receive.hold.notice = Notice::Lowered;
+                }
                 receive.set_ahead(ahead);
                 self.control_pending |= self.is_peer_homing;
             }
@@ -149,8 +169,7 @@ impl Streams {
     /// A stream whose service is behind is never busy, since it would stall with its window full.
     fn allowance(&self, index: usize) -> u16 {
         let rank = |Stream { id, receive, .. }: &Stream| {
-            let is_flowing = receive.state == ReceiveState::Open && !receive.is_whole();
-            let counts = is_flowing && receive.hold.score > 0 && !receive.hold.is_behind;
+            let counts = receive.is_flowing() && receive.hold.score > 0 && !receive.hold.is_behind;
             counts.then_some((receive.hold.score, id.0))
         };
         let own = rank(&self.table[index]);

@@ -172,7 +172,8 @@ impl Streams {
     /// Frees what can no longer be sent. What was received stays readable, as does a stop's code.
     pub fn on_close(&mut self) {
         self.queue.clear();
-        for Stream { send, .. } in &mut self.table {
+        for Stream { send, receive, .. } in &mut self.table {
+            receive.end_release();
             *send = SendHalf {
                 stopped: send.stopped,
                 reset_code: send.reset_code,
@@ -242,10 +243,8 @@ impl Streams {
         if let ReceiveState::Stopped { .. } | ReceiveState::Done = receive.state {
             self.windows.recall(&mut receive.credit);
         }
-        // A server that has ended its half and may have all of this one could forget the stream.
-        if receive.size_known && send.state != SendState::Open && send.buffer.unsent() == 0 {
-            send.withdrawn = 0;
-        }
+        #[cfg(feature = "server")]
+        receive.release_if_ended();
         let half_empty = send.buffer.unsent() <= u64::from(self.send_buffer / 2);
         if room.is_some_and(|room| room > 0 && half_empty) {
             send.writer_waiting = false;
@@ -267,7 +266,8 @@ impl Streams {
         }
         send.queued = ready;
 
-        if send.state == SendState::Done && !send.stopped && receive.state == ReceiveState::Done {
+        let is_received = receive.state == ReceiveState::Done && !receive.is_releasing();
+        if send.state == SendState::Done && !send.stopped && is_received {
             let id = self.table.remove(index).id;
             if self.table.len() < 8 {
                 self.table.shrink_to_fit();

@@ -85,7 +85,9 @@ impl Streams {
     pub fn settle(&mut self, frame: SentFrame, fate: Fate) {
         let lost = fate == Fate::Lost;
         let id = match frame {
-            SentFrame::Stream { id, .. } | SentFrame::ResetStream(id) => id,
+            SentFrame::Stream { id, .. } | SentFrame::ResetStream(id) | SentFrame::Release(id) => {
+                id
+            }
             SentFrame::MaxStreamData(id) | SentFrame::StopSending(id) if lost => id,
             SentFrame::MaxData if lost => return self.receive_credit.set_announce(true),
             SentFrame::StreamsBlocked(dir) if lost => {
@@ -114,7 +116,10 @@ impl Streams {
                 send.state = SendState::Resetting(Delivery::Unsent)
             }
             SentFrame::ResetStream(_) => send.state = SendState::Done,
-            SentFrame::MaxStreamData(_) => receive.credit.set_announce(true),
+            SentFrame::Release(_) if !lost => receive.end_release(),
+            SentFrame::MaxStreamData(_) | SentFrame::Release(_) => {
+                receive.credit.set_announce(true)
+            }
             _ => {
                 if let ReceiveState::Stopped { announce } = &mut receive.state {
                     *announce = true;
@@ -188,10 +193,11 @@ impl Streams {
         } in &mut self.table
         {
             if let Some(limit) = receive.announcement() {
-                let fit = put(
-                    &[kind::MAX_STREAM_DATA, id.0, limit],
-                    SentFrame::MaxStreamData(*id),
-                );
+                let frame = match receive.is_releasing() {
+                    true => SentFrame::Release(*id),
+                    false => SentFrame::MaxStreamData(*id),
+                };
+                let fit = put(&[kind::MAX_STREAM_DATA, id.0, limit], frame);
                 receive.credit.set_announce(!fit);
             }
             if let ReceiveState::Stopped {

@@ -63,8 +63,6 @@ impl ReceiveHalf {
                 self.buffer.insert(offset, piece)?;
                 offset += piece.len() as u64;
             }
-            #[cfg(feature = "server")]
-            self.let_go_if_whole();
         }
         Ok(())
     }
@@ -135,6 +133,19 @@ impl ReceiveHalf {
         self.credit
             .announcement()
             .filter(|_| self.state == ReceiveState::Open && !self.size_known)
+    }
+
+    /// Whether the peer has yet to acknowledge the end of the last hold.
+    pub fn is_releasing(&self) -> bool {
+        #[cfg(feature = "server")]
+        return self.hold.notice == super::holds::Notice::Releasing;
+        #[cfg(not(feature = "server"))]
+        false
+    }
+
+    pub fn end_release(&mut self) {
+        #[cfg(feature = "server")]
+        std::mem::take(&mut self.hold);
     }
 
     /// RFC 9000 §4.1 and §4.5.

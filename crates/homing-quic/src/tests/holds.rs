@@ -45,6 +45,32 @@ fn an_upload_keeps_its_pace_beside_unread_ones_and_nothing_more_is_refused() {
 }
 
 #[test]
+fn an_upload_keeps_its_pace_beside_ended_ones_that_the_server_has_half_closed() {
+    let mut crowd = Crowd::new();
+    let (phone, ids) = open(&mut crowd, 6);
+    for &id in &ids[1..] {
+        crowd.served(phone).finish(id).unwrap();
+    }
+    // A wide congestion window lets all of their last bytes leave before the first is refused.
+    crowd.pour(phone, ids[0], 100);
+    while crowd.served(phone).read(ids[0], &mut [0; 9000]).is_ok() {
+        crowd.run(1);
+    }
+    fill(&mut crowd, phone, FULL);
+    for &id in &ids[1..] {
+        crowd.served(phone).set_reader_behind(id, true);
+        crowd.phones[phone].0.write(id, &[7; 2300]).unwrap();
+        crowd.phones[phone].0.finish(id).unwrap();
+    }
+    crowd.run(200);
+    let refused = |crowd: &Crowd| crowd.listener.stats().dropped[DropReason::Overloaded as usize];
+    let before = refused(&crowd);
+    let read = crowd.pour(phone, ids[0], 300);
+    assert!(read > 1 << 20, "{read}");
+    assert!(before > 0 && refused(&crowd) == before);
+}
+
+#[test]
 fn streams_that_were_read_once_do_not_keep_another_from_being_busy() {
     for is_behind in [false, true] {
         let mut crowd = Crowd::new();
@@ -100,7 +126,8 @@ fn held_streams_arrive_whole_and_end_through_loss_and_reordering() {
 
 #[test]
 fn a_held_stream_ends_though_its_client_missed_that_it_arrived_whole() {
-    for is_forgotten in [false, true] {
+    // The server leaves it unread, or ends its half and then reads it or stops it short of whole.
+    for (is_forgotten, is_stopped) in [(false, false), (true, false), (true, true)] {
         let mut crowd = Crowd::new();
         let (phone, ids) = open(&mut crowd, 1);
         fill(&mut crowd, phone, OVERFULL);
@@ -113,15 +140,55 @@ fn a_held_stream_ends_though_its_client_missed_that_it_arrived_whole() {
         fill(&mut crowd, phone, EMPTY);
         crowd.cut_off.insert(phone);
         for (kind, offset) in [(0x0c, 1u16), (0x0c, 1001), (0x0d, 2001)] {
+            if is_stopped && offset == 1001 {
+                continue;
+            }
             let offset = (0x4000 | offset).to_be_bytes();
             crowd.forge(phone, &[&[kind, 0][..], &offset, &[7; 1000]].concat());
         }
-        while is_forgotten && crowd.served(phone).streams.len() > 0 {
-            crowd.served(phone).read(ids[0], &mut [0; 4000]).unwrap();
+        if is_stopped {
+            crowd.served(phone).stop(ids[0], 0);
         }
+        while is_forgotten
+            && crowd
+                .served(phone)
+                .read(ids[0], &mut [0; 4000])
+                .is_ok_and(|it| it > 0)
+        {}
         crowd.run(10);
         crowd.cut_off.clear();
         crowd.run(5000);
         assert_eq!(crowd.phones[phone].0.watch_delivery(ids[0]), None);
+        assert_eq!(
+            crowd.served(phone).streams.len(),
+            usize::from(!is_forgotten)
+        );
     }
+}
+
+#[test]
+fn clients_that_never_let_go_shut_a_small_one_out_only_briefly() {
+    let mut crowd = Crowd::new();
+    let holders = Vec::from_iter((0..61).map(|it| crowd.join(Account::gateway(&[it]))));
+    // Together they pass the last step at which clients are held back.
+    for &holder in &holders {
+        (crowd.served(holder)).set_application_bytes(MEMORY / 40);
+    }
+    let small = crowd.join(Account::gateway(b"small"));
+    let is_refused = |crowd: &mut Crowd, phone, ms| {
+        crowd.run(ms);
+        crowd.served(phone).set_application_bytes(60_000);
+        crowd.ping(phone);
+        crowd.served(phone).should_wait_for_memory()
+    };
+    assert!(is_refused(&mut crowd, small, 4000));
+    assert!(!is_refused(&mut crowd, small, 1100));
+    crowd.ping(holders[0]);
+    assert!(crowd.served(holders[0]).is_over_memory_share());
+    assert_eq!(crowd.stats().evictions, 0);
+    // Once small clients need the room, the largest give way.
+    let more = Vec::from_iter((100..120).map(|it| crowd.join(Account::gateway(&[it]))));
+    assert!(!more.iter().any(|&it| is_refused(&mut crowd, it, 1)));
+    assert!(crowd.stats().evictions > 0);
+    assert!(crowd.is_open(small) && more.iter().all(|&it| crowd.is_open(it)));
 }
