@@ -122,7 +122,7 @@ fn a_damaged_state_file_is_rebuilt_from_peers() {
         (0..9).for_each(|_| rig.rotate(1));
         rig.workers[0].files.extend(damage);
         rig.start_worker(0, Disk::Kept);
-        rig.run(secs(2));
+        rig.run(secs(1));
         rig
     });
     assert!(
