@@ -49,6 +49,10 @@ impl Names {
         Self((hash[..4].iter()).fold(self.0, |bits, it| bits | 1 << (it % 128)))
     }
 
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn covers(self, other: Self) -> bool {
         other.0 & !self.0 == 0
     }
@@ -90,6 +94,8 @@ pub(crate) struct Told {
     pub witnessed: bool,
     /// The workers in the last count that the sender has had firsthand.
     pub workers: Known,
+    /// The balancers of the roll that have begun to drain since it was taken.
+    pub drained: Names,
 }
 
 /// What a node has been told. Only a firsthand count can lower it.
@@ -98,6 +104,10 @@ pub(crate) struct Hearsay {
     pub roll: Option<Roll>,
     /// The workers in the last count that it has had firsthand.
     pub workers: Known,
+    /// The workers in the last recent count that it has been told of, firsthand or not.
+    pub recent_workers: Option<Known>,
+    /// The balancers of the roll that have begun to drain since it was taken.
+    pub drained: Names,
     /// When a firsthand count last bore it out.
     confirmed: Option<Time>,
     /// When the first firsthand count came, which may have been taken before this node joined.
@@ -122,12 +132,15 @@ impl Hearsay {
     pub fn take(&mut self, now: Time, told: Told, is_leaving: bool) {
         let (roll, firsthand) = (told.roll, told.firsthand);
         self.witnessed |= told.witnessed;
+        if told.witnessed {
+            self.recent_workers = Some(told.workers);
+        }
         if firsthand {
             self.workers = told.workers;
             self.is_counted |= now - *self.first_confirmed.get_or_insert(now) >= BEAT / 2;
         }
         let mut last = self.roll.unwrap_or_default();
-        if firsthand && is_leaving && Names(roll.names.0 | roll.restarting.0).covers(last.names) {
+        if firsthand && is_leaving && roll.names.and(roll.restarting).covers(last.names) {
             let drained = last.balancers.saturating_sub(roll.balancers);
             last.nodes = last.nodes.saturating_sub(drained);
             (last.balancers, last.names) = (roll.balancers, roll.names);
@@ -136,15 +149,17 @@ impl Hearsay {
             nodes: last.nodes.max(roll.nodes),
             newcomers: last.newcomers.max(roll.newcomers),
             balancers: last.balancers.max(roll.balancers),
-            names: Names(last.names.0 | roll.names.0),
-            restarting: Names(last.restarting.0 | roll.restarting.0),
+            names: last.names.and(roll.names),
+            restarting: last.restarting.and(roll.restarting),
             ended_backends: last.ended_backends.max(roll.ended_backends),
             is_presumed: last.is_presumed || roll.is_presumed,
         };
         if firsthand && (roll == most || self.confirmed.is_none_or(|at| now - at > 2 * BEAT)) {
             (self.roll, self.confirmed) = (Some(roll), Some(now));
+            self.drained = told.drained;
         } else if firsthand || self.firsthand(now).is_none() {
             self.roll = Some(most);
+            self.drained = self.drained.and(told.drained);
         }
     }
 
@@ -158,6 +173,7 @@ impl Hearsay {
             roll,
             firsthand: false,
             workers: self.workers,
+            drained: self.drained,
             witnessed: self.confirmed.is_some_and(|at| now - at < SILENT_VERDICT),
         })
     }

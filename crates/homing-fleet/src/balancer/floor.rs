@@ -6,7 +6,7 @@ use super::footing::{VOTE, share};
 use super::members::Members;
 use crate::State;
 use crate::message::Known;
-use crate::roll::{Counted, Roll};
+use crate::roll::{Counted, Hearsay, Roll};
 
 #[derive(Default)]
 pub(super) struct Floor {
@@ -29,12 +29,14 @@ impl Floor {
     pub fn votes(
         &mut self,
         told: Roll,
-        witnessed: bool,
+        hearsay: &Hearsay,
         new_balancers: u32,
         members: &Members,
     ) -> u64 {
         // A disk may hold an earlier count, and a worker may have died between the two.
-        let recent = BTreeSet::from_iter(members.by_address.values().filter_map(|it| it.witnessed));
+        let witnessed = hearsay.witnessed;
+        let recent = members.by_address.values().filter_map(|it| it.witnessed);
+        let recent = BTreeSet::from_iter(recent.chain(hearsay.recent_workers));
         let is_latest = |workers: Known| !witnessed || recent.contains(&workers);
         let own = Some(&self.counted).filter(|it| it.nodes == told.nodes && is_latest(it.known()));
         let (mut new, mut old, mut heard) = (0, 0, 0);
@@ -48,7 +50,7 @@ impl Floor {
                 _ => {
                     member.is_uncounted
                         || member.report.is_some_and(|it| it.state == State::Starting)
-                        || !is_latest(member.counted_among)
+                        || member.counted_among.is_some_and(|it| !is_latest(it))
                 }
             };
             if is_new {

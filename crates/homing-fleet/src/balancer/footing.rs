@@ -150,8 +150,8 @@ impl Balancer {
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
         let floor = remembered.map_or(0, |it| {
-            self.floor
-                .votes(it, witnessed, self.peers.joined_since(it), &self.members)
+            let joined = self.peers.joined_since(it, self.drained_since(it));
+            self.floor.votes(it, &self.node.told, joined, &self.members)
         });
         let all = known.max(floor);
         let is_sure =
@@ -405,8 +405,19 @@ impl Balancer {
             firsthand: true,
             witnessed: true,
             workers: self.census.known,
+            drained: Names::default(),
         });
-        own.or(self.node.told.retold(now))
+        own.or_else(|| {
+            let told = self.node.told.retold(now)?;
+            let drained = self.drained_since(told.roll);
+            Some(Told { drained, ..told })
+        })
+    }
+
+    /// The balancers of a remembered count that it has seen drain, or has been told have.
+    fn drained_since(&self, roll: Roll) -> Names {
+        let seen = self.peers.drained_since(roll, !self.state().is_leaving());
+        seen.and(self.node.told.drained)
     }
 
     /// The votes of the nodes that it hears, itself included, and of all that it knows. Workers known

@@ -12,7 +12,7 @@ use super::{Balancer, Sightings, TICK};
 use crate::acquaintances;
 use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
-use crate::message::{Beat, Body, Message, Tail};
+use crate::message::{Beat, Body, Known, Message, Tail};
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, OVERDUE, UNANSWERED, before};
 use crate::{Cause, Event, Report, Role, State};
@@ -205,8 +205,12 @@ impl Balancer {
         self.changed |= member.note != beat.extras.note || member.is_impaired != is_impaired;
         (member.is_impaired, member.is_uncounted) = (is_impaired, tail.is_uncounted);
         if let Some(told) = tail.roll {
-            member.counted_among = told.workers;
+            member.counted_among = Some(told.workers);
             member.witnessed = told.witnessed.then_some(told.workers).or(member.witnessed);
+        } else if beat.tail.is_none() && self.node.told.firsthand(now).is_some() {
+            member.counted_among = None;
+        } else if report.state == State::Starting {
+            member.counted_among = Some(Known::default());
         }
         member.note.clone_from(&beat.extras.note);
         self.directory.remember(member.note.as_ref());
@@ -457,3 +461,6 @@ impl Balancer {
         nodes
     }
 }
+
+#[cfg(test)]
+mod tests;

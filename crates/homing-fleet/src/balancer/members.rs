@@ -41,8 +41,9 @@ pub(super) struct Member {
     pub is_impaired: bool,
     /// It may have joined since the fleet was last counted.
     pub is_uncounted: bool,
-    /// The workers in the last count that it has had firsthand.
-    pub counted_among: Known,
+    /// The workers in the last count that it has had firsthand. A worker of release 0.2 cannot say,
+    /// and is taken to be in any count, unless it has been seen to start since the last.
+    pub counted_among: Option<Known>,
     /// The same, from the last heartbeat in which that count was recent.
     pub witnessed: Option<Known>,
     /// The incarnations that its process has reported, the present one last. A process may keep

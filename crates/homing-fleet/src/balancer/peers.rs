@@ -246,12 +246,22 @@ impl Peers {
         self.name(stays, Peer::is_counted)
     }
 
-    /// How many belong in a count, this one included, that `roll` leaves out.
-    pub fn joined_since(&self, roll: Roll) -> u32 {
+    /// How many belong in a count, this one included, that `roll` leaves out, and that have not taken
+    /// the place of one that it names and that has `drained`.
+    pub fn joined_since(&self, roll: Roll, drained: Names) -> u32 {
         let counted = self.iter().filter(|(_, it)| it.is_counted());
         let all = counted.map(|(address, _)| address).chain([self.own]);
         let unnamed = all.filter(|it| !roll.names.contains(*it)).count() as u32;
-        unnamed.max(self.count(true).0.saturating_sub(roll.balancers))
+        let (count, names) = self.count(true);
+        (unnamed.saturating_sub(names.lacks(drained))).max(count.saturating_sub(roll.balancers))
+    }
+
+    /// Those of `roll` that have told it of their drains, and this one unless it `stays`.
+    pub fn drained_since(&self, roll: Roll, stays: bool) -> Names {
+        let others = (self.iter()).filter(|(_, it)| it.report.is_some() && it.is_leaving());
+        let all = others.map(|(it, _)| it).chain((!stays).then_some(self.own));
+        all.filter(|it| roll.names.contains(*it))
+            .fold(Names::default(), Names::with)
     }
 
     /// Those that have begun to drain and may start again. This one is among them unless it `stays`.

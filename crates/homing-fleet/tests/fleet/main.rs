@@ -20,4 +20,5 @@ mod rig;
 mod secrets;
 mod strangers;
 mod successors;
+mod upgrades;
 mod votes;

@@ -158,3 +158,61 @@ fn a_lost_balancer_is_listed_after_the_others_restart() {
     rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
     assert_eq!(lost(&rig), []);
 }
+
+/// Starts a balancer at a new address, and then drains `old`. The lost balancer 0 is no longer listed.
+fn replace(rig: &mut Rig, old: usize) {
+    let new = rig.balancers.len();
+    rig.start_balancer_with(new, Disk::Empty, vec![balancer(old), balancer(new - 1)]);
+    rig.run(secs(1));
+    drain_and_switch_off(rig, old..old + 1);
+}
+
+#[test]
+fn balancers_that_are_replaced_while_one_is_lost_do_not_count_as_silent() {
+    for rounds in 1..5 {
+        let mut rig = Rig::new(3, 3);
+        rig.run(secs(3));
+        rig.balancers[0].life = Life::Vanished;
+        rig.run(secs(4));
+        (1..=2 * rounds).for_each(|old| replace(&mut rig, old));
+        rig.run(secs(5));
+        for node in &rig.balancers[2 * rounds + 1..] {
+            assert_eq!(node.core.status(rig.now).rotation_waits, None, "{rounds}");
+        }
+    }
+}
+
+#[test]
+fn a_balancer_that_is_replaced_after_losses_and_a_restart_does_not_count_as_silent() {
+    let mut rig = Rig::busy(3, 3, 18);
+    rig.run(secs(3));
+    let phones = rig.phones_of(0);
+    rig.balancers[0].life = Life::Vanished;
+    rig.run(secs(2));
+    rig.workers[0].life = Life::Vanished;
+    (1..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+    rig.run(secs(1));
+    replace(&mut rig, 2);
+    offer_ids(&mut rig, 3, &phones, 20);
+    assert_eq!(rig.deaths(), [worker(0)].into());
+}
+
+#[test]
+fn replaced_balancers_that_start_again_beyond_a_cut_count_for_its_far_side() {
+    for (rounds, workers, near) in [(1, 3, 1), (2, 3, 1), (1, 5, 2), (2, 5, 2), (3, 5, 2)] {
+        let mut rig = Rig::busy(3, workers, 30);
+        rig.run(secs(3));
+        let phones = rig.phones_of(workers - 1);
+        rig.balancers[0].life = Life::Vanished;
+        rig.run(secs(4));
+        (1..=2 * rounds).for_each(|old| replace(&mut rig, old));
+        let successors = [2 * rounds + 1, 2 * rounds + 2];
+        rig.cut_off((successors.map(balancer).into_iter()).chain((0..near).map(worker)));
+        (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
+        offer_ids(&mut rig, successors[1], &phones, 40);
+        assert!(
+            !rig.deaths().contains(&worker(workers - 1)),
+            "{rounds} {workers}"
+        );
+    }
+}

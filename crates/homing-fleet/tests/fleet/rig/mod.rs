@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use homing_fleet::admin::{Exchange, Progress, Request, Response};
 use homing_fleet::{Action, BackendRange, Event, Secrets, State, Time};
-use homing_route::tunnel::HEADER_LEN;
+use homing_route::tunnel::{HEADER_LEN, Header};
 
 pub use self::nodes::{BalancerNode, Disk, Life, WorkerNode};
 pub use self::phone::{Phone, Tls};
@@ -74,6 +74,8 @@ pub struct Rig {
     pub workers: Vec<WorkerNode>,
     /// The addresses of the first workers, if they share a machine.
     pub siblings: Vec<SocketAddr>,
+    /// The workers whose heartbeats arrive without the part that release 0.2 lacks.
+    pub older: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
     /// Datagrams inside the fleet for which this is true are lost.
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
@@ -106,6 +108,7 @@ impl Rig {
             balancers: Vec::new(),
             workers: Vec::new(),
             siblings: Vec::new(),
+            older: Vec::new(),
             phones: Vec::new(),
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),
@@ -264,7 +267,10 @@ impl Rig {
 
     /// Delivers all that is in flight inside the fleet.
     pub fn settle(&mut self) {
-        while let Some(datagram) = self.inside.pop_front() {
+        while let Some(mut datagram) = self.inside.pop_front() {
+            if self.older.contains(&datagram.from) && datagram.is_control() {
+                self.cut_short(&mut datagram.bytes);
+            }
             if (self.refuse)(&datagram) {
                 self.report_closed(&datagram);
             } else if !(self.lose)(&datagram) {
@@ -278,6 +284,14 @@ impl Rig {
                 }
             }
         }
+    }
+
+    /// A last part that is incomplete reads as none.
+    fn cut_short(&self, message: &mut Vec<u8>) {
+        let keys = self.balancers[0].core.view().tunnel_keys();
+        let (header, _) = Header::open(keys, message).unwrap();
+        message.pop();
+        header.seal_in_place(&keys.current, message);
     }
 
     /// Loses everything between these nodes and the rest.
