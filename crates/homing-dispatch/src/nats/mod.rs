@@ -50,6 +50,8 @@ struct State {
     connections: u64,
     oversized: u64,
     unsent: BytesMut,
+    /// One PONG answers any number of pings, so a server that never reads cannot fill `unsent`.
+    has_pong: bool,
     is_writing: bool,
     subscriptions: BTreeMap<u64, Subscription>,
     last_id: u64,

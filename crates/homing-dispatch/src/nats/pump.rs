@@ -86,6 +86,7 @@ impl Client {
     fn begin(&self, info: Info) {
         let mut state = self.0.state.lock();
         state.info = Some(info);
+        state.has_pong = false;
         state.connections += 1;
         let subscriptions = state.subscriptions.iter();
         let lines = subscriptions
@@ -102,7 +103,7 @@ impl Client {
             {
                 let mut state = self.0.state.lock();
                 std::mem::swap(&mut bytes, &mut state.unsent);
-                state.is_writing = !bytes.is_empty();
+                (state.is_writing, state.has_pong) = (!bytes.is_empty(), false);
             }
             self.0.emptied.notify_waiters();
             if bytes.is_empty() {
@@ -144,7 +145,11 @@ impl Client {
                         hear(Event::Overrun);
                     }
                 }
-                Op::Ping => self.command(&mut state, "PONG"),
+                Op::Ping if state.has_pong => {}
+                Op::Ping => {
+                    state.has_pong = true;
+                    self.command(&mut state, "PONG");
+                }
                 Op::Pong => pings = pings.saturating_sub(1),
                 Op::Info(info) => {
                     learn(&info);
@@ -153,6 +158,34 @@ impl Client {
                 Op::Error(error) => hear(Event::Trouble(error)),
                 Op::Ok => {}
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_pings_and_never_reads_costs_no_memory_and_is_answered_when_it_does() {
+        let (client, (own, mut server)) = (Client::default(), tokio::io::duplex(600));
+        client.begin(Info::default());
+        let (reader, writer) = tokio::io::split(own);
+        let story = async {
+            for _ in 0..2 {
+                server.write_all(&b"PING\r\n".repeat(20_000)).await.unwrap();
+                assert!(client.0.state.lock().unsent.len() <= 6);
+                let mut answer = [0; 6];
+                server.read_exact(&mut answer).await.unwrap();
+                assert_eq!(&answer, b"PONG\r\n");
+            }
+        };
+        tokio::select! {
+            () = story => {}
+            end = client.write(writer) => panic!("{end:?}"),
+            end = client.read(reader, BytesMut::new(), |_| (), &|_| ()) => panic!("{end:?}"),
         }
     }
 }
