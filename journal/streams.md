@@ -2,16 +2,22 @@
 
 A NATS server takes events, and drops them, while a stream has no leader. So a backend keeps a copy of each event until its stream acknowledges it (`homing-dispatch/src/debts.rs`).
 
-**Nothing waits for a stream.** The first design held all events until every stream had a leader, which spared subscribers repeats. It had to give up after some time, and
-[each](bugs/jetstream-misses-kept-events.md) [rule](bugs/stop-drops-a-large-held-backlog.md) for that [lost events](bugs/lost-stream-unguards-the-others.md).
-Now events go at once, and each stream has its own queues, which only their size limits.
+**A stream is sent a batch only when it has acknowledged the last.** That is what keeps the order. When live events went at once, [a short election](bugs/stream-gets-pings-out-of-order.md) let them overtake the missed ones.
+A stream that has not just answered gets one event of each driver, since it may get its leader in the middle of the batch. One gap is left: an election that is over within 100 ms of the last
+acknowledgement, and ends between two events of one driver in one batch. Closing it would hold every driver to one event a round trip.
 
-**A stream that missed an event gets that one and all that followed, in order.** Sending only the missed ones would leave an old ping as a driver's last, in the stream and for subscribers.
-Live events would overtake them in the stream, so until it has caught up they carry a `Nats-Expected-Stream` that no stream can match. Its refusals also show that it is back,
-even while JetStream as a whole has no leader. A stream that is back within the 2 s that it takes to notice a miss can still get events out of order.
+**Subscribers do not wait with a stream that is stalled.** The first design held all events until every stream had a leader. It had to give up after some time, and
+[each](bugs/jetstream-misses-kept-events.md) [rule](bugs/stop-drops-a-large-held-backlog.md) for that [lost events](bugs/lost-stream-unguards-the-others.md).
+Now, after 500 ms, they are shown the events early, with a `Nats-Expected-Stream` that no stream can match. The stream's refusals also show that it is back, even while JetStream as a whole has no leader.
+The price is that [a stream in another account](bugs/lost-stream-starves-another-account.md) gets those late.
+
+**A stream that answers promptly has the link to itself.** New events then go once, in their turn. Showing them early too [doubles the load](bugs/stream-never-catches-up.md) when there is least room.
+
+**A driver whom NATS refuses holds up no other.** Those events are forgotten once NATS has taken others in the same batch. If it refuses all, they are kept.
 
 **One event tests a stream.** JetStream's word on a leader can be stale, and subscribers see every repeat.
 
-**Until JetStream has listed its streams, every event may have one.** Those that nobody acknowledges are kept, and sorted when the list comes. Silence and errors never make a backend forget a stream.
+**Until JetStream has listed its streams, every event may have one.** Those that nobody acknowledges are kept, and sorted when the list comes. Silence and errors never make a backend forget a stream that it has known.
+[Thirty seconds with no answer at all](bugs/unanswered-listing-keeps-every-event.md) mean that there is none.
 
 **Phones keep the pings that a stream is owed,** so those outlive the backend. The price is that a phone whose session breaks during the outage repeats up to 1,024.

@@ -7,6 +7,7 @@ import os
 import signal
 import time
 from pathlib import Path
+from typing import Any
 
 import nats
 from nats.aio.client import Client
@@ -398,5 +399,102 @@ def stray_overtakes_first_sequences(control: bool) -> None:
         result = await settle(dispatcher, first + count)
         expect(result != "superseded", "a dispatcher's next update is superseded")
         need(result == "read", f"the last is {result}")
+
+    asyncio.run(story())
+
+
+@case()
+def unanswered_listing_keeps_events(control: bool) -> None:
+    """JetStream is off for the backend's account, which has a leaf node, so NATS never lists its streams. In the control it has none."""
+
+    async def story() -> None:
+        Path("nats.conf").write_text(
+            """jetstream { store_dir: js }
+            accounts { H: { users: [{user: h, password: h}] }, J: { jetstream: enabled } }
+            no_auth_user: h
+            leafnodes { listen: "127.0.0.1:7422" }"""
+        )
+        Path("leaf.conf").write_text(
+            'leafnodes { remotes: [{url: "nats://h:h@127.0.0.1:7422"}] }'
+        )
+        hub = start_nats("-c", "nats.conf")
+        if not control:
+            start_nats("--port", "4223", "-c", "leaf.conf")
+            has_leaf = until(lambda: "Leafnode connection created" in hub.log(), 30)
+            need(has_leaf, "the leaf node has not joined")
+        fleet, dispatcher = await join()
+        pings = await dispatcher.subscribe("homing.ping.ann")
+        await dispatcher.flush()
+        Probe("courier", PUBLIC, fleet.ca, fleet.token()).do("ping")
+        await pings.next_msg(30)
+        backend = fleet.backends[0]
+        is_rid = until(lambda: not backend.metric("homing_dispatch_queued_bytes "), 60)
+        expect(is_rid, "events are kept for a stream that there is not")
+
+    asyncio.run(story())
+
+
+@case()
+def lost_stream_delays_another_account(control: bool) -> None:
+    """Two accounts each keep the pings in a stream, and the server of the backend's own is paused. In the control it runs."""
+
+    async def story() -> None:
+        accounts = """no_auth_user: h
+            accounts {
+              H: { jetstream: enabled, users: [{user: h, password: h}], exports: [{stream: "homing.ping.*"}] }
+              A: { jetstream: enabled, users: [{user: a, password: a}], imports: [{stream: {account: H, subject: "homing.ping.*"}}] }
+            }"""
+        servers = []
+        for it in range(3):
+            Path(f"{it}.conf").write_text(
+                f"""port: {4222 + it}, server_name: n{it}, server_tags: [n{it}]
+                jetstream {{ store_dir: js{it} }}
+                cluster {{ name: test, listen: "127.0.0.1:{6222 + it}", routes: ["nats://127.0.0.1:6222", "nats://127.0.0.1:6223"] }}
+                {accounts}"""
+            )
+            servers.append(start_nats("-c", f"{it}.conf"))
+        own = await nats.connect("nats://127.0.0.1:4222")
+        other = await nats.connect("nats://a:a@127.0.0.1:4222")
+
+        async def api(client: Client, call: str, body: object) -> Any:
+            for _ in range(60):
+                with contextlib.suppress(nats.errors.Error):
+                    question = json.dumps(body).encode()
+                    reply = await client.request(f"$JS.API.{call}", question, 2)
+                    if "error" not in (answer := json.loads(reply.data)):
+                        return answer
+                await asyncio.sleep(0.5)
+            need(False, f"JetStream does not answer {call}")
+
+        async def holds(client: Client, count: int, seconds: float) -> bool:
+            end = time.monotonic() + seconds
+            while (await api(client, "STREAM.INFO.E", {}))["state"]["messages"] < count:
+                if time.monotonic() > end:
+                    return False
+                await asyncio.sleep(0.1)
+            return True
+
+        for client, server in (own, "n2"), (other, "n0"):
+            place = {"cluster": "test", "tags": [server]}
+            stream = {"name": "E", "subjects": ["homing.ping.*"], "placement": place}
+            await api(client, "STREAM.CREATE.E", stream)
+        fleet, dispatcher = await join()
+        pings = await dispatcher.subscribe("homing.ping.ann")
+        await dispatcher.flush()
+        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        app.do("ping")
+        await pings.next_msg(30)
+        # The arrival has no stream, so it is kept until the backend knows which there are.
+        queued = "homing_dispatch_queued_bytes "
+        need(until(lambda: not fleet.backends[0].metric(queued), 30), "no listing")
+        if not control:
+            pause(servers[2])
+        app.do("ping")
+        need(await holds(other, 2, 30), "the first ping of the outage is held")
+        app.do("ping")
+        is_prompt = await holds(other, 3, 30 if control else 3)
+        servers[2].child.send_signal(signal.SIGCONT)
+        need(await holds(other, 3, 60), "the other account's stream loses a ping")
+        expect(is_prompt, "another account's stream waits")
 
     asyncio.run(story())

@@ -10,7 +10,8 @@ Retries wait inside NATS, before any backend sees them.
 **What was tried.** Short server pings did not drop the backend sooner, since NATS 2.9 counts what it sends as a sign of life. Refusing requests brings their retries sooner.
 [The design](../dispatch.md) has both. A second queue group would give each request to two backends, which would show an update without a sequence twice.
 
-**Test.** `faults/run hung-backend-swallows-requests` shows the first.
+**Test.** `faults/run hung-backend-swallows-requests` shows the first. It once passed on a loaded machine, because SIGSTOP stops a process only when the thread that takes it gets a core.
+With that thread starved it passed 4 of 4 times. It now waits until the backend has stopped, and then fails 4 of 4.
 
 **Why no backend can answer them.** Another backend would need its own copy of the request, and could not know whether the hung one had acted on it, or will when it wakes. So it could only say `unknown`,
 which is what no answer already means. Every request would cost NATS twice as much, to shorten a timeout that the dispatcher chooses.

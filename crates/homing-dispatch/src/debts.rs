@@ -1,25 +1,22 @@
 //! The events that JetStream's streams have yet to acknowledge. It does no I/O, and has no clock.
 //!
-//! A server takes events, and drops them, while a stream has no leader. Every event is published at
-//! once all the same, and a copy stays here until its stream has it. Each stream has queues of its
-//! own, so one that is in trouble holds up no subscriber and no other stream.
+//! A server takes events, and drops them, while a stream has no leader. So a copy of each stays here
+//! until its stream has it, and a stream is sent a batch only when it has acknowledged the last.
+//! Nothing can then overtake what it has missed. Each stream has queues of its own.
 //!
-//! A stream that has missed an event is sent that one and all that followed it, in order, once it
-//! has a leader. Meanwhile it is told to refuse the live ones, which would overtake them.
+//! Subscribers do not wait with a stream that is stalled. They are shown its events early, in
+//! messages that it is told to refuse, and see them again in their turn.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+mod queue;
+
+use std::collections::VecDeque;
 
 use tokio::time::Instant;
 
+use self::queue::{Debt, KEPT_BYTES, MAX_SENT_BYTES, PROMPT, Queue};
 use crate::events::{Class, Record};
-use crate::outbox::{Lane, Weigh};
+use crate::outbox::Weigh;
 use crate::subject::{Prefix, matches};
-
-/// A stream has missed an event if it leaves its oldest unanswered for this long.
-const ACK_LIMIT: Duration = Duration::from_secs(2);
-/// A stream that is this far behind is sent no more until it has caught up.
-const MAX_SENT_BYTES: usize = 8 << 20;
 
 /// A stream, as JetStream lists it.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,19 +37,23 @@ pub enum Ack {
     Skipped,
 }
 
-/// How to publish an event that a stream may keep.
+/// How to publish an event. A number is what its reply subject ends with.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Ticket {
-    /// What its reply subject ends with.
-    pub number: u64,
+pub enum Ticket {
+    /// No stream is to answer it.
+    Plain,
+    Awaited(u64),
     /// The stream is to refuse it, and will get it again in its turn.
-    pub is_early: bool,
+    Early(u64),
 }
 
 pub struct Debts {
     prefix: Prefix,
     /// If there may be others, the last has no name and stands for them.
     streams: Vec<Stream>,
+    /// What a stream that is gone had held up, and so many of those are on their way.
+    /// Subscribers, or a stream in another account, may still lack them.
+    orphans: (VecDeque<Debt>, usize),
     next_number: u64,
     /// Events that a stream should have kept, and will not get.
     pub unkept: u64,
@@ -72,30 +73,7 @@ enum State {
     Lost(Instant),
     /// It seems to be back. Subscribers see what it is sent, so one event tests that.
     Led,
-    Answering,
-}
-
-#[derive(Default)]
-struct Queue {
-    sent: BTreeMap<u64, Debt>,
-    sent_bytes: usize,
-    /// Since when the oldest of those has been the oldest.
-    awaited: Option<Instant>,
-    unsent: Lane<Debt>,
-}
-
-struct Debt {
-    record: Record,
-    /// How many pings had left before its batch.
-    after: u64,
-    /// The number that it was first published with.
-    first: u64,
-}
-
-impl Weigh for Debt {
-    fn weight(&self) -> usize {
-        self.record.weight() + 16
-    }
+    Answered(Instant),
 }
 
 impl Debts {
@@ -104,6 +82,7 @@ impl Debts {
         Self {
             prefix,
             streams: vec![Stream::unlisted()],
+            orphans: Default::default(),
             next_number: 0,
             unkept: 0,
         }
@@ -144,18 +123,30 @@ impl Debts {
         // Whatever was owed to a stream that is unlisted, changed or gone goes to its present one.
         let mut debts = Vec::new();
         for queue in before.into_iter().flat_map(|it| it.queues) {
-            let Queue {
-                sent, mut unsent, ..
-            } = queue;
-            self.unkept += unsent.dropped;
-            debts.extend(sent.into_iter().map(|(number, debt)| (Some(number), debt)));
-            debts.extend(std::iter::from_fn(|| Some((None, unsent.pop()?))));
+            self.unkept += queue.dropped;
+            debts.extend((queue.sent.into_iter()).map(|(number, debt)| (Some(number), debt)));
+            debts.extend(queue.unsent.into_iter().map(|debt| (None, debt)));
         }
         debts.sort_by_key(|(_, debt)| debt.first);
         for (number, debt) in debts {
-            let subject = debt.record.subject(&self.prefix);
-            if let Some(stream) = self.keeper(&subject) {
-                stream.put(number, debt);
+            let Some(stream) = self.keeper(&debt.record.subject(&self.prefix)) else {
+                let was_held = debt.shown != Some(debt.first);
+                self.orphans.0.extend(was_held.then_some(debt));
+                continue;
+            };
+            let queue = &mut stream.queues[debt.record.class() as usize];
+            match number.filter(|_| queue.unsent.is_empty()) {
+                Some(number) => queue.send(number, debt),
+                None => queue.keep(debt),
+            }
+        }
+    }
+
+    /// What streams said over an earlier connection is stale.
+    pub fn reconnected(&mut self) {
+        for stream in &mut self.streams {
+            if let State::Answered(_) = stream.state {
+                stream.state = State::Led;
             }
         }
     }
@@ -166,18 +157,52 @@ impl Debts {
         (self.streams.iter()).any(|it| waits(it) && it.queues.iter().any(|it| it.len() > 0))
     }
 
-    /// Notes an event that is about to be published, if a stream may keep it.
-    pub fn add(&mut self, subject: &str, record: &Record, after: u64) -> Option<Ticket> {
+    /// Whether an acknowledgement, or room in the next batch, would let something go.
+    pub fn is_busy(&self) -> bool {
+        let is_up = |it: &&Stream| it.name.is_some() && !matches!(it.state, State::Lost(_));
+        let mut queues = self.streams.iter().filter(is_up).flat_map(|it| &it.queues);
+        !self.orphans.0.is_empty() || queues.any(|it| !it.unsent.is_empty())
+    }
+
+    /// Whether a new event of this kind could push out one that subscribers have yet to see.
+    pub fn is_full(&self, class: Class) -> bool {
+        let mut queues = self.streams.iter().map(|it| &it.queues[class as usize]);
+        queues.any(|it| {
+            it.unsent_bytes > KEPT_BYTES && it.unsent.back().is_some_and(|it| it.shown.is_none())
+        })
+    }
+
+    /// Takes a new event. Unless it can go at once, [`Self::due`] gives it later.
+    pub fn add(
+        &mut self,
+        subject: &str,
+        record: &Record,
+        after: u64,
+        now: Instant,
+    ) -> Option<Ticket> {
         let number = self.next_number;
-        let stream = self.keeper(subject)?;
-        let debt = Debt {
+        let Some(stream) = self.keeper(subject) else {
+            return Some(Ticket::Plain);
+        };
+        let mut debt = Debt {
             record: record.clone(),
             after,
+            came: now,
             first: number,
+            shown: None,
         };
-        let is_early = !stream.put(Some(number), debt);
+        // Only what can be repeated waits for its turn. Unlisted streams may be well, and many.
+        let is_in_order = stream.name.is_some() && record.class() != Class::Visit;
+        let (state, queue) = (stream.state, &mut stream.queues[record.class() as usize]);
+        let goes = !is_in_order
+            || (queue.unsent.is_empty() && state.admits(queue, now, || subject.to_owned()));
+        debt.shown = goes.then_some(number);
+        match goes && (is_in_order || queue.sent_bytes < MAX_SENT_BYTES) {
+            true => queue.send(number, debt),
+            false => queue.keep(debt),
+        }
         self.next_number += 1;
-        Some(Ticket { number, is_early })
+        goes.then_some(Ticket::Awaited(number))
     }
 
     /// The number of the next ticket.
@@ -185,18 +210,19 @@ impl Debts {
         self.next_number
     }
 
-    /// Forgets the events that were added from this number on, which NATS itself may have missed.
+    /// Undoes a batch that began at this number, and that NATS itself may have missed.
+    /// The events that were added since are forgotten.
     pub fn take_back(&mut self, first: u64) {
-        self.take_back_if(first, |_| true);
+        for class in [Class::Ping, Class::Photo, Class::Visit] {
+            self.take_back_only(first, class);
+        }
     }
 
-    /// Forgets only some kinds of those.
-    pub fn take_back_if(&mut self, first: u64, is_missed: impl Fn(Class) -> bool) {
-        let goes = |it: &Debt| it.first >= first && is_missed(it.record.class());
-        for queue in self.streams.iter_mut().flat_map(|it| &mut it.queues) {
-            let taken = queue.sent.extract_if(first.., |_, it| goes(it));
-            queue.sent_bytes -= taken.map(|(_, it)| it.weight()).sum::<usize>();
-            queue.unsent.retain(|it| !goes(it));
+    pub fn take_back_only(&mut self, first: u64, class: Class) {
+        self.orphans.1 = 0;
+        (self.orphans.0).retain(|it| it.first < first || it.record.class() != class);
+        for stream in &mut self.streams {
+            stream.queues[class as usize].take_back(first);
         }
     }
 
@@ -207,32 +233,79 @@ impl Debts {
         }
     }
 
-    /// Gives what is to be published again now, of about so many bytes, with the tickets' numbers.
-    pub fn repeats(&mut self, mut bytes: usize) -> Vec<(u64, Record)> {
-        let mut repeats = Vec::new();
+    /// NATS has refused some subjects of a batch. If it took others of that kind, it is drivers that
+    /// it refuses, and their events are forgotten, since they would hold up the rest for good.
+    pub fn refused(
+        &mut self,
+        class: Class,
+        took_others: bool,
+        is_refused: impl Fn(&Record) -> bool,
+    ) {
+        for queue in (self.streams.iter_mut()).map(|it| &mut it.queues[class as usize]) {
+            let refused = queue.sent.iter().filter(|it| is_refused(&it.1.record));
+            let refused = Vec::from_iter(refused.map(|it| *it.0));
+            if took_others {
+                refused.into_iter().for_each(|it| _ = queue.settle(it));
+            } else if !refused.is_empty() {
+                queue.is_refused = true;
+            }
+        }
+    }
+
+    /// Gives what has waited and is to be published now, of about so many bytes.
+    ///
+    /// A stream that answers promptly gets all of its share, and subscribers see each new event in
+    /// its turn. If they saw it early too, a link that is more than half full would never catch up.
+    pub fn due(&mut self, bytes: usize, now: Instant) -> Vec<(Ticket, Record)> {
+        let waiting = self.queues().filter(|it| !it.unsent.is_empty()).count();
+        let share = bytes / (waiting + usize::from(!self.orphans.0.is_empty())).max(1);
+        let (mut due, mut used) = (Vec::new(), 0);
+        while let Some(debt) = self.orphans.0.get(self.orphans.1).filter(|_| used <= share) {
+            used += debt.record.weight();
+            due.push((Ticket::Plain, debt.record.clone()));
+            self.orphans.1 += 1;
+        }
         for stream in self.streams.iter_mut().filter(|it| it.name.is_some()) {
-            let most = match stream.state {
-                State::Lost(_) => 0,
-                State::Led => 1,
-                State::Answering => usize::MAX,
-            };
+            let (state, is_lost) = (stream.state, matches!(stream.state, State::Lost(_)));
             for class in [Class::Photo, Class::Ping] {
-                let queue = &mut stream.queues[class as usize];
-                for _ in 0..if queue.sent.is_empty() { most } else { 0 } {
-                    let Some(debt) = (bytes > 0).then(|| queue.unsent.pop()).flatten() else {
+                let (queue, mut used) = (&mut stream.queues[class as usize], 0);
+                while used <= share {
+                    let number = self.next_number;
+                    let is_test = state == State::Led && !queue.is_refused;
+                    let has_turn = !is_lost && (!is_test || queue.sent.is_empty());
+                    let oldest = queue.unsent.front().filter(|_| has_turn);
+                    let (ticket, record) = if let Some((record, came)) =
+                        oldest.map(|it| (it.record.clone(), it.came))
+                        && state.admits(queue, came, || record.subject(&self.prefix))
+                        && let Some(debt) = queue.pop()
+                    {
+                        queue.send(number, debt);
+                        (Ticket::Awaited(number), record)
+                    } else if (is_lost || queue.is_stalled(now))
+                        && let Some(debt) = queue.unshown()
+                    {
+                        debt.shown = Some(number);
+                        (Ticket::Early(number), debt.record.clone())
+                    } else if queue.sent.is_empty()
+                        && queue.unsent_bytes > KEPT_BYTES
+                        && let Some(debt) = queue.pop()
+                    {
+                        // A stream in another account has refused it too, and may now take it.
+                        queue.dropped += 1;
+                        (Ticket::Plain, debt.record)
+                    } else {
                         break;
                     };
-                    bytes = bytes.saturating_sub(debt.record.weight());
-                    repeats.push((self.next_number, debt.record.clone()));
-                    queue.send(self.next_number, debt);
                     self.next_number += 1;
+                    used += record.weight();
+                    due.push((ticket, record));
                 }
             }
         }
-        repeats
+        due
     }
 
-    pub fn hear(&mut self, number: u64, name: &str, ack: Ack) {
+    pub fn hear(&mut self, number: u64, name: &str, ack: Ack, now: Instant) {
         for stream in &mut self.streams {
             let is_own = stream.name.as_deref() == Some(name);
             if ack == Ack::Skipped {
@@ -240,33 +313,34 @@ impl Debts {
                     stream.state = State::Led;
                 }
             } else if stream.queues.iter_mut().any(|it| it.settle(number)) {
-                stream.state = State::Answering;
+                stream.state = State::Answered(now);
                 self.unkept += u64::from(ack == Ack::Refused);
             }
         }
     }
 
-    /// Finds what has been missed. Call it just after a round trip to the server, so that the time
-    /// that NATS or this process stood still is not held against a stream.
+    /// Ends a batch, and finds what has been missed. Call it just after a round trip to the server,
+    /// so that the time that NATS or this process stood still is not held against a stream.
     pub fn review(&mut self, now: Instant) {
+        self.orphans.0.drain(..std::mem::take(&mut self.orphans.1));
         for stream in &mut self.streams {
             for (index, queue) in stream.queues.iter_mut().enumerate() {
-                if queue.sent.is_empty() {
-                    queue.awaited = None;
-                } else if now >= *queue.awaited.get_or_insert(now) + ACK_LIMIT {
-                    if let (Some(name), State::Led | State::Answering) =
+                if queue.review(now) {
+                    if let (Some(name), State::Led | State::Answered(_)) =
                         (&stream.name, stream.state)
                     {
                         tracing::warn!(stream = name, "a JetStream stream is missing events");
                     }
-                    queue.miss();
                     stream.state = State::Lost(now);
                 }
                 // These may not repeat. An unlisted stream's wait, since it may prove to be none.
-                if index == Class::Visit as usize && stream.name.is_some() {
-                    self.unkept += std::mem::take(&mut queue.unsent).len() as u64;
+                while index == Class::Visit as usize
+                    && stream.name.is_some()
+                    && queue.pop().is_some()
+                {
+                    self.unkept += 1;
                 }
-                self.unkept += std::mem::take(&mut queue.unsent.dropped);
+                self.unkept += std::mem::take(&mut queue.dropped);
             }
         }
     }
@@ -274,16 +348,18 @@ impl Debts {
     /// How many pings had left before any that is owed.
     pub fn pings_before(&self) -> Option<u64> {
         let queues = (self.streams.iter()).map(|it| &it.queues[Class::Ping as usize]);
-        let oldest = queues.flat_map(|it| [it.sent.values().next(), it.unsent.first()]);
-        oldest.flatten().map(|it| it.after).min()
+        let oldest = queues.flat_map(|it| [it.sent.values().next(), it.unsent.front()]);
+        let orphan = (self.orphans.0.iter()).find(|it| it.record.class() == Class::Ping);
+        oldest.flatten().chain(orphan).map(|it| it.after).min()
     }
 
     pub fn len(&self) -> usize {
-        self.queues().map(Queue::len).sum()
+        self.queues().map(Queue::len).sum::<usize>() + self.orphans.0.len()
     }
 
     pub fn bytes(&self) -> usize {
-        (self.queues().map(|it| it.sent_bytes + it.unsent.bytes)).sum()
+        let queues = self.queues().map(|it| it.sent_bytes + it.unsent_bytes);
+        queues.chain(self.orphans.0.iter().map(Debt::weight)).sum()
     }
 
     fn queues(&self) -> impl Iterator<Item = &Queue> {
@@ -305,48 +381,15 @@ impl Stream {
             queues: Default::default(),
         }
     }
-
-    /// Takes a debt, with its number if it is on its way. Says whether the stream may keep it now.
-    fn put(&mut self, number: Option<u64>, debt: Debt) -> bool {
-        let class = debt.record.class();
-        let queue = &mut self.queues[class as usize];
-        // Only what can be repeated waits for its turn. Unlisted streams may be well, and many.
-        let is_in_order = self.name.is_some() && class != Class::Visit;
-        let must_wait = is_in_order && queue.unsent.len() > 0;
-        match number.filter(|_| !must_wait && queue.sent_bytes < MAX_SENT_BYTES) {
-            Some(number) => queue.send(number, debt),
-            None => queue.unsent.put(debt),
-        }
-        !is_in_order || queue.unsent.len() == 0
-    }
 }
 
-impl Queue {
-    fn len(&self) -> usize {
-        self.sent.len() + self.unsent.len()
-    }
-
-    fn send(&mut self, number: u64, debt: Debt) {
-        self.sent_bytes += debt.weight();
-        self.sent.insert(number, debt);
-    }
-
-    /// Says whether the number was awaited here.
-    fn settle(&mut self, number: u64) -> bool {
-        if self.sent.keys().next() == Some(&number) {
-            self.awaited = None;
-        }
-        let debt = self.sent.remove(&number);
-        debt.map(|it| self.sent_bytes -= it.weight()).is_some()
-    }
-
-    fn miss(&mut self) {
-        let sent = std::mem::take(&mut self.sent).into_values();
-        let newest = self.unsent.last().map(|it| it.first);
-        let (older, newer): (Vec<_>, _) = sent.partition(|it| Some(it.first) < newest);
-        (older.into_iter().rev()).for_each(|it| self.unsent.put_back(it));
-        newer.into_iter().for_each(|it| self.unsent.put(it));
-        (self.sent_bytes, self.awaited) = (0, None);
+impl State {
+    /// Whether an event may join the batch. A stream that has not answered since about when it `came`
+    /// may get its leader in the middle of one, so it is sent only one event of each driver.
+    fn admits(self, queue: &mut Queue, came: Instant, subject: impl FnOnce() -> String) -> bool {
+        let has_just_answered = matches!(self, Self::Answered(at) if came < at + PROMPT);
+        queue.closed.is_none()
+            && (has_just_answered || queue.is_refused || queue.trials.insert(subject()))
     }
 }
 

@@ -51,19 +51,6 @@ impl<T: Weigh> Lane<T> {
         Some(item)
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.items.retain(keep);
-        self.bytes = self.items.iter().map(T::weight).sum();
-    }
-
-    pub fn first(&self) -> Option<&T> {
-        self.items.front()
-    }
-
-    pub fn last(&self) -> Option<&T> {
-        self.items.back()
-    }
-
     pub fn len(&self) -> usize {
         self.items.len()
     }

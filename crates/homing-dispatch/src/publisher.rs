@@ -39,31 +39,34 @@ pub async fn letters(shared: Arc<Shared>) {
 }
 
 /// An event is kept until a message that followed it on the same connection has come back.
-/// What a stream has yet to acknowledge is kept apart, and fills the room that batches have left.
+/// What a stream has yet to acknowledge is kept apart, and goes in its turn.
 ///
 /// `has_spare` says that the settings name more than one server.
 pub async fn events(shared: Arc<Shared>, has_spare: bool) {
     let (client, events) = (&shared.client, &shared.events);
     let mut echo = Echo::new(Arc::clone(&shared));
     let acks = streams::follow(&shared);
-    let publish = async |subject: String, record: &Record, ticket: Option<Ticket>| {
-        let reply = ticket.map(|it| format!("{acks}{}", it.number));
+    let publish = async |subject: String, record: &Record, ticket: Ticket| {
         let mut message = Outgoing::new(&subject, record.body());
+        let reply = match ticket {
+            Ticket::Plain => None,
+            Ticket::Awaited(number) | Ticket::Early(number) => Some(format!("{acks}{number}")),
+        };
         (message.reply, message.headers) = (reply.as_deref(), events.headers(record));
-        if ticket.is_some_and(|it| it.is_early) {
+        if let Ticket::Early(_) = ticket {
             message.headers.add("Nats-Expected-Stream", NO_STREAM);
         }
         if !client.publish(message).await
-            && let Some(ticket) = ticket
+            && let Ticket::Awaited(number) = ticket
         {
-            shared.debts.lock().cancel(ticket.number);
+            shared.debts.lock().cancel(number);
         }
     };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
-    let mut owes = false;
+    let (mut owes, mut is_busy) = (false, false);
     let (mut events_due, mut pings_due) = (Instant::now(), Instant::now());
     loop {
-        while events.kept.lock().len() == 0 {
+        while !is_busy && events.kept.lock().len() == 0 {
             if !owes {
                 events.filled.notified().await;
             } else if timeout(LOOK, events.filled.notified()).await.is_err() {
@@ -85,37 +88,48 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
         }
         if std::mem::replace(&mut measured_on, connection) != connection {
             allowance = Allowance::default();
+            shared.debts.lock().reconnected();
         }
         // What must not be sent twice is written only to a connection that has just proved to work.
         let has_events = began >= events_due && events.kept.lock().events.len() > 0;
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
+        let has_room = |class| !shared.debts.lock().is_full(class);
+        let with_events = has_events && has_room(Class::Photo);
+        let with_pings = began >= pings_due && has_room(Class::Ping);
         let (after, mut batch) = {
             let mut kept = events.kept.lock();
             (
                 kept.pings_before(),
-                kept.lend(has_events, began >= pings_due, allowance.bytes),
+                kept.lend(with_events, with_pings, allowance.bytes),
             )
         };
         let (lent, first) = (Instant::now(), shared.debts.lock().next_number());
-        let mut bytes = batch.iter().map(Weigh::weight).sum();
-        let repeats = (shared.debts.lock()).repeats(allowance.bytes.saturating_sub(bytes));
-        for (number, record) in repeats {
-            bytes += record.weight();
-            let (subject, is_early) = (record.subject(&events.prefix), false);
-            publish(subject, &record, Some(Ticket { number, is_early })).await;
-        }
+        let mut published = Vec::new();
         for record in &batch {
             let subject = record.subject(&events.prefix);
-            let ticket = shared.debts.lock().add(&subject, record, after);
-            publish(subject, record, ticket).await;
+            let ticket = shared.debts.lock().add(&subject, record, after, lent);
+            if let Some(ticket) = ticket {
+                publish(subject, record, ticket).await;
+                published.push(record);
+            }
         }
-        let has_returned = echo.returns_on(connection).await;
+        let weigh = |records: &[&Record]| records.iter().map(|it| it.weight()).sum();
+        let room = allowance.bytes.saturating_sub(weigh(&published));
+        let due = shared.debts.lock().due(room, lent);
+        for (ticket, record) in &due {
+            publish(record.subject(&events.prefix), record, *ticket).await;
+            published.push(record);
+        }
+        let (bytes, has_returned) = (weigh(&published), echo.returns_on(connection).await);
+        if has_returned {
+            report_refused(&shared, &published);
+        }
         let refused = shared.refusals.lock().judge(&batch, &events.prefix);
         let doubtful = if has_returned {
             for &class in &refused {
-                shared.debts.lock().take_back_if(first, |it| it == class);
+                shared.debts.lock().take_back_only(first, class);
                 match class {
                     Class::Ping => pings_due = Instant::now() + AFTER_REFUSAL,
                     _ => events_due = Instant::now() + AFTER_REFUSAL,
@@ -131,11 +145,24 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
         };
         let owed_after = {
             let debts = shared.debts.lock();
-            owes = debts.len() > 0;
+            (owes, is_busy) = (debts.len() > 0, debts.is_busy());
             debts.pings_before()
         };
         events.kept.lock().settle(doubtful, owed_after);
         sleep_until(began + PACE).await;
+    }
+}
+
+/// Tells the debts which subjects of a batch NATS has refused.
+fn report_refused(shared: &Shared, published: &[&Record]) {
+    let refused = shared.refusals.lock().subjects();
+    if refused.is_empty() {
+        return;
+    }
+    let is_refused = |it: &Record| refused.contains(&it.subject(&shared.events.prefix));
+    for class in [Class::Photo, Class::Ping] {
+        let took_others = (published.iter()).any(|it| it.class() == class && !is_refused(it));
+        shared.debts.lock().refused(class, took_others, is_refused);
     }
 }
 

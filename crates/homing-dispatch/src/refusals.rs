@@ -31,6 +31,11 @@ impl Refusals {
         }
     }
 
+    /// Those that the server has refused since the last batch was judged.
+    pub fn subjects(&self) -> HashSet<String> {
+        self.subjects.clone()
+    }
+
     /// The kinds of event to send again, of a batch whose echo has come back. They are those of which
     /// the server took none, so that a driver whom it refuses cannot hold up the others for good.
     pub fn judge(&mut self, batch: &[Record], prefix: &Prefix) -> Vec<Class> {

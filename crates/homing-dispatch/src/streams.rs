@@ -21,6 +21,9 @@ const ASK_SOON: Duration = Duration::from_millis(500);
 const FORBIDDEN_FOR: Duration = Duration::from_secs(300);
 /// JetStream itself waits 4 s for a stream that has no leader.
 const LIST_LIMIT: Duration = Duration::from_secs(5);
+/// JetStream answers, if only with an error, even while it has no leader. So after this many
+/// questions with no answer at all, it is taken to be off for this account.
+const MAX_UNANSWERED: u32 = 6;
 const LOOK: Duration = Duration::from_millis(50);
 
 /// Gives what the reply subject of an event starts with.
@@ -39,7 +42,10 @@ async fn hear_acks(mut acks: Subscriber, shared: Arc<Shared>) {
             && let Ok(number) = number.parse()
             && let Some((stream, ack)) = read_ack(&message.payload)
         {
-            shared.debts.lock().hear(number, &stream, ack);
+            shared
+                .debts
+                .lock()
+                .hear(number, &stream, ack, Instant::now());
         }
     }
 }
@@ -74,7 +80,7 @@ async fn keep_asking(shared: Arc<Shared>) {
     let inbox = prefix.join(format_args!("fleet.streams.{own}"));
     let mut answers = shared.client.subscribe(&format!("{inbox}.*"), None);
     let question = json!({"subject": prefix.join("*.*")}).to_string();
-    let mut has_listing = false;
+    let (mut has_listing, mut unanswered) = (false, 0_u32);
     for number in 0u64.. {
         while !shared.client.is_connected() {
             sleep(LOOK).await;
@@ -92,16 +98,27 @@ async fn keep_asking(shared: Arc<Shared>) {
         let mut request = Outgoing::new(LIST, question.as_bytes());
         request.reply = Some(&reply);
         shared.client.publish(request).await;
-        while began.elapsed() < LIST_LIMIT && !is_in_vain() {
+        while !is_in_vain() {
+            if began.elapsed() >= LIST_LIMIT {
+                unanswered += 1;
+                break;
+            }
             if let Ok(Some(answer)) = timeout(LOOK, answers.next()).await
                 && answer.subject == reply
             {
+                unanswered = 0;
                 if let Some((streams, missing)) = read_listing(&answer) {
                     has_listing = true;
                     shared.debts.lock().learn(streams, &missing, began);
                 }
                 break;
             }
+        }
+        if unanswered == MAX_UNANSWERED && has_jetstream && !has_listing {
+            tracing::warn!(
+                "JetStream does not answer {LIST}: keeping no events for streams until it does"
+            );
+            shared.debts.lock().learn(Vec::new(), &[], began);
         }
         let is_forbidden = shared.may_not_list.load(Relaxed);
         if is_forbidden {

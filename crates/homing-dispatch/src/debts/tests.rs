@@ -1,3 +1,6 @@
+use std::time::Duration;
+
+use super::queue::{ACK_LIMIT, PATIENCE};
 use super::*;
 use crate::events::tests::{arrival, photo, ping};
 
@@ -11,8 +14,39 @@ fn listed(name: &str, is_led: bool) -> Listed {
     }
 }
 
-fn add(debts: &mut Debts, record: &Record, after: u64) -> Option<Ticket> {
-    debts.add(&record.subject(&Prefix::default()), record, after)
+fn add(debts: &mut Debts, record: &Record, now: Instant) -> Option<Ticket> {
+    debts.add(&record.subject(&Prefix::default()), record, 0, now)
+}
+
+fn step_of(record: &Record) -> u32 {
+    u32::from_be_bytes(record.body()[..4].try_into().unwrap())
+}
+
+/// Adds the events of one step, and gives all that is published with them.
+fn batch(
+    debts: &mut Debts,
+    records: Vec<Record>,
+    bytes: usize,
+    now: Instant,
+) -> Vec<(Ticket, Record)> {
+    let mut batch = Vec::new();
+    for record in records {
+        let (subject, after) = (record.subject(&Prefix::default()), step_of(&record).into());
+        batch.extend((debts.add(&subject, &record, after, now)).map(|it| (it, record)));
+    }
+    let used = batch.iter().map(|it| it.1.weight()).sum();
+    batch.extend(debts.due(bytes.saturating_sub(used), now));
+    batch
+}
+
+/// Plays a stream that has a leader, and says whether it keeps the event.
+fn answer(debts: &mut Debts, ticket: Ticket, name: &str, now: Instant) -> bool {
+    match ticket {
+        Ticket::Plain => {}
+        Ticket::Awaited(number) => debts.hear(number, name, Ack::Kept, now),
+        Ticket::Early(number) => debts.hear(number, name, Ack::Skipped, now),
+    }
+    !matches!(ticket, Ticket::Early(_))
 }
 
 fn miss(debts: &mut Debts, now: Instant) {
@@ -27,11 +61,12 @@ fn each_stream_gets_every_event_once_and_in_order_whatever_befalls_another() {
         let (mut rng, start) = (fastrand::Rng::with_seed(seed), Instant::now());
         let mut debts = Debts::new(Prefix::default());
         let (mut kept, mut back_at, mut repeats) = ([Vec::new(), Vec::new()], 0, 0);
+        let (mut shown, mut late) = ([0, 0], [0, 0]);
         for step in 0..2000_u32 {
             let now = start + STEP * step;
-            // An election outlasts the wait for an acknowledgement.
-            if (10..1500).contains(&step) && step > back_at + 30 && rng.u8(..50) == 0 {
-                back_at = step + rng.u32(25..100);
+            // A leader that steps down is replaced long before a miss is noticed.
+            if (10..1500).contains(&step) && rng.u8(..50) == 0 {
+                back_at = step + if rng.bool() { 1 } else { rng.u32(1..100) };
             }
             let is_up = [step >= back_at, !(10..1600).contains(&step)];
             if step % 30 == 0 {
@@ -40,51 +75,89 @@ fn each_stream_gets_every_event_once_and_in_order_whatever_befalls_another() {
                 let streams = vec![listed("ping", is_led[0]), listed("photo", is_led[1])];
                 debts.learn(streams, &[], now);
             }
-            let mut batch = Vec::new();
-            for (number, record) in debts.repeats(rng.usize(200..4000)) {
-                let is_early = false;
-                batch.push((Ticket { number, is_early }, record));
-                repeats += 1;
-            }
-            for make in [ping, photo].into_iter().filter(|_| step < 1800) {
-                let record = make(&step.to_be_bytes());
-                batch.push((add(&mut debts, &record, step.into()).unwrap(), record));
-            }
-            for (ticket, record) in batch {
+            let records = [ping, photo].into_iter().filter(|_| step < 1800);
+            let records = records.map(|make| make(&step.to_be_bytes())).collect();
+            for (ticket, record) in batch(&mut debts, records, rng.usize(1000..4000), now) {
                 let index = usize::from(record.class() == Class::Photo);
-                let name = ["ping", "photo"][index];
-                if is_up[index] && ticket.is_early {
-                    debts.hear(ticket.number, name, Ack::Skipped);
-                } else if is_up[index] {
-                    kept[index].push(u32::from_be_bytes(record.body().try_into().unwrap()));
-                    debts.hear(ticket.number, name, Ack::Kept);
+                assert!(step_of(&record) <= shown[index], "{seed}");
+                match step_of(&record) == shown[index] {
+                    true => shown[index] += 1,
+                    false => repeats += 1,
                 }
+                if is_up[index] && answer(&mut debts, ticket, ["ping", "photo"][index], now) {
+                    kept[index].push(step_of(&record));
+                }
+            }
+            // Subscribers wait only for a moment, or while a stream is catching up.
+            for index in (0..2).filter(|&it| !is_up[it]) {
+                let is_late = STEP * step.min(1799).saturating_sub(shown[index]) > PATIENCE;
+                late[index] = if is_late { late[index] + 1 } else { 0 };
+                assert!(late[index] < 10, "{seed}");
             }
             debts.review(now);
             let owed = (kept[0].len() <= step.min(1799) as usize).then_some(kept[0].len() as u64);
             assert_eq!(debts.pings_before(), owed, "{seed}");
         }
-        assert_eq!(kept, [(); 2].map(|()| Vec::from_iter(0..1800)), "{seed}");
+        assert!(
+            kept.into_iter().all(|it| it.into_iter().eq(0..1800)),
+            "{seed}"
+        );
         assert_eq!((debts.len(), debts.bytes(), debts.unkept), (0, 0, 0));
         assert!(repeats < 3600, "{seed}");
     }
+}
+
+/// A step of the link carries ten pings, and eight come.
+#[test]
+fn a_stream_catches_up_over_a_link_that_is_nearly_full() {
+    let (mut debts, start) = (Debts::new(Prefix::default()), Instant::now());
+    debts.learn(vec![listed("ping", true)], &[], start);
+    let (mut kept, mut queued) = (Vec::new(), 0_usize);
+    let mut records = (0_u32..).map(|it| ping(&it.to_be_bytes()));
+    let (bytes, mut waiting) = (9 * ping(&[0; 4]).weight(), Vec::new());
+    for step in 0..1000 {
+        let now = start + STEP / 2 * step;
+        waiting.extend(records.by_ref().take(8));
+        queued = queued.saturating_sub(10);
+        if queued == 0 {
+            for (ticket, record) in batch(&mut debts, std::mem::take(&mut waiting), bytes, now) {
+                queued += 1;
+                if !(10..100).contains(&step) && answer(&mut debts, ticket, "ping", now) {
+                    kept.push(step_of(&record));
+                }
+            }
+            debts.review(now);
+        }
+    }
+    assert_eq!(kept, Vec::from_iter(0..8000));
+}
+
+#[test]
+fn a_driver_is_sent_twice_in_a_batch_only_to_a_stream_that_has_just_answered() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    debts.learn(vec![listed("ping", true)], &[], now);
+    let first = batch(&mut debts, vec![ping(&[0; 4]); 3], 1000, now);
+    assert_eq!(first.len(), 1);
+    answer(&mut debts, first[0].0, "ping", now);
+    assert_eq!(debts.due(1000, now).len(), 2);
 }
 
 #[test]
 fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     for record in [ping(b"1"), photo(b"2"), arrival(), photo(b"3")] {
-        assert!(!add(&mut debts, &record, 0).unwrap().is_early);
+        let ticket = add(&mut debts, &record, now);
+        assert!(matches!(ticket, Some(Ticket::Awaited(_))));
         miss(&mut debts, now);
     }
-    assert!(debts.repeats(usize::MAX).is_empty());
+    assert!(debts.due(usize::MAX, now).is_empty());
     debts.learn(vec![listed("photo", true)], &[], now);
     for body in [b"2", b"3"] {
-        let [(number, record)] = &debts.repeats(usize::MAX)[..] else {
+        let [(ticket, record)] = &debts.due(usize::MAX, now)[..] else {
             panic!("one is due");
         };
         assert_eq!(record.body(), body);
-        debts.hear(*number, "photo", Ack::Kept);
+        assert!(answer(&mut debts, *ticket, "photo", now));
     }
     debts.review(now);
     assert_eq!((debts.len(), debts.unkept), (0, 0));
@@ -94,39 +167,79 @@ fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
 fn a_missed_arrival_is_counted_and_never_repeated() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     debts.learn(vec![listed("arrived", true)], &[], now);
-    assert_eq!(add(&mut debts, &ping(b""), 0), None);
-    add(&mut debts, &arrival(), 0);
+    assert_eq!(add(&mut debts, &ping(b""), now), Some(Ticket::Plain));
+    add(&mut debts, &arrival(), now);
     miss(&mut debts, now);
     assert_eq!((debts.len(), debts.unkept), (0, 1));
 }
 
+/// A stream in another account takes all that is not early.
 #[test]
-fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted() {
+fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted_and_others_get_them_all() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     debts.learn(vec![listed("ping", false)], &[], now);
-    (0..1000).for_each(|_| _ = add(&mut debts, &ping(&[0; 65_536]), 0));
-    assert!(debts.bytes() <= 25 << 20);
-    miss(&mut debts, now);
+    let mut other = Vec::new();
+    let mut publish = |debts: &mut Debts, records| {
+        let batch = batch(debts, records, usize::MAX, now).into_iter();
+        let taken = batch.filter(|it| !matches!(it.0, Ticket::Early(_)));
+        other.extend(taken.map(|it| step_of(&it.1)));
+        miss(debts, now);
+    };
+    for step in 0..1000_u32 {
+        publish(&mut debts, vec![ping(&step.to_be_bytes().repeat(16_384))]);
+        assert!(debts.bytes() <= 17 << 20);
+    }
     assert_eq!(debts.len() as u64 + debts.unkept, 1000);
     debts.learn(Vec::new(), &["ping".into()], now);
-    assert_eq!(add(&mut debts, &photo(b""), 0), None);
+    assert_eq!(add(&mut debts, &photo(b""), now), Some(Ticket::Plain));
     assert!(debts.len() > 200);
     debts.learn(Vec::new(), &[], now);
+    publish(&mut debts, Vec::new());
     assert_eq!(debts.len(), 0);
+    other.dedup();
+    assert_eq!(other, Vec::from_iter(0..1000));
 }
 
 #[test]
 fn a_batch_that_nats_missed_is_owed_only_once() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     debts.learn(vec![listed("ping", true), listed("photo", true)], &[], now);
-    add(&mut debts, &ping(b"1"), 0);
-    add(&mut debts, &ping(b"2"), 0);
+    add(&mut debts, &ping(b"1"), now);
+    add(&mut debts, &ping(b"2"), now);
     miss(&mut debts, now);
-    debts.hear(0, "ping", Ack::Skipped);
+    for _ in 0..2 {
+        let first = debts.next_number();
+        add(&mut debts, &ping(b"3"), now);
+        add(&mut debts, &photo(b"4"), now);
+        let due = debts.due(usize::MAX, now);
+        assert_eq!(
+            Vec::from_iter(due.iter().map(|it| it.1.body())),
+            [b"2", b"3"]
+        );
+        debts.take_back(first);
+        assert_eq!(debts.len(), 2);
+    }
+    debts.hear(0, "ping", Ack::Skipped, now);
     let first = debts.next_number();
-    assert_eq!(debts.repeats(usize::MAX).len(), 1);
-    add(&mut debts, &ping(b"3"), 2);
-    add(&mut debts, &photo(b"4"), 2);
+    assert_eq!(debts.due(usize::MAX, now).len(), 1);
     debts.take_back(first);
     assert_eq!(debts.len(), 2);
+}
+
+#[test]
+fn an_event_that_nats_refuses_alone_goes_again_with_others_and_then_holds_up_none() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    let streams = || vec![listed("ping", true)];
+    let is_refused = |it: &Record| it.body() == b"1";
+    debts.learn(streams(), &[], now);
+    add(&mut debts, &ping(b"1"), now);
+    debts.refused(Class::Ping, false, is_refused);
+    miss(&mut debts, now);
+    add(&mut debts, &ping(b"2"), now);
+    debts.learn(streams(), &[], now + ACK_LIMIT);
+    let due = debts.due(usize::MAX, now);
+    assert_eq!(due.len(), 2);
+    debts.refused(Class::Ping, true, is_refused);
+    answer(&mut debts, due[1].0, "ping", now);
+    assert_eq!(debts.len(), 0);
 }

@@ -1,10 +1,13 @@
 //! A JetStream stream gets every confirmed ping and every photo's event.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use async_nats::{Client, Request, Subscriber};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -275,4 +278,65 @@ async fn a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other() {
     let check = rig.fleet.homing(&["check", &nats]).await;
     let said = String::from_utf8_lossy(&check.stderr);
     assert!(said.contains("max_payload is 65536"), "{said}");
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_leader_that_steps_down_puts_no_ping_out_of_order() {
+    let rig = Rig::start(3, "", of_pings_and_photos()).await;
+    let mut pings = rig.dispatcher.follow("homing.ping.*").await;
+    let (client, mut count) = (&rig.dispatcher.0, 1_u32);
+    rig.phone.courier.ping_confirmed(b"0").await.unwrap();
+    next(&mut pings).await;
+    // The arrival has no stream, so it is kept until the backend knows which there are.
+    let backend = rig.fleet.nodes(Role::Backend).remove(0);
+    let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
+    until("the listing", has_no_debts).await;
+    for _ in 0..3 {
+        let has_stepped_down = Cell::new(false);
+        let step_down = async {
+            api(client, "STREAM.LEADER.STEPDOWN.E", json!({})).await;
+            has_stepped_down.set(true);
+        };
+        let ping = async {
+            let mut more = 40;
+            while more > 0 {
+                more -= u32::from(has_stepped_down.get());
+                let body = count.to_string();
+                let courier = &rig.phone.courier;
+                courier.ping_confirmed(body.as_bytes()).await.unwrap();
+                while next(&mut pings).await.payload != body {}
+                count += 1;
+            }
+        };
+        tokio::join!(step_down, ping);
+        rig.holds("E", count).await;
+    }
+    for number in 0..count {
+        let got = api(client, "STREAM.MSG.GET.E", json!({"seq": number + 1})).await;
+        assert_eq!(got["message"]["data"], STANDARD.encode(number.to_string()));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_driver_whom_nats_refuses_does_not_keep_the_others_from_a_stream() {
+    let settings = r#"no_auth_user: any
+        authorization { users: [{user: any, password: any, permissions: {publish: {deny: "homing.ping.bob"}}}] }"#;
+    let rig = Rig::start(1, settings, of_pings_and_photos()).await;
+    let bob = Phone::of(&rig.fleet, "bob").await;
+    let backend = rig.fleet.nodes(Role::Backend).remove(0);
+    let mut count = 0;
+    until("the stream to get Ann's pings", async || {
+        for courier in [&bob.courier, &rig.phone.courier].repeat(5) {
+            courier.ping_confirmed(b"").await.unwrap();
+        }
+        count += 5;
+        let info = try_api(&rig.dispatcher.0, "STREAM.INFO.E", &json!({})).await;
+        info["state"]["messages"].as_u64() > Some(300)
+    })
+    .await;
+    rig.holds("E", count).await;
+    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
+    assert!(backend.metric(denied).await > 0.0);
 }

@@ -1,0 +1,158 @@
+//! The events of one kind that one stream is owed.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::events::Record;
+use crate::outbox::Weigh;
+
+/// A stream has missed an event if it leaves its oldest unanswered for this long.
+pub const ACK_LIMIT: Duration = Duration::from_secs(2);
+/// A stream that is well answers a batch within this time of NATS having it.
+pub const PROMPT: Duration = Duration::from_millis(100);
+/// Subscribers wait no longer than this for a stream that is not prompt.
+pub const PATIENCE: Duration = Duration::from_millis(500);
+/// What is on its way beyond this counts as missed.
+pub const MAX_SENT_BYTES: usize = 8 << 20;
+/// A stream that is away loses the oldest of what waits beyond this.
+pub const KEPT_BYTES: usize = 16 << 20;
+/// Those are published once more, unless so much has gathered that NATS cannot be keeping up.
+const MAX_UNSENT_BYTES: usize = KEPT_BYTES + (4 << 20);
+
+pub struct Debt {
+    pub record: Record,
+    /// How many pings had left before its batch.
+    pub after: u64,
+    pub came: Instant,
+    /// Its place among all debts, which is also its ticket's number if it goes at once.
+    pub first: u64,
+    /// The number that subscribers first saw it with.
+    pub shown: Option<u64>,
+}
+
+impl Weigh for Debt {
+    fn weight(&self) -> usize {
+        self.record.weight() + 48
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    /// By their tickets' numbers.
+    pub sent: BTreeMap<u64, Debt>,
+    pub sent_bytes: usize,
+    /// Since when NATS has had those. No more can join them then.
+    pub closed: Option<Instant>,
+    /// Since when the oldest of those has been the oldest.
+    awaited: Option<Instant>,
+    /// The subjects of those that were sent to a stream that had not just answered.
+    pub trials: HashSet<String>,
+    /// NATS refused all of a batch. The next is a full one, to show whether it refuses every driver.
+    pub is_refused: bool,
+    /// In order. Those that subscribers have yet to see come last.
+    pub unsent: VecDeque<Debt>,
+    pub unsent_bytes: usize,
+    pub dropped: u64,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.sent.len() + self.unsent.len()
+    }
+
+    pub fn send(&mut self, number: u64, mut debt: Debt) {
+        debt.shown.get_or_insert(number);
+        self.sent_bytes += debt.weight();
+        self.sent.insert(number, debt);
+    }
+
+    pub fn keep(&mut self, debt: Debt) {
+        self.unsent_bytes += debt.weight();
+        self.unsent.push_back(debt);
+        self.trim();
+    }
+
+    pub fn pop(&mut self) -> Option<Debt> {
+        let debt = self.unsent.pop_front()?;
+        self.unsent_bytes -= debt.weight();
+        Some(debt)
+    }
+
+    /// The oldest that subscribers have yet to see.
+    pub fn unshown(&mut self) -> Option<&mut Debt> {
+        let index = self.unsent.partition_point(|it| it.shown.is_some());
+        self.unsent.get_mut(index)
+    }
+
+    /// Whether the stream has been slow for too long, and no replay is using the link meanwhile.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        let oldest = self.sent.values().next();
+        self.closed.is_some_and(|it| now >= it + PROMPT)
+            && oldest.is_some_and(|it| now >= it.came + PATIENCE)
+    }
+
+    /// Says whether the number was awaited here.
+    pub fn settle(&mut self, number: u64) -> bool {
+        if self.sent.keys().next() == Some(&number) {
+            self.awaited = None;
+        }
+        let Some(debt) = self.sent.remove(&number) else {
+            return false;
+        };
+        self.sent_bytes -= debt.weight();
+        self.is_refused = false;
+        self.reopen();
+        true
+    }
+
+    /// NATS has all that was sent. Says whether the stream has missed some, which then wait again.
+    pub fn review(&mut self, now: Instant) -> bool {
+        if self.sent.is_empty() {
+            return false;
+        }
+        self.closed.get_or_insert(now);
+        let is_missed = now >= *self.awaited.get_or_insert(now) + ACK_LIMIT;
+        if is_missed {
+            self.unsend(0);
+        }
+        is_missed
+    }
+
+    /// Undoes what was done from this number on.
+    pub fn take_back(&mut self, first: u64) {
+        self.unsend(first);
+        while let Some(debt) = self.unsent.pop_back_if(|it| it.first >= first) {
+            self.unsent_bytes -= debt.weight();
+        }
+        for debt in &mut self.unsent {
+            debt.shown.take_if(|it| *it >= first);
+        }
+    }
+
+    fn unsend(&mut self, first: u64) {
+        for debt in self.sent.split_off(&first).into_values().rev() {
+            self.sent_bytes -= debt.weight();
+            self.unsent_bytes += debt.weight();
+            let index = self.unsent.partition_point(|it| it.first < debt.first);
+            self.unsent.insert(index, debt);
+        }
+        self.reopen();
+        self.trim();
+    }
+
+    fn reopen(&mut self) {
+        if self.sent.is_empty() {
+            (self.closed, self.awaited) = (None, None);
+            self.trials.clear();
+        }
+    }
+
+    fn trim(&mut self) {
+        while self.unsent_bytes > MAX_UNSENT_BYTES {
+            self.pop();
+            self.dropped += 1;
+        }
+    }
+}
