@@ -128,3 +128,22 @@ def wiped_fleet_resets_no_stranger(control: bool) -> None:
         balancer.lose_state()
     wait_ready(balancer.start(), fleet.backend().start())
     expect_resets(phones, 25)
+
+
+@case()
+def late_disk_draws_no_reset(control: bool) -> None:
+    """After a power cut, the only node with a disk starts 14 s after the others. In the control it starts with them."""
+    fleet = Fleet().start(1, 1)
+    (balancer, lost), phones = fleet.nodes, dial(fleet, 1, 4, idle=180)
+    wait_served(phones)
+    late = fleet.backend().start()
+    wait_ready(late)
+    time.sleep(3)
+    cut([lost.ip], [balancer.ip])
+    for node in fleet.nodes:
+        node.process.kill()
+    balancer.lose_state()
+    wait_ready(balancer.start(), fleet.backend().start())
+    time.sleep(0 if control else 14)
+    wait_ready(late.start())
+    expect_resets(phones, 25)
