@@ -267,7 +267,7 @@ def copy_outlives_its_backend(control: bool) -> None:
         old = Probe("courier", PUBLIC, fleet.ca, fleet.token())
         old.do("ping")
         need(await push(1) == "unknown", "the old phone has answered")
-        old.child.send_signal(signal.SIGSTOP)
+        pause(old)
         if not control:
             fleet.backends[0].process.kill()
             wait_ready(fleet.backends[0].start())

@@ -5,7 +5,7 @@ import json
 import signal
 from pathlib import Path
 
-from faults.cases.dispatch import ask, settle, start, start_app
+from faults.cases.dispatch import ask, pause, settle, start, start_app
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC
 from faults.rig.process import Probe, Process
@@ -92,7 +92,7 @@ def two_phones_show_one_update(control: bool) -> None:
         Path("queue").rename("old-queue")
         newer = start_app(fleet, 1)
         if not control:
-            newer.child.send_signal(signal.SIGSTOP)
+            pause(newer)
         need(await settle(dispatcher, 1) == "read", "the update is unread")
         newer.child.send_signal(signal.SIGCONT)
         shown = [bool(app.line(10)) for app in (older, newer)]
