@@ -241,3 +241,11 @@ def quiet_wiped_backend_uses_the_old_secret(control: bool) -> None:
     expect_promises_at_any_seed(
         "quiet-wiped-backend-uses-the-old-secret", *["cut"] * control
     )
+
+
+@case()
+def fallback_dies_during_rebinds(control: bool) -> None:
+    """Rebindings drive phones back to a network that then goes away. In the control it stays."""
+    scenario = (ROOT / "faults/scenarios/rebinds-during-a-slow-move.toml").read_text()
+    lasting = scenario.replace('linger = "1800ms"', 'linger = "60s"')
+    expect_promises(simulate(lasting if control else scenario))

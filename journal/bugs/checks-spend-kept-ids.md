@@ -1,12 +1,19 @@
-# A silent session can spend an ID that it keeps for moves on a port that then fails
+# A silent session can spend IDs that it keeps for moves on ports that then fail
 
-Status: open
+Status: partly fixed
 
-The simulator found it at plain seed 951118028, which is one of 36,000. An attacker rewrote a phone's addresses while it made 17 moves in a silence, and its session ran out of IDs one path short of P9.
+The simulator found it at plain seed 951118028, which is one of 36,000. A phone made 17 moves in a silence, and its session ran out of IDs one path short of P9.
 
-**Cause.** A port on which a second session is answered [may take any spare ID](dead-zone-then-move-strands-session.md), since its answer should refill the pool. Here the handshake drew a Retry, and the session's own challenge from that port got no answer.
-That rule is older than the failure. The seed began to fail when [more ports were tried](dead-zone-move-still-waits.md) and other changes shifted its luck.
+**Cause.** A search leaves 18 IDs: 16 for dead paths, one for the path after them, and one to spare. Two rules each counted on that last one.
+A search gave up a failed port for a new one, which takes it until the server replaces it, and did so although nothing had answered since the search began.
+Later a [port on which a second session was answered](dead-zone-then-move-strands-session.md) took another, and the session's own challenge from that port got no answer.
 
-**Fix.** None has been tried.
+**Fix.** While the active port's answer is overdue, a port is swapped only if the server has answered by some way since the wait began.
 
-**Test.** There is only the seed, which any change can shift.
+**Cost.** A search on which nothing answers tries one port fewer before the second session's handshakes take over.
+
+**Test.** `a_port_that_answers_only_a_handshake_leaves_ids_for_sixteen_dead_paths` in `homing-quic`.
+
+**Still open.** Within one silence, each further port that answers a handshake but not the session costs one of the 16 dead paths. So does the first, if a swap was under way when the silence began.
+To refuse such ports an ID would bring back the stranded sessions, which are far more common. One idea has not been tried: once those ports have taken kept IDs, moves could wait for a handshake to find a port, and spend none on dead paths.
+`several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths` shows it, and is marked as expected to fail.

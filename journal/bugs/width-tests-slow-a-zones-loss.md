@@ -22,3 +22,5 @@ The last two rows bring back the stalled downloads, which are worse.
 Counting a client's losses only if answers came between them changed no figure.
 
 **Test.** `scenarios/failures/run.py zone-loss` shows it. It takes over a minute for each seed, so CI does not run it.
+The case `full-fleet-slows-moves` plays the same scenario against P8's 200 ms, and is expected to fail. No case holds the goal of 300 ms, since some seeds meet it.
+With a quarter of the phones, the flood and the links' capacity, the fleet was overloaded for seconds, which is another fault.

@@ -277,6 +277,57 @@ fn a_dead_zone_costs_few_packets_and_leaves_ids_for_sixteen_dead_paths() {
     assert_eq!(fleet.dialer.current(), FIRST);
 }
 
+/// Crosses 16 dead paths. On the first `teasers` of them one handshake is answered, and nothing else.
+fn outlasts_paths_that_answer_only_a_handshake(teasers: u32, has_moved: bool) -> bool {
+    // Just after a move, a search also tries the path before, and so takes all the IDs that it may.
+    let mut fleet = has_moved.then(with_standby).unwrap_or_else(Fleet::connect);
+    if has_moved {
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        fleet.run(300);
+    }
+    fleet.loses = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    fleet.run(6000);
+    fleet.dialer.path_lost(fleet.now, CELL);
+    for name in 2..=17 {
+        let last = if name == 2 { WIFI } else { name - 1 };
+        fleet.dialer.path_lost(fleet.now, last);
+        fleet.dialer.migrate(fleet.now, path(name));
+        if name - 1 <= teasers {
+            let before = fleet.first().stats().ports_tried;
+            fleet.cut_off[0] = true;
+            fleet.loses = Box::new(|_, _| false);
+            let is_checked = |it: &Fleet| {
+                let first = it.dialer.session(SessionNumber(0));
+                first.is_some_and(|first| first.stats().ports_tried > before)
+            };
+            assert!(fleet.run_until(1000, is_checked).is_some());
+            fleet.loses = Box::new(|_, _| true);
+        }
+        fleet.run(1000);
+    }
+    (fleet.loses, fleet.cut_off[0]) = (Box::new(|_, _| false), false);
+    fleet.dialer.path_lost(fleet.now, 17);
+    fleet.dialer.migrate(fleet.now, path(18));
+    fleet.await_event(2000, finished).is_some()
+}
+
+#[test]
+fn a_port_that_answers_only_a_handshake_leaves_ids_for_sixteen_dead_paths() {
+    for has_moved in [true, false] {
+        let survives = outlasts_paths_that_answer_only_a_handshake(1, has_moved);
+        assert!(survives, "{has_moved}");
+    }
+}
+
+/// An open bug: `journal/bugs/checks-spend-kept-ids.md`.
+#[test]
+#[should_panic(expected = "P9 is broken")]
+fn several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths() {
+    let survives = outlasts_paths_that_answer_only_a_handshake(4, false);
+    assert!(survives, "P9 is broken");
+}
+
 /// Each dead network in turn is chosen, and the one before it stays up as the standby.
 fn outlasts_soft_moves(silent_ms: u64, gap_ms: u64, loses_older: bool) -> bool {
     let mut fleet = Fleet::connect();

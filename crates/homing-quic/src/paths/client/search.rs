@@ -32,6 +32,7 @@ const STANDBY_ROUND: u8 = 2;
 /// With a shorter round trip, a standby path answers within P8's bound for any path that it overtakes.
 const SLOW_STANDBY: Duration = Duration::from_millis(400);
 /// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
+/// The path after those takes one, and one is for a port that another session has found.
 const IDS_KEPT_FOR_MOVES: u32 = 18;
 /// A session is silent once nothing has answered for this long, and for this many waits.
 const SILENCE: Duration = Duration::from_millis(900);
@@ -496,7 +497,10 @@ impl ClientPaths {
     /// Whether one port may take another's place, which needs a server within reach to replace the
     /// ID. If a move or a standby path has taken IDs that ports must leave, ports give them back first.
     fn may_swap_id(&mut self, context: &mut Context<'_>) -> bool {
-        if !self.is_answered() || self.silent || context.crowded {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        let is_in_doubt = self.is_overdue(context.now)
+            && search.is_some_and(|search| self.last_answer <= search.since);
+        if !self.is_answered() || self.silent || is_in_doubt || context.crowded {
             return false;
         }
         let lack = IDS_KEPT_FOR_MOVES.saturating_sub(context.ids.spare()) as usize;

@@ -1,0 +1,12 @@
+# A move is late if rebindings drive a phone back to a network that then goes away
+
+Status: open
+
+The simulator found it at plain seed 941010713. After a rebinding on a path with a round trip of 622 ms, the backend sent data on it after 1,234 ms, where P8 allows 822 ms.
+
+**Cause.** A phone moves softly to a slow network, whose NAT rebinds again before each answer arrives. The new path looks dead, so the phone [falls back](../another-port.md) on the network that it left, and the backend follows.
+That happens just after the last rebinding. The old network then goes away, and the slow path must be validated once more, which costs another round trip. No data or session is lost.
+
+**Fix.** None has been tried. The phone cannot tell these rebindings from a dead path, and a later fallback would prolong every move onto a dead one.
+
+**Test.** The case `fallback-dies-during-rebinds` times the rebindings for 400 phones. From 9 to 17 were late on four seeds, and none if the old network stays.
