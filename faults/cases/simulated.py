@@ -249,3 +249,11 @@ def fallback_dies_during_rebinds(control: bool) -> None:
     scenario = (ROOT / "faults/scenarios/rebinds-during-a-slow-move.toml").read_text()
     lasting = scenario.replace('linger = "1800ms"', 'linger = "60s"')
     expect_promises(simulate(lasting if control else scenario))
+
+
+@case()
+def returning_balancer_is_ready_too_soon(control: bool) -> None:
+    """A balancer returns from a cut in which the secret was replaced. The control has no cut."""
+    expect_promises_at_any_seed(
+        "returning-balancer-is-ready-too-soon", *["cut"] * control
+    )
