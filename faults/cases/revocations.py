@@ -192,3 +192,9 @@ async def ask_across_a_cut(starts_later: bool, is_cut: bool) -> None:
 def cut_off_zone_is_left_out(control: bool) -> None:
     """A balancer and a backend are cut off together, and serve on past the verdict. The control has no cut."""
     asyncio.run(ask_across_a_cut(starts_later=False, is_cut=not control))
+
+
+@case()
+def newcomer_beyond_a_cut_is_left_out(control: bool) -> None:
+    """A backend starts beside a balancer that is cut off, and serves a driver. The control has no cut."""
+    asyncio.run(ask_across_a_cut(starts_later=True, is_cut=not control))
