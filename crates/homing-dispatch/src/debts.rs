@@ -213,16 +213,10 @@ impl Debts {
     /// Undoes a batch that began at this number, and that NATS itself may have missed.
     /// The events that were added since are forgotten.
     pub fn take_back(&mut self, first: u64) {
-        for class in [Class::Ping, Class::Photo, Class::Visit] {
-            self.take_back_only(first, class);
-        }
-    }
-
-    pub fn take_back_only(&mut self, first: u64, class: Class) {
         self.orphans.1 = 0;
-        (self.orphans.0).retain(|it| it.first < first || it.record.class() != class);
-        for stream in &mut self.streams {
-            stream.queues[class as usize].take_back(first);
+        self.orphans.0.retain(|it| it.first < first);
+        for queue in self.streams.iter_mut().flat_map(|it| &mut it.queues) {
+            queue.take_back(first);
         }
     }
 
@@ -233,23 +227,11 @@ impl Debts {
         }
     }
 
-    /// NATS has refused some subjects of a batch. If it took others of that kind, it is drivers that
-    /// it refuses, and their events are forgotten, since they would hold up the rest for good.
-    pub fn refused(
-        &mut self,
-        class: Class,
-        took_others: bool,
-        is_refused: impl Fn(&Record) -> bool,
-    ) {
-        for queue in (self.streams.iter_mut()).map(|it| &mut it.queues[class as usize]) {
-            let refused = queue.sent.iter().filter(|it| is_refused(&it.1.record));
-            let refused = Vec::from_iter(refused.map(|it| *it.0));
-            if took_others {
-                refused.into_iter().for_each(|it| _ = queue.settle(it));
-            } else if !refused.is_empty() {
-                queue.is_refused = true;
-            }
-        }
+    /// Forgets the events that NATS has refused, and those that wait behind them with the same
+    /// subjects, since they would hold up the rest. Says how many of those were never published.
+    pub fn refused(&mut self, is_refused: impl Fn(&Record) -> bool) -> u64 {
+        let queues = self.streams.iter_mut().flat_map(|it| &mut it.queues);
+        queues.map(|it| it.forget(&is_refused)).sum()
     }
 
     /// Gives what has waited and is to be published now, of about so many bytes.
@@ -271,7 +253,7 @@ impl Debts {
                 let (queue, mut used) = (&mut stream.queues[class as usize], 0);
                 while used <= share {
                     let number = self.next_number;
-                    let is_test = state == State::Led && !queue.is_refused;
+                    let is_test = state == State::Led;
                     let has_turn = !is_lost && (!is_test || queue.sent.is_empty());
                     let oldest = queue.unsent.front().filter(|_| has_turn);
                     let (ticket, record) = if let Some((record, came)) =
@@ -388,8 +370,7 @@ impl State {
     /// may get its leader in the middle of one, so it is sent only one event of each driver.
     fn admits(self, queue: &mut Queue, came: Instant, subject: impl FnOnce() -> String) -> bool {
         let has_just_answered = matches!(self, Self::Answered(at) if came < at + PROMPT);
-        queue.closed.is_none()
-            && (has_just_answered || queue.is_refused || queue.trials.insert(subject()))
+        queue.closed.is_none() && (has_just_answered || queue.trials.insert(subject()))
     }
 }
 

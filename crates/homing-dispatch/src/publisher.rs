@@ -24,8 +24,6 @@ const PACE: Duration = Duration::from_millis(10);
 const LOOK: Duration = Duration::from_millis(50);
 /// An echo that is this late is followed by another, which shows whether it was lost.
 const ECHO_AGAIN: Duration = Duration::from_secs(1);
-/// A kind of event that the server has refused waits for this long, while the other kind goes on.
-const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// No stream can have this name, so a stream refuses a message that expects it.
 const NO_STREAM: &str = "not.yet";
 
@@ -40,6 +38,7 @@ pub async fn letters(shared: Arc<Shared>) {
 
 /// An event is kept until a message that followed it on the same connection has come back.
 /// What a stream has yet to acknowledge is kept apart, and goes in its turn.
+/// What the server refuses is dropped, since it would hold up every other driver's events.
 ///
 /// `has_spare` says that the settings name more than one server.
 pub async fn events(shared: Arc<Shared>, has_spare: bool) {
@@ -64,7 +63,6 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
     };
     let (mut allowance, mut measured_on) = (Allowance::default(), 0);
     let (mut owes, mut is_busy) = (false, false);
-    let (mut events_due, mut pings_due) = (Instant::now(), Instant::now());
     loop {
         while !is_busy && events.kept.lock().len() == 0 {
             if !owes {
@@ -91,14 +89,14 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
             shared.debts.lock().reconnected();
         }
         // What must not be sent twice is written only to a connection that has just proved to work.
-        let has_events = began >= events_due && events.kept.lock().events.len() > 0;
+        let has_events = events.kept.lock().events.len() > 0;
         if has_events && !echo.returns_on(connection).await {
             continue;
         }
         let has_room = |class| !shared.debts.lock().is_full(class);
         let with_events = has_events && has_room(Class::Photo);
-        let with_pings = began >= pings_due && has_room(Class::Ping);
-        let (after, mut batch) = {
+        let with_pings = has_room(Class::Ping);
+        let (after, batch) = {
             let mut kept = events.kept.lock();
             (
                 kept.pings_before(),
@@ -123,22 +121,16 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
             published.push(record);
         }
         let (bytes, has_returned) = (weigh(&published), echo.returns_on(connection).await);
-        if has_returned {
-            report_refused(&shared, &published);
-        }
-        let refused = shared.refusals.lock().judge(&batch, &events.prefix);
+        let refused = shared.refusals.lock().take();
         let doubtful = if has_returned {
-            for &class in &refused {
-                shared.debts.lock().take_back_only(first, class);
-                match class {
-                    Class::Ping => pings_due = Instant::now() + AFTER_REFUSAL,
-                    _ => events_due = Instant::now() + AFTER_REFUSAL,
-                }
+            if !refused.is_empty() {
+                let is_refused = |it: &Record| refused.contains(&it.subject(&events.prefix));
+                let unpublished = shared.debts.lock().refused(is_refused);
+                shared.refusals.lock().count += unpublished;
             }
             allowance.carried(bytes, lent.elapsed());
             shared.debts.lock().review(Instant::now());
-            batch.retain(|it| !refused.is_empty() && refused.contains(&it.class()));
-            batch
+            Vec::new()
         } else {
             shared.debts.lock().take_back(first);
             batch
@@ -150,19 +142,6 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
         };
         events.kept.lock().settle(doubtful, owed_after);
         sleep_until(began + PACE).await;
-    }
-}
-
-/// Tells the debts which subjects of a batch NATS has refused.
-fn report_refused(shared: &Shared, published: &[&Record]) {
-    let refused = shared.refusals.lock().subjects();
-    if refused.is_empty() {
-        return;
-    }
-    let is_refused = |it: &Record| refused.contains(&it.subject(&shared.events.prefix));
-    for class in [Class::Photo, Class::Ping] {
-        let took_others = (published.iter()).any(|it| it.class() == class && !is_refused(it));
-        shared.debts.lock().refused(class, took_others, is_refused);
     }
 }
 

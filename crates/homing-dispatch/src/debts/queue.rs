@@ -49,8 +49,6 @@ pub struct Queue {
     awaited: Option<Instant>,
     /// The subjects of those that were sent to a stream that had not just answered.
     pub trials: HashSet<String>,
-    /// NATS refused all of a batch. The next is a full one, to show whether it refuses every driver.
-    pub is_refused: bool,
     /// In order. Those that subscribers have yet to see come last.
     pub unsent: VecDeque<Debt>,
     pub unsent_bytes: usize,
@@ -102,9 +100,28 @@ impl Queue {
             return false;
         };
         self.sent_bytes -= debt.weight();
-        self.is_refused = false;
         self.reopen();
         true
+    }
+
+    /// Forgets these events, if one has had its turn. Says how many of them were never published.
+    pub fn forget(&mut self, is_refused: impl Fn(&Record) -> bool) -> u64 {
+        let refused = self.sent.iter().filter(|it| is_refused(&it.1.record));
+        let refused = Vec::from_iter(refused.map(|it| *it.0));
+        if refused.is_empty() {
+            return 0;
+        }
+        refused.into_iter().for_each(|it| _ = self.settle(it));
+        let mut unpublished = 0;
+        self.unsent.retain(|debt| {
+            let goes = is_refused(&debt.record);
+            if goes {
+                self.unsent_bytes -= debt.weight();
+                unpublished += u64::from(debt.shown.is_none());
+            }
+            !goes
+        });
+        unpublished
     }
 
     /// NATS has all that was sent. Says whether the stream has missed some, which then wait again.

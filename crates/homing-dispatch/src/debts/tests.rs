@@ -227,19 +227,16 @@ fn a_batch_that_nats_missed_is_owed_only_once() {
 }
 
 #[test]
-fn an_event_that_nats_refuses_alone_goes_again_with_others_and_then_holds_up_none() {
+fn events_that_nats_refuses_hold_up_none_in_a_stream() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    let streams = || vec![listed("ping", true)];
-    let is_refused = |it: &Record| it.body() == b"1";
-    debts.learn(streams(), &[], now);
-    add(&mut debts, &ping(b"1"), now);
-    debts.refused(Class::Ping, false, is_refused);
-    miss(&mut debts, now);
-    add(&mut debts, &ping(b"2"), now);
-    debts.learn(streams(), &[], now + ACK_LIMIT);
+    debts.learn(vec![listed("ping", true)], &[], now);
+    for body in [b"1", b"1", b"1", b"2"] {
+        add(&mut debts, &ping(body), now);
+    }
+    assert_eq!(debts.refused(|it| it.body() == b"1"), 2);
+    debts.review(now);
     let due = debts.due(usize::MAX, now);
-    assert_eq!(due.len(), 2);
-    debts.refused(Class::Ping, true, is_refused);
-    answer(&mut debts, due[1].0, "ping", now);
+    assert_eq!(Vec::from_iter(due.iter().map(|it| it.1.body())), [b"2"]);
+    answer(&mut debts, due[0].0, "ping", now);
     assert_eq!(debts.len(), 0);
 }

@@ -194,31 +194,28 @@ async fn events_that_nats_refused_for_a_while_are_published_once_it_takes_them()
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_kind_of_event_that_nats_refuses_is_counted_and_kept_while_the_other_goes_on() {
+async fn a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody() {
     let settings = tempfile::NamedTempFile::new().unwrap();
-    deny_publishing(settings.path(), "homing.photo.>");
+    deny_publishing(settings.path(), "homing.*.bob");
     let nats = Nats::start(1, &["-c", settings.path().to_str().unwrap()]).await;
     let fleet = fleet(&nats, 1).await;
     let dispatcher = Dispatcher::connect(&nats).await;
     let mut pings = dispatcher.follow("homing.ping.*").await;
     let mut photos = dispatcher.follow("homing.photo.*").await;
-    let (phone, backend) = (
-        Phone::of(&fleet, "ann").await,
-        &fleet.nodes(Role::Backend)[0],
-    );
-    phone.upload("parcel").await.unwrap();
-    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
-    until("the count", async || backend.metric(denied).await > 0.0).await;
-    phone.courier.ping_confirmed(b"first").await.unwrap();
-    assert_eq!(next(&mut pings).await.payload, "first");
+    let bob = Phone::of(&fleet, "bob").await;
+    bob.upload("refused").await.unwrap();
+    // They are more than the largest batch holds.
+    for _ in 0..600 {
+        bob.courier.ping_confirmed(&[0; 1000]).await.unwrap();
+    }
 
-    deny_publishing(settings.path(), "homing.ping.>");
-    nats.signal(0, Signal::SIGHUP);
+    let ann = Phone::of(&fleet, "ann").await;
+    ann.upload("parcel").await.unwrap();
+    ann.courier.ping_confirmed(b"first").await.unwrap();
+    assert_eq!(next(&mut pings).await.payload, "first");
     assert_eq!(json(&next(&mut photos).await)["delivery"], "parcel");
-    phone.courier.ping_confirmed(b"second").await.unwrap();
-    let refusal = async || fleet.log().contains("homing.ping.ann");
-    until("a refused ping", refusal).await;
-    deny_publishing(settings.path(), "other");
-    nats.signal(0, Signal::SIGHUP);
-    assert_eq!(next(&mut pings).await.payload, "second");
+    let backend = &fleet.nodes(Role::Backend)[0];
+    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
+    // Bob's arrival, his photo and his pings.
+    until("the count", async || backend.metric(denied).await >= 602.0).await;
 }
