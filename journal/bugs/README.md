@@ -6,15 +6,25 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
-- [A silent session can spend an ID that it keeps for moves on a port that then fails](checks-spend-kept-ids.md)
+- [`homing check` passes a bucket's key that cannot list marks](check-passes-a-key-that-cannot-list.md)
+- [`homing check` and SIGHUP refuse a chain that phones accept](check-refuses-a-working-chain.md)
+- [A rolling restart of balancers during a cut drops a backend from the fleet's size](draining-balancer-stands-in-for-a-backend.md)
+- [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
+- [On Garage, a prefix that the manual allows makes `photos create` fail](garage-prefix-of-the-manual-fails.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
+- [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [A backend that is added during a cut hides the one beyond it](new-node-hides-a-cut-off-backend.md)
+- [Nine of 700,000 random scenarios break a promise](nine-seeds-break-a-promise.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
+- [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
+- [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [A backend that missed an acceptance applies it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
@@ -23,15 +33,19 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
+- [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
+- [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
@@ -73,12 +87,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
+- [After `create` on a backup, its copy gave receipts while half copied](accepted-backup-serves-half-copied.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
+- [`retire-secret` never succeeded while balancers kept failing](balancer-restarts-hold-the-old-secret.md)
 - [Of balancers that start together on one address, one sometimes exits with `Address already in use`](balancers-started-together.md)
 - [Uploads that had sent only a header took about 1 kB each, and counted as a quarter of that](begun-uploads-escape-the-budget.md)
 - [After an HTTP/1.0 reply, the next upload of unknown length lost its body and got 200](body-dropped-after-http10-reply.md)
@@ -95,12 +111,17 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
 - [`homing check` did not look at the state directory of the shipped unit](check-ignores-the-units-state.md)
+- [`homing check` passes a bucket's key that cannot store photos, or cannot delete](check-passes-a-key-that-cannot-store.md)
+- [`homing check` passes a store's folder that is mounted read-only](check-passes-a-read-only-folder.md)
 - [`homing check` passed a store that the backend refused as older](check-passes-an-older-store.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
+- [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
+- [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
 - [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
+- [An import into a healthy MinIO failed for one photo](closed-connection-fails-a-claim.md)
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
@@ -112,6 +133,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
+- [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
@@ -122,11 +144,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An app that started in a dead zone was told that its token was refused](dead-zone-reads-as-bad-token.md)
 - [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
+- [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
 - [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
+- [Once a draining backend's first worker was empty, every receipt took 3.9 s](drain-slows-receipts.md)
 - [A drained worker stopped before the clients that it had sent a Retry returned](drain-strands-retried-dials.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
 - [After a scale-down and a restart, the key never rotates and lost backends are never declared dead](drained-balancers-still-vote.md)
@@ -145,6 +169,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
 - [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
 - [Ann's folder took Bob's photos without an error, and stored them as Ann's](folder-takes-another-drivers-photos.md)
+- [`homing forget-absent` stops at a balancer of release 0.2](forget-absent-stops-at-an-old-balancer.md)
 - [A backend that was not allowed to go first held up the one that was](founder-that-may-not-found.md)
 - [A front that answered 404 for two seconds let a retake overwrite a photo on Garage](front-404-overwrites-photo.md)
 - [A full backend that alone loses the store never sends its phones away](full-backend-keeps-phones.md)
@@ -154,6 +179,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A drain closed an HTTP/3 session a second after a GOAWAY that had not arrived](goaway-lost-in-a-short-outage.md)
 - [Over HTTP/3, a service that wrote while it read lost the end of an acknowledged upload](h3-close-drops-acknowledged-upload.md)
 - [A service that answered 202 and half-closed got only the start of the upload](half-close-after-202-cuts-upload.md)
+- [A half-closed upload ignored its hold, and stopped its whole session](half-closed-upload-ignores-its-hold.md)
 - [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
 - [Half-open handshakes held 250 MiB on a worker that allows them 4](half-open-handshakes-escape-the-budget.md)
 - [Sixty anonymous HTTP/3 sessions held 390 MiB on a budget of 32](headers-escape-memory-budget.md)
@@ -177,6 +203,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The 16 MiB that a backend keeps held only 0.5 MB of small pings](kept-pings-are-a-thirtieth.md)
 - [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
+- [In Kotlin, `shutdown()` swallowed an update, and results that the app had were doubted](kotlin-guesses-at-dropped-results.md)
 - [In Kotlin, a timeout around `read` silently cut bytes out of a stream](kotlin-read-timeout-drops-bytes.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
 - [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
@@ -207,6 +234,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
+- [A backend with direct return that had served only a near client missed the loss of its default route](near-client-hides-a-backends-lost-route.md)
 - [Balancers that returned at new addresses gave no verdict and rotated no key](new-balancer-addresses-never-whole.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
@@ -218,6 +246,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
+- [During an upgrade, a balancer that heard all but one node had no majority](old-backends-count-twice.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
 - [Sequences that a backend of release 0.2 had picked turned off renumbering](old-backends-picks-count-as-own.md)
 - [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
@@ -240,6 +269,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
+- [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
@@ -259,13 +289,17 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The uploads of closed sessions deadlock a healthy service](remains-deadlock-a-service.md)
 - [A session outlived the removal of its token's key](removed-token-key-keeps-sessions.md)
 - [A renewed chain lost its intermediate in silence, and no phone could open a session](renewal-drops-the-intermediate.md)
+- [`homing check` and SIGHUP take a chain that does not chain, or that drops the server's name](renewal-takes-a-broken-chain.md)
 - [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
 - [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
+- [Balancers that were replaced while another was lost counted as silent](replaced-balancers-count-as-silent.md)
+- [A photo that was sent again during its first write was uploaded up to 20 times](resent-photo-duels-with-itself.md)
 - [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
 - [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
+- [A restart of every balancer just after `homing forget-absent` undoes it](restart-just-after-forget-absent.md)
 - [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
@@ -278,6 +312,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`retire-secret` succeeded while a paused backend needed the old secret](retire-forgets-paused-backend.md)
 - [`retire-secret` succeeded while a backend that its balancer did not hear still needed the old secret](retire-misses-a-backend.md)
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
+- [Each retry at a nearly full bucket left a copy of the photo](retries-fill-a-bucket-with-claims.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
 - [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
 - [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
@@ -321,7 +356,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A stopping backend idled through its drain, and then dropped events that had waited for a stream](stop-drops-a-large-held-backlog.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
+- [One IPv6 datagram takes a healthy IPv4 balancer out of service](stray-ipv6-packet-isolates-a-balancer.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
+- [A planned change of a stream's leader put old pings after newer ones](stream-gets-pings-out-of-order.md)
+- [After one short outage, a stream went on losing pings for as long as the load lasted](stream-never-catches-up.md)
 - [After every balancer had drained, one at a new address ended living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
@@ -337,11 +375,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
 - [On MinIO, a photo whose name ends in `__XLDIR__` could not be read once it had a text type](typed-hidden-photo-cannot-be-read.md)
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
+- [With no stream at all, a backend kept every event if JetStream never answered its listing](unanswered-listing-keeps-every-event.md)
 - [Putting the old secret file back during the second step stopped every balancer](undoing-step-2-stops-every-balancer.md)
 - [An update was `unknown` just after a drain, though the phone was there](unknown-just-after-a-drain.md)
 - [A control message of kind 0x10, or an unknown one over 65,536 bytes, closed the session](unknown-kind-closes-session.md)
 - [One draining backend turned `offline` and `revoked` into `unknown` for the whole fleet](unknown-while-draining.md)
 - [A bucket that could not be listed passed `create`, and gave receipts for a minute](unlistable-bucket-passes-check.md)
+- [A NATS server that sent pings and never read filled a backend's memory](unread-pongs-fill-memory.md)
 - [A session whose certificate could not be read would never have expired](unreadable-certificate-never-expires.md)
 - [One unreadable file held up every other photo's outcome](unreadable-photo-stalls-queue.md)
 - [One backend that could not read its state file stopped every backend's receipts](unreadable-state-stops-the-fleet.md)
@@ -350,6 +390,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing up` made a new store where its volume was not mounted](up-creates-an-unmounted-store.md)
 - [`homing up` said that it served from a copy of its folder, and gave no receipts](up-serves-a-copied-folder.md)
 - [`homing up` said that it was serving with no node alive](up-takes-another-fleet-for-its-own.md)
+- [`homing up` waits a minute on an older state of its store, and gives no cause](up-waits-on-an-older-store.md)
 - [`homing check` and `/ready` passed a bucket that refuses CopyObject](upgrade-gate-passes-a-bucket-without-copy.md)
 - [A spare backend's note from before a move stopped every receipt after the upgrade](upgraded-spare-stops-the-fleet.md)
 - [Uploads lost their sessions when the service paused for two seconds](uploads-evicted-while-service-pauses.md)
@@ -370,4 +411,5 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
 - [A backend on the wrong store could be ready, if it was asked just after its start](wrong-store-is-ready-at-its-start.md)
 - [A test of XDP failed now and then on a loaded machine](xdp-test-meets-its-own-port.md)
+- [A folder's last step was swept away once its backend had run for a year](year-old-trail-is-swept.md)
 - [A copy that lacked the last few seconds got receipts when it was put behind running backends](young-copy-gets-receipts.md)
