@@ -1,11 +1,14 @@
-# `homing check` and SIGHUP refuse a chain that phones accept
+# `homing check` and SIGHUP refused a chain that phones accept
 
-Status: open
+Status: fixed
 
-The independent test of the operator's tools found it. A leaf with its root is refused though phones pin the intermediate, and so is a leftover intermediate. Both worked in release 0.2.
+The independent test of the operator's tools found it. A leaf with its root was refused though phones pin the intermediate, and so was a leftover intermediate. Both worked in release 0.2.
 
-**Cause.** [The check of a renewal](renewal-takes-a-broken-chain.md) demands the first certificate's issuer in every chain of several.
+**Cause.** [The check of a renewal](renewal-takes-a-broken-chain.md) demanded the first certificate's issuer in every chain of several. The same file is right or wrong by what phones trust.
 
-**Fix.** `check` should only warn, and a reload should refuse only if the chain in force has its issuer. A draft of that passed its unit test and the script once.
+**Fix.** `homing check` and a backend warn of such a chain. A reload refuses it only if the chain in force holds its own issuer, whether or not that chain has expired.
 
-**No case shows it.**
+**Cost.** `homing check` exits with 0 for a chain that is really broken, and only its warning tells. So does a reload after a leaf that stood alone.
+A fleet whose phones trust the issuer, and whose chain holds it too, needs a restart to drop it from a chain of several.
+
+**Tests.** `a_chain_that_lacks_its_issuer_may_follow_one_that_phones_accept_without_it` and `a_chain_that_lacks_its_issuer_draws_a_warning_and_never_replaces_one_that_has_it`.

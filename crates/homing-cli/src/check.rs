@@ -150,6 +150,9 @@ fn backend(config: &Config) -> Result<[String; 2]> {
     expect_writable(config, "log.qlog", config.log.qlog.as_ref())?;
     expect_writable(config, "log.tls_keys", config.log.tls_keys.as_ref())?;
     let tls = Tls::load(config)?;
+    if let Some(cause) = tls.doubt(config) {
+        crate::report(format_args!("warning: {cause}"));
+    }
     tls.acceptable?;
     let left_s = tls.expiry_s - host::unix_time().cast_signed();
     let protocols: Vec<_> = tls

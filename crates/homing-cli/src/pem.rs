@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustls::RootCertStore;
@@ -93,26 +94,34 @@ pub fn ensure_acceptable(chain: &[CertificateDer<'_>]) -> Result<()> {
             dates.not_before
         );
     }
-    if chain.len() > 1 {
-        ensure_issued(chain).with_context(|| {
-            format!(
-                "the certificate of {subject} was issued by none of those that follow it: put that of {} there",
-                leaf.issuer()
-            )
-        })?;
-    }
     Ok(())
 }
 
-/// Fails unless one of the chain has signed its first, which may have signed itself.
+/// Fails if a chain of several lacks its first one's issuer. Only phones that trust that issuer accept it.
+pub fn ensure_linked(chain: &[CertificateDer<'_>]) -> Result<()> {
+    if chain.len() == 1 {
+        return Ok(());
+    }
+    let leaf = parse(&chain[0])?;
+    ensure_issued(chain).with_context(|| {
+        format!(
+            "the certificate of {} was issued by none of those that follow it: unless phones trust {} itself, put its certificate there",
+            leaf.subject(),
+            leaf.issuer()
+        )
+    })
+}
+
+/// Fails unless one of the chain has signed its first, which may have signed itself, or have expired.
 fn ensure_issued(chain: &[CertificateDer<'_>]) -> Result<()> {
     let mut anchors = RootCertStore::empty();
     anchors.add_parsable_certificates(chain.iter().cloned());
+    let last_s = parse(&chain[0])?.validity().not_after.timestamp();
     Ok(verify_server_cert_signed_by_trust_anchor(
         &ParsedCertificate::try_from(&chain[0])?,
         &anchors,
         &[],
-        UnixTime::now(),
+        UnixTime::since_unix_epoch(Duration::from_secs(last_s.try_into()?)),
         (homing::tls::provider().signature_verification_algorithms).all,
     )?)
 }
@@ -133,8 +142,13 @@ pub fn names(chain: &[CertificateDer<'_>]) -> Result<Vec<String>> {
     Ok(all.filter_map(name).collect())
 }
 
-/// Fails if no name that phones can dial today would work with the `new` chain.
+/// Fails if the `new` chain drops the issuer that phones are shown today, or every name that they can dial.
 pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
+    if ensure_issued(old).is_ok() {
+        ensure_linked(new).context(
+            "the chain in force holds its issuer: if you mean to drop that, restart the backend",
+        )?;
+    }
     let (old, new) = (names(old).unwrap_or_default(), names(new)?);
     let covers = |pattern: &str, name: &str| {
         let parent = name.split_once('.').map(|it| it.1);
@@ -186,23 +200,45 @@ mod tests {
         [params.self_signed(&key).unwrap().into()]
     }
 
+    /// A leaf that `issuer` has signed, and then the `rest`.
+    fn chain(
+        leaf: CertificateParams,
+        issuer: &CertifiedIssuer<'_, KeyPair>,
+        rest: &[&CertifiedIssuer<'_, KeyPair>],
+    ) -> Vec<CertificateDer<'static>> {
+        let leaf = leaf.signed_by(&KeyPair::generate().unwrap(), issuer);
+        let rest = rest.iter().map(|it| it.der().clone());
+        [leaf.unwrap().into()].into_iter().chain(rest).collect()
+    }
+
     #[test]
-    fn a_chain_of_several_must_hold_the_issuer_of_its_first() {
+    fn a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does() {
         let [issuer, other, namesake] = ["r11", "r10", "r11"].map(authority);
-        let leaf = named("a.example").signed_by(&KeyPair::generate().unwrap(), &issuer);
-        let leaf = leaf.unwrap();
-        let judge = |rest: &[&CertifiedIssuer<'_, KeyPair>]| {
-            let chain = [leaf.der()].into_iter();
-            let chain = chain.chain(rest.iter().map(|it| it.der()));
-            ensure_acceptable(&Vec::from_iter(chain.cloned()))
-        };
-        judge(&[]).unwrap();
-        judge(&[&issuer]).unwrap();
-        judge(&[&other, &issuer]).unwrap();
-        for wrong in [&other, &namesake] {
-            let refusal = judge(&[wrong]).unwrap_err().to_string();
-            assert!(refusal.contains("put that of CN=r11 there"), "{refusal}");
+        let mut expired = named("a.example");
+        expired.not_after = rcgen::date_time_ymd(2001, 1, 1);
+        for old in [named("a.example"), expired] {
+            let old = chain(old, &other, &[&other]);
+            let judge =
+                |rest: &[_]| ensure_successor(&old, &chain(named("a.example"), &issuer, rest));
+            judge(&[]).unwrap();
+            judge(&[&issuer]).unwrap();
+            judge(&[&other, &issuer]).unwrap();
+            for wrong in [&other, &namesake] {
+                let refusal = format!("{:#}", judge(&[wrong]).unwrap_err());
+                assert!(refusal.contains("trust CN=r11 itself"), "{refusal}");
+            }
         }
+    }
+
+    #[test]
+    fn a_chain_that_lacks_its_issuer_may_follow_one_that_phones_accept_without_it() {
+        let [pinned, other] = ["r11", "r10"].map(authority);
+        let with = |rest: &[_]| chain(named("a.example"), &pinned, rest);
+        let new = with(&[&other]);
+        ensure_acceptable(&new).unwrap();
+        ensure_linked(&new).unwrap_err();
+        ensure_successor(&with(&[]), &new).unwrap();
+        ensure_successor(&with(&[&other]), &new).unwrap();
     }
 
     #[test]

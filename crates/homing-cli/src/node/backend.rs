@@ -73,6 +73,9 @@ impl Offer {
             crate::pem::ensure_successor(&offer.chain, &tls.chain)
                 .with_context(|| config.origin.at("backend.certificate"))?;
         }
+        if let Some(cause) = tls.doubt(config) {
+            tracing::warn!(cause, "phones may refuse this chain");
+        }
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
             tls.log_keys_to(&path)
                 .with_context(|| config.origin.at("log.tls_keys"))?;

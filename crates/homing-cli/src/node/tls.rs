@@ -81,6 +81,15 @@ impl Tls {
         })
     }
 
+    /// Why some phones could refuse the chain. Only they know whom they trust, so it may be right.
+    pub fn doubt(&self, config: &Config) -> Option<String> {
+        let error = pem::ensure_linked(&self.chain).err()?;
+        Some(format!(
+            "{}: {error:#}",
+            config.origin.at("backend.certificate")
+        ))
+    }
+
     pub fn log_keys_to(&mut self, path: &Path) -> Result<()> {
         let file = File::options()
             .create(true)

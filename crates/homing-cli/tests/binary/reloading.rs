@@ -62,6 +62,37 @@ async fn a_reload_keeps_the_old_certificate_if_the_new_one_has_another_name() {
 }
 
 #[tokio::test]
+async fn a_chain_that_lacks_its_issuer_draws_a_warning_and_never_replaces_one_that_has_it() {
+    let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
+    let other = another_fleets_files().await;
+    let read = |dir: &std::path::Path, name| fs::read_to_string(dir.join(name)).unwrap();
+    let (leaf, issuer) = (read(fleet.dir(), "server.pem"), read(fleet.dir(), "ca.pem"));
+    let leftover = read(other.path(), "ca.pem");
+    let backend = &fleet.nodes(Role::Backend)[0];
+    let reload = async |chain: String, outcome: &str| {
+        let count = || fleet.log().matches(outcome).count();
+        let before = count();
+        fs::write(fleet.dir().join("server.pem"), chain).unwrap();
+        backend.signal(nix::sys::signal::Signal::SIGHUP);
+        until(outcome, async || count() > before).await;
+        stock::session(&fleet).await;
+    };
+
+    reload(format!("{leaf}{leftover}"), "reloaded").await;
+    let check = fleet.homing(&["check"]).await;
+    assert!(check.status.success(), "{check:?}");
+    for said in [fleet.log(), String::from_utf8(check.stderr).unwrap()] {
+        assert!(said.contains("issued by none of those"), "{said}");
+    }
+
+    reload(format!("{leaf}{issuer}"), "reloaded").await;
+    let key = fleet.dir().join("server.key");
+    fs::copy(other.path().join("server.key"), key).unwrap();
+    let broken = read(other.path(), "server.pem") + &issuer;
+    reload(broken, "the chain in force holds its issuer").await;
+}
+
+#[tokio::test]
 async fn a_reload_can_add_an_application_and_reports_what_needs_a_restart() {
     let fleet = Fleet::up(&[]).await;
     assert!(!stock::is_served(&stock::endpoint(&fleet), fleet.manifest.public).await);
