@@ -1,11 +1,13 @@
-# `homing check` passes a bucket's key that cannot list marks
+# `homing check` passed a bucket's key that cannot list marks
 
-Status: open
+Status: fixed
 
-The independent test of the operator's tools found it. With a MinIO key that may list only `v1/checks/`, no photo gets a receipt, and `HomingPhotosFail` cannot fire.
+The independent test of the operator's tools found it. With a MinIO key that may list only `v1/checks/`, no photo got a receipt, and `HomingPhotosFail` could not fire.
 
-**Cause.** `check` lists neither marks nor claims, and a photo that is refused because the revocations cannot be read is not counted as `failed`.
+**Cause.** `check` listed neither marks nor claims, and a photo that was refused because the revocations could not be read was not counted as `failed`.
 
-**Fix.** `check` should list both and delete an absent claim. A draft of that passed the script once.
+**Fix.** `check` tries reading, writing and listing under photos, claims and marks, and deletes an absent claim. Such a refusal counts as `failed`.
 
-**No case shows it.**
+**Cost.** `check` makes six more requests. On a bucket that keeps versions, it leaves a delete marker under `v1/claims/`.
+
+**Tests.** `a_key_that_may_not_list_an_area_or_use_marks_or_delete_claims_fails_the_trial` and `a_photo_that_is_refused_for_want_of_the_revocations_counts_as_failed`.

@@ -8,13 +8,17 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::Races;
 use crate::claims::{self, Storage};
-use crate::layout::{self, CHECKS, CLAIMS, LABEL, PHOTOS};
+use crate::layout::{self, CHECKS, CLAIMS, LABEL, MARKS, PHOTOS};
 use crate::objects::Objects;
 
 const RACERS: usize = 8;
 const RACES_AT_ONCE: usize = 4;
 /// A service that lets two racers win does so only now and then.
 const THOROUGH_ROUNDS: usize = 8;
+/// No area has this key, since the dots in names are escaped.
+const ABSENT: &str = ".rights/.trial";
+/// Garage cannot delete a key that is within this many bytes of the longest that it can write.
+const DELETION_BYTES: usize = 8;
 
 impl Races {
     /// Labels a bucket after a trial of its service. A label of claims stays, since they always work.
@@ -43,6 +47,7 @@ impl Races {
     }
 
     /// A service limits a key's length, and the store's prefix uses some of that.
+    /// No photo waits for a deletion, but the trial must leave nothing, so the longest key is only read.
     async fn try_longest_key(objects: &Objects) -> io::Result<()> {
         // No name has these bytes, since they are not UTF-8.
         let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
@@ -50,11 +55,13 @@ impl Races {
         let fault = |error| {
             let remedy = "if the service finds it too long, give the store a shorter prefix";
             io::Error::other(format!(
-                "cannot write the longest key that a photo needs; {remedy}: {error}"
+                "cannot use the longest key that a photo needs; {remedy}: {error}"
             ))
         };
-        objects.put(&key, PutPayload::new()).await.map_err(fault)?;
-        objects.delete(&key).await
+        objects.exists(&key).await.map_err(fault)?;
+        let key = &key[..key.len() - DELETION_BYTES];
+        objects.put(key, PutPayload::new()).await.map_err(fault)?;
+        objects.delete(key).await.map_err(fault)
     }
 
     /// An operator's trial, which also fails if the bucket's key lacks a right.
@@ -62,7 +69,10 @@ impl Races {
         let deletion = self.trial(objects, is_thorough).await?;
         expect_rights(objects, PHOTOS).await?;
         expect_rights(objects, CLAIMS).await?;
-        deletion.0
+        expect_rights(objects, MARKS).await?;
+        deletion.0?;
+        let deleted = objects.delete(&format!("{CLAIMS}/{ABSENT}")).await;
+        deleted.map_err(|error| lacks_right("delete", CLAIMS, error))
     }
 
     /// Tests what this way and every step rely on. Only a service that is shown to lack create-if-absent gives `Unsupported`.
@@ -105,20 +115,25 @@ impl Races {
 #[derive(Debug)]
 pub(crate) struct Deletion(pub io::Result<()>);
 
-/// Fails if the bucket's key may not read or write in `area`. A service judges rights before it looks
+/// Fails if the bucket's key may not read, write or list in `area`. A service judges rights before it looks
 /// for an object, so this reads and copies one that is absent, and nothing is put among the photos.
 async fn expect_rights(objects: &Objects, area: &str) -> io::Result<()> {
-    // No name has a dot, since dots are escaped.
-    let [absent, key] = [CHECKS, area].map(|it| layout::path(&format!("{it}/.rights/.trial")));
+    let [absent, key] = [CHECKS, area].map(|it| layout::path(&format!("{it}/{ABSENT}")));
     let (absent, key) = (absent?, key?);
     let (read, written) = tokio::join!(objects.1.get(&key), objects.1.copy(&absent, &key));
     for (right, error) in [("read", read.err()), ("write", written.err())] {
         if let Some(error @ object_store::Error::PermissionDenied { .. }) = error {
-            let fault = format!("the bucket's key must be allowed to {right} under {area}/");
-            return Err(io::Error::other(format!("{fault}: {error}")));
+            return Err(lacks_right(right, area, error.into()));
         }
     }
-    Ok(())
+    let listed = objects.names(key.as_ref()).await;
+    (listed.map(drop)).map_err(|error| lacks_right("list", area, error))
+}
+
+fn lacks_right(right: &str, area: &str, error: io::Error) -> io::Error {
+    io::Error::other(format!(
+        "the bucket's key must be allowed to {right} under {area}/, and a trial failed: {error}"
+    ))
 }
 
 /// Sees that the service still refuses to overwrite, which costs one request. It races nothing.
@@ -229,6 +244,35 @@ mod tests {
             let refusal = Races::Claims.check(&objects, false).await.unwrap_err();
             let lack = format!("to {right} under {area}/");
             assert!(refusal.to_string().contains(&lack), "{refusal}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_may_not_list_an_area_or_use_marks_or_delete_claims_fails_the_trial() {
+        let lists = [PHOTOS, CLAIMS, MARKS].map(|area| ("list", area));
+        for (right, area) in lists
+            .into_iter()
+            .chain([("write", MARKS), ("delete", CLAIMS)])
+        {
+            let (service, objects) = bucket();
+            Races::Claims.check(&objects, false).await.unwrap();
+            service.denies.set((right, area)).unwrap();
+            let refusal = Races::Claims.check(&objects, false).await.unwrap_err();
+            let lack = format!("to {right} under {area}/");
+            assert!(refusal.to_string().contains(&lack), "{refusal}");
+        }
+    }
+
+    #[tokio::test]
+    async fn garage_takes_a_prefix_of_up_to_29_bytes_and_is_left_no_key_that_it_cannot_delete() {
+        for prefix in 21..40 {
+            let (service, objects) = bucket();
+            service.longest_key.set(479 - prefix - "/".len()).unwrap();
+            match Races::settle(&objects).await {
+                Ok(()) => assert!(prefix <= 29),
+                Err(error) => assert!(prefix > 29 && error.to_string().contains("shorter prefix")),
+            }
+            assert!(objects.names(CHECKS).await.unwrap().is_empty());
         }
     }
 

@@ -19,10 +19,17 @@ pub struct Service {
     pub refuses_copies: AtomicBool,
     /// A right that the key lacks, and the prefix under which it does.
     pub denies: OnceLock<(&'static str, &'static str)>,
+    /// Like Garage, it takes no longer key, and deletes only one that is 8 bytes shorter.
+    pub longest_key: OnceLock<usize>,
 }
 
 impl Service {
     fn allow(&self, right: &str, path: &Path) -> Result<()> {
+        let bytes = path.as_ref().len() + if right == "delete" { 8 } else { 0 };
+        if self.longest_key.get().is_some_and(|&it| bytes > it) {
+            let (store, source) = ("S3", "503 Service Unavailable".into());
+            return Err(Error::Generic { store, source });
+        }
         match (self.denies.get()).filter(|it| it.0 == right && path.as_ref().starts_with(it.1)) {
             Some(_) => Err(forbidden(path)),
             None => Ok(()),
@@ -49,6 +56,7 @@ impl ObjectStore for Service {
         bytes: PutPayload,
         mut options: PutOptions,
     ) -> Result<PutResult> {
+        self.allow("write", path)?;
         if self.lets_racers_win.load(Relaxed) && self.objects.head(path).await.is_err() {
             tokio::task::yield_now().await;
             options.mode = PutMode::Overwrite;
@@ -77,13 +85,21 @@ impl ObjectStore for Service {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        match self.allow("delete", &Path::default()) {
-            Ok(()) => self.objects.delete_stream(paths),
-            Err(_) => paths.map(|path| Err(forbidden(&path?))).boxed(),
-        }
+        let rules = Self {
+            denies: self.denies.clone(),
+            longest_key: self.longest_key.clone(),
+            ..Self::default()
+        };
+        let allow = move |path: Result<Path>| {
+            path.and_then(|path| rules.allow("delete", &path).map(|()| path))
+        };
+        self.objects.delete_stream(paths.map(allow).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        if let Err(error) = self.allow("list", prefix.unwrap_or(&Path::default())) {
+            return futures_util::stream::iter([Err(error)]).boxed();
+        }
         match self.lists_nothing.load(Relaxed) {
             true => InMemory::new().list(prefix),
             false => self.objects.list(prefix),

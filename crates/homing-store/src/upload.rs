@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -108,6 +109,11 @@ impl Upload {
     pub fn finish(&mut self) {
         self.whole = true;
         self.starved = None;
+    }
+
+    /// Counts the photo as failed, when the caller refuses it for a fault of the store.
+    pub fn count_failure(&self) {
+        self.job.store.0.health.failures.fetch_add(1, Relaxed);
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Progress> {

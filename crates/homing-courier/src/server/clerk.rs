@@ -52,6 +52,7 @@ impl Clerk {
                     upload.finish();
                 }
                 Some(Poll::Ready(false)) => {
+                    upload.count_failure();
                     let error = std::io::Error::other("cannot read the revocations in the store");
                     let (stream, refusal) = (*stream, refuse(upload, &error.into()));
                     self.abandon_photo(stream);

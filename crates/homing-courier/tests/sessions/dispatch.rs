@@ -177,6 +177,22 @@ async fn a_photo_is_not_stored_before_the_revocations_have_been_read() {
     assert_eq!(soon(upload).await, Ok(()));
 }
 
+#[tokio::test]
+async fn a_photo_that_is_refused_for_want_of_the_revocations_counts_as_failed() {
+    let (depot, _server) = Depot::start(config()).await;
+    depot.courier.allow_photos(false);
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    let fail_to_read = async {
+        while depot.store.stats().failures == 0 {
+            depot.courier.allow_photos(false);
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        depot.courier.allow_photos(true);
+    };
+    let both = async { tokio::join!(courier.upload(1.into(), vec![0]), fail_to_read) };
+    assert_eq!(soon(both).await.0, Ok(()));
+}
+
 /// A reading waits until the test says whether it works. If so, it finds Ann revoked.
 #[derive(Clone)]
 struct SlowLedger(watch::Receiver<Option<bool>>);
