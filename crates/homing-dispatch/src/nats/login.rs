@@ -1,6 +1,7 @@
 //! Dials one server, and logs in to it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,9 +108,11 @@ impl Access {
             if !info.tls_required && !info.tls_available {
                 return Err(io::Error::other("the server does not offer TLS"));
             }
-            // Anyone could have written what came before TLS.
+            // Anyone could have written what came before TLS, but NATS 2.9 lists its cluster only there.
+            // An address is kept, since a server at it must still show this one's name.
             unread.clear();
-            info.connect_urls.clear();
+            let is_address = |url: &String| url.parse::<SocketAddr>().is_ok();
+            info.connect_urls.retain(is_address);
             socket = self.secure(socket, target).await?;
         }
         let mut hello = json!({
