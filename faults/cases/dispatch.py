@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import time
 from pathlib import Path
 from typing import Any
@@ -86,6 +87,74 @@ def ping_over_nats_payload(control: bool) -> None:
         expect(len(first.data) == 65536, "a confirmed ping is never published")
 
     asyncio.run(story())
+
+
+@case()
+def denied_ping_is_lost(control: bool) -> None:
+    """The backends' user may not publish Ann's pings, and is then given that right. In the control it always has it."""
+
+    def deny(subject: str) -> None:
+        user = (
+            f'user: ann, password: any, permissions: {{publish: {{deny: "{subject}"}}}}'
+        )
+        settings = f"no_auth_user: ann\nauthorization {{ users: [{{{user}}}] }}"
+        Path("nats.conf").write_text(settings)
+
+    async def story() -> None:
+        deny("other" if control else "homing.ping.ann")
+        server = start_nats("-c", "nats.conf")
+        fleet, dispatcher = await join()
+        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        pings = await dispatcher.subscribe("homing.ping.ann")
+        others = await dispatcher.subscribe("homing.ping.bob")
+        await dispatcher.flush()
+        app.do("ping 1")
+        if not control:
+            is_denied = until(lambda: "Publish Violation" in server.log(), 30)
+            need(is_denied, "NATS refuses nothing")
+            # A later batch shows that the backend has finished with the refused one.
+            Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping")
+            await others.next_msg(30)
+            deny("other")
+            server.child.send_signal(signal.SIGHUP)
+            need(until(lambda: "Reloaded server" in server.log(), 30), "no reload")
+        app.do("ping 2")
+        first = await pings.next_msg(30)
+        expect(len(first.data) == 1, "a ping that NATS refused is never published")
+
+    asyncio.run(story())
+
+
+@case()
+def tls_hides_announced_servers(control: bool) -> None:
+    """A backend lists one server of a cluster that demands TLS, and that server dies. The control has no TLS."""
+    fleet = Fleet()
+    files = f"--tlscert {fleet.home}/server.pem --tlskey {fleet.home}/server.key"
+    tls = [] if control else ["--tls", *files.split()]
+
+    def start_server(n: int) -> Process:
+        own = f"-a 127.0.0.1 -p {4222 + n} --cluster nats://127.0.0.1:{6222 + n}"
+        cluster = "--cluster_name test --routes nats://127.0.0.1:6222"
+        return start_nats(*f"{own} {cluster}".split(), *tls)
+
+    def is_announced() -> bool:
+        with socket.create_connection(("127.0.0.1", 4222), 30) as link:
+            return b"127.0.0.1:4223" in link.makefile("rb").readline()
+
+    first, _ = start_server(0), start_server(1)
+    need(until(is_announced, 30), "the servers do not meet")
+    settings = ['dispatch.nats="localhost:4222"']
+    settings += [] if control else ['dispatch.ca="ca.pem"']
+    [backend] = fleet.start(1, 1, PUBLIC, HOMING, settings).backends
+
+    def is_connected() -> float:
+        return backend.metric("homing_dispatch_connected ")
+
+    need(until(is_connected, 30), "the backend did not join NATS")
+    first.kill()
+    # It may be on the other server again before this has seen the gap.
+    until(lambda: not is_connected(), 5)
+    expect(until(is_connected, 30), "the backend does not move to the other server")
 
 
 async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:

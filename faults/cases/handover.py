@@ -7,8 +7,8 @@ from pathlib import Path
 
 from faults.cases.dispatch import ask, pause, settle, start, start_app
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC
-from faults.rig.process import Probe, Process
+from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.process import HOMING, Probe, Process
 
 
 @case(tries=5)
@@ -60,6 +60,17 @@ def cancelled_call_loses_an_update(control: bool) -> None:
         expect(is_seen or result != "read", "an update is read that the app never sees")
 
     asyncio.run(story())
+
+
+@case()
+def cancelled_call_loses_an_outcome(control: bool) -> None:
+    """The result of `nextPhotoOutcome` is dropped in the same way. The control calls `peekPhotoOutcome`."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    app = Probe("app", PUBLIC, fleet.ca, fleet.token())
+    app.do("up lo 1 127.0.0.1", "open", "ping", "enqueue 1", seconds=60)
+    app.do("peek-outcome" if control else "receipt", "enqueue 2", seconds=60)
+    _, delivery = app.do("peek-outcome", seconds=60)
+    expect(delivery == 1, "the app never sees a photo's outcome")
 
 
 @case()

@@ -8,8 +8,9 @@ from typing import Any
 
 import nats
 from nats.aio.client import Client
+from nats.aio.msg import Msg
 
-from faults.cases.dispatch import start_nats
+from faults.cases.dispatch import start, start_nats
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet, drain
 from faults.rig.process import HOMING, UPLOAD, Probe, Process, run
@@ -125,5 +126,51 @@ def stream_outlasts_a_drain(control: bool) -> None:
             need("JetStream has not acknowledged" in log, "the loss is not logged")
         cluster.bring_back()
         expect(await cluster.has_an_event(), "the stream misses a photo's event")
+
+    asyncio.run(story())
+
+
+@case(tries=3)
+def new_leader_reorders_a_batch(control: bool) -> None:
+    """A stream misses the first of two pings in a batch, and keeps the second. In the control it keeps both.
+
+    No real election can be timed to fall between the two, so the case answers in JetStream's place.
+    """
+
+    async def story() -> None:
+        fleet, client = await start()
+        listed = asyncio.Semaphore(0)
+
+        async def list_streams(request: Msg) -> None:
+            stream = {"config": {"name": "E", "subjects": ["homing.ping.*"]}}
+            await request.respond(
+                json.dumps({"total": 1, "streams": [stream]}).encode()
+            )
+            listed.release()
+
+        pings = await client.subscribe("homing.ping.*")
+        await client.subscribe("$JS.API.STREAM.LIST", cb=list_streams)
+        # A backend asks again only when it has taken in the last answer.
+        for _ in range(2):
+            await asyncio.wait_for(listed.acquire(), 60)
+        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+        await asyncio.to_thread(app.do, "ping 1", "ping 2", "ping 3")
+        # The stream is silent until subscribers have seen all three, so the last two wait together.
+        while len((await pings.next_msg(30)).data) < 3:
+            pass
+        kept: list[int] = []
+        has_missed = control
+        while len(kept) < 3:
+            ping = await pings.next_msg(30)
+            if "Nats-Expected-Stream" in (ping.headers or {}):
+                continue
+            if (number := len(ping.data)) == 2 and not has_missed:
+                has_missed = True
+                continue
+            if number not in kept:
+                kept.append(number)
+            ack = {"stream": "E", "seq": kept.index(number) + 1}
+            await client.publish(ping.reply, json.dumps(ack).encode())
+        expect(kept == [1, 2, 3], f"the stream keeps pings out of order: {kept}")
 
     asyncio.run(story())

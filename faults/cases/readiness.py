@@ -113,6 +113,23 @@ def balancer_started_without_a_route_stays_ready(control: bool) -> None:
 
 
 @case()
+def nearby_clients_hide_a_lost_route(control: bool) -> None:
+    """A balancer has served eight clients on its own subnet, and loses its default route. In the control they are beyond it."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo; ip rule add pref 5 to 127.0.9.0/24 lookup local")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim, subnet = fleet.balancers[1], "127.0.8" if control else "127.0.9"
+    sources = (f"{subnet}.{100 + n}" for n in range(8))
+    wait_served([Stock(fleet, public(2), source=it) for it in sources])
+    refuse_routes(f"from {public(2)[0]}")
+    dial(fleet, 2, 3)
+    failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
+    need(until(lambda: victim.metric(failed), 30), "no reply was refused")
+    until(lambda: victim.get("/ready")[1] == "isolated", 15)
+    expect(not any(watch([victim], 10)), "ready while it cannot reply")
+
+
+@case()
 def balancer_with_no_default_route_stays_isolated(control: bool) -> None:
     """A balancer needs no default route, though another has one. Its route to phones goes for a while. In the control it stays."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")

@@ -31,7 +31,13 @@ class Stock(threading.Thread):
     that gives this phone to the balancer at `address`.
     """
 
-    def __init__(self, fleet: Fleet, address: tuple[str, int], idle: int = 60) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        address: tuple[str, int],
+        idle: int = 60,
+        source: str = SOURCE,
+    ) -> None:
         super().__init__(daemon=True)
         config = QuicConfiguration(
             alpn_protocols=["echo"], server_name="localhost", idle_timeout=idle
@@ -41,7 +47,7 @@ class Stock(threading.Thread):
         six = ":" in address[0]
         family = socket.AF_INET6 if six else socket.AF_INET
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
-        self.socket.bind(("::" if six else SOURCE, 0))
+        self.socket.bind(("::" if six else source, 0))
         self.connected, self.echoes, self.last_echo = False, 0, 0.0
         self.ended: float | None = None
         self.awaited, self.talking, self.gap = b"", True, 0.2

@@ -11,7 +11,7 @@ Where it was a conflict, the refused photo was deleted too.
 A call that throws has taken nothing. Outcomes also have a peek and a confirm now, as updates have, and the manual uses them.
 
 **What cannot be closed.** `withTimeout`, `withContext` and `async` drop a value on its way out of them. A block that drops its value and one whose code has used the value look the same to the library,
-as in [an app that stalls](read-while-the-app-stalls.md). The peeks are safe in such blocks.
+as in [an app that stalls](read-while-the-app-stalls.md). The peeks are safe in such blocks. The case `cancelled-call-loses-an-outcome` shows the loss.
 
 **What failed.** The first fix made both calls a peek, confirmed it later, and [guessed whether a block had dropped the result](kotlin-guesses-at-dropped-results.md).
 

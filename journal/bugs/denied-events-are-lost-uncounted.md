@@ -13,4 +13,4 @@ The events are still lost, and so are those with the same subjects that wait for
 **Tried and undone.** Keeping a batch that was wholly refused, and trying it each second, [held up every other driver](denied-driver-holds-up-the-others.md).
 Treating a refusal as a lost echo would repeat the events that the server did take. A queue for each refused subject has not been tried.
 
-**Test.** `a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody`.
+**Test.** `a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody`. The case `denied-ping-is-lost` shows the loss.

@@ -14,7 +14,7 @@ A backend then replies through the balancers. A balancer tells the workers, whic
 It then sends nothing by which to see that it was wrong, so its verdict lapses five minutes after the last refusal.
 
 **What is left.** A firewall's refusal cannot be looked up without sending, so it is only reported, by `HomingRepliesRefused`. The case `firewall-refuses-a-balancers-replies` shows that.
-The same holds for a lost route to some phones beside a default route, and for a balancer whose last eight clients are all on its own subnet, or that has served nobody and has a route that rejects.
+The same holds for a lost route to some phones beside a default route, and for a balancer whose last eight clients are all on its own subnet (`nearby-clients-hide-a-lost-route`), or that has served nobody and has a route that rejects.
 It also holds for a balancer that starts without its route (`balancer-started-without-a-route-stays-ready`). That one sees just what an idle balancer on a private network sees when a stranger writes to it:
 no default route, nobody served, and a refused reply. [Standing aside for that](stray-ipv6-packet-isolates-a-balancer.md) was the worse fault.
 

@@ -77,6 +77,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
             ["next"] => drop(held?.next_update().await?),
             ["peek"] => drop(held?.peek_update().await?),
             ["receipt"] => assert_eq!(held?.next_photo_outcome().await?.refusal, None),
+            ["peek-outcome"] => return Ok(held?.peek_photo_outcome().await?.delivery),
             _ => panic!("there is no command {words:?}"),
         }
         Ok(String::new())
