@@ -176,8 +176,8 @@ impl Model {
 
     pub fn on_rtt(&mut self, now: Time, sample: &Sample, signs: &mut Signs) {
         let came = sample.sent.after(sample.rtt);
-        let elapsed = came.micros_since(std::mem::replace(&mut self.sampled_at, came));
-        let (elapsed, earned) = (elapsed.min(sample.rtt), std::mem::take(&mut self.earned));
+        let gap = came.micros_since(std::mem::replace(&mut self.sampled_at, came));
+        let (elapsed, earned) = (gap.min(sample.rtt), std::mem::take(&mut self.earned));
         self.time(sample, elapsed, signs);
         let is_before_cut = sample.sent < self.cut_at;
         match self.phase {
@@ -197,7 +197,9 @@ impl Model {
                 self.recover_from_jitter(signs);
                 self.search.jump(self.first_flight, signs);
                 let queue = self.queue(signs);
-                self.search.advance(earned, elapsed, queue, signs);
+                // A low rate on a short path leaves more than a round trip between two packets.
+                let searched = elapsed.max(gap.min(queue.packet_time));
+                self.search.advance(earned, searched, queue, signs);
                 self.watch_link(now, came, queue, signs);
             }
             Phase::Competing(contest) => self.compete(now, contest, (earned, elapsed), signs),

@@ -262,3 +262,35 @@ fn one_stall_of_the_path_costs_little_rate() {
         assert!(used >= 90, "at {at}: {used}%");
     }
 }
+
+/// A full worker refuses packets, and a busy one answers late.
+#[test]
+fn a_short_path_regains_its_rate_soon_after_a_spell_of_loss_and_delay() {
+    const SHORT: u64 = 400;
+    let mut congestion = Congestion::new(INITIAL_WINDOW);
+    congestion.on_timed(SHORT);
+    let mut now = Time::from_micros(SECOND);
+    let rate = |congestion: &Congestion| congestion.pace(SHORT).bytes_in(SECOND);
+    // Returns the time until the next packet may go.
+    let mut send = |congestion: &mut Congestion, rtt: u64, is_lost: bool| {
+        congestion.on_limited(now, congestion.window());
+        if is_lost {
+            congestion.on_lost(now.after(rtt), now, false);
+        } else {
+            congestion.on_acked(now, PACKET as u16);
+            congestion.on_rtt(now.after(rtt), sample(now, rtt));
+        }
+        let pause = rtt.max(PACKET * SECOND / rate(congestion));
+        now = now.after(pause);
+        pause
+    };
+    for packet in 0..1000 {
+        send(&mut congestion, 30_000, packet % 4 > 0);
+    }
+    assert!(rate(&congestion) < 50_000, "{}", rate(&congestion));
+    let mut taken = 0;
+    while rate(&congestion) < 1_000_000 {
+        taken += send(&mut congestion, SHORT, false);
+    }
+    assert!(taken < 4 * SECOND, "{taken} µs");
+}
