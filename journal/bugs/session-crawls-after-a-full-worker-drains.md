@@ -15,4 +15,4 @@ But a sample counted for no more time than its own round trip. With a packet eve
 **Test.** `a_short_path_regains_its_rate_soon_after_a_spell_of_loss_and_delay` in `tests.rs` beside it. The way back to 1 MB a second took 21.5 s on its clock, and now takes 2.5 s.
 
 **CI's failure had another cause, in the test.** It waited for the worker to hold more than its budget of 8,192 KiB. Windows narrow at three quarters of that, which may stop every upload short of it.
-That happened once in about 600 runs, at 8,060 KiB. The test now also goes on when the worker is past three quarters and no client sends any more. Its workload, limits and checks are the same.
+That happened in 2 of about 750 runs, at 7,916 and 8,060 KiB. The test now also goes on when the worker is past three quarters and no client sends any more. Its workload, limits and checks are the same.

@@ -1,5 +1,6 @@
 //! What a client makes a gateway hold counts against the worker's budget.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -593,7 +594,7 @@ async fn more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses() {
     let mut streams = Vec::new();
     for _ in 0..4 {
         let (client, session) = dial(&rig).await;
-        held.push(client);
+        held.push((client, session.clone()));
         for stream in begin(&session, 20, b".").await {
             streams.push((stream, rig.accept().await));
         }
@@ -621,7 +622,15 @@ async fn more_uploads_than_a_worker_can_hold_all_reach_a_service_that_pauses() {
             drop(recv);
         });
     }
-    counts(&rig, |bytes| bytes > MEMORY as u64 / 4).await;
+    // Windows narrow at three quarters of the budget, and that alone may stop every upload.
+    let (budget, last_sent) = (MEMORY as u64 / 4, Cell::new(0));
+    counts(&rig, |bytes| {
+        let sent = |it: &(_, Session)| it.1.with_connection(|it| it.stats().bytes_sent);
+        let sent = held.iter().map(sent).sum();
+        let are_stopped = last_sent.replace(sent) == sent;
+        bytes > budget || (are_stopped && bytes > budget / 4 * 3)
+    })
+    .await;
     sleep(PAUSE).await;
     go.send(true).unwrap();
     soon(tasks.join_all()).await;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
+use std::panic::Location;
 use std::time::Duration;
 
 use homing::rustls::pki_types::PrivateKeyDer;
@@ -132,11 +133,14 @@ async fn until(is_so: impl Fn() -> bool) {
     .await;
 }
 
-/// Fails a test that would otherwise hang.
-pub async fn soon<T>(future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(30), future)
-        .await
-        .unwrap()
+/// Fails a test that would otherwise hang, and says where it waited.
+#[track_caller]
+pub fn soon<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let caller = Location::caller();
+    async move {
+        let outcome = tokio::time::timeout(Duration::from_secs(30), future).await;
+        outcome.unwrap_or_else(|_| panic!("the wait at {caller} did not end"))
+    }
 }
 
 pub fn contents(length: usize) -> Vec<u8> {
