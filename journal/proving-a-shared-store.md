@@ -45,14 +45,15 @@ and doubt latched. Each gave false receipts or none for good (see the bugs that 
 | Two groups that have used different stores both stop | Either may have given receipts that the other lacks | The larger group, or the older, can be the wrong one |
 | Balancers hand out the greatest note of each standing, and set silent backends apart | No sample shows that nobody is proven | Collecting every note takes ten minutes with 400 backends |
 | The step is the start of the mark's name | Release 0.2 reads the note, witnesses it and finds its mark, so a fleet upgrades node by node | A new form of note would let two old backends found a store beside new ones |
-| An acceptance is dated by the store's clock, and later steps are numbered above it. One that appears while a backend waits needs no clock. | Operators' clocks were an hour out | Taking any acceptance that is new to a backend would take every store that was ever created |
+| An acceptance is dated by the store's clock, and later steps are numbered above it. A waiting backend's mark tells `create` how far to reach, which needs no clock. | Operators' clocks were an hour out | Taking any acceptance that is new to a backend would take every store that was ever created |
 | An acceptance names the store, the steps and the waiting marks that `create` saw | [It is copied with the rest](bugs/accepted-backup-serves-half-copied.md), and [can come back](bugs/checks-last-accepts-itself.md) | Remembering the last acceptance fails for a backend with no state |
+| Only `create` writes an acceptance | A backend that extended one [could do so long afterwards, in another store](bugs/stale-accepted-mark-accepts-a-later-copy.md) | A fresh mark at each new loss misses a loss that the backend has not yet heard of |
 | Each proof begins a new trail | Two backends may start from one image of a disk | |
 
 Only the latest step needs to travel. A backend posts one in its note [before each batch of receipts](bugs/young-copy-gets-receipts.md), and an idle one each minute.
 Balancers keep the greatest note on their disks, which covers [backends that all lose their state](bugs/a-fresh-fleet-accepts-a-wrong-store.md).
 
-**The model.** `proof/tests.rs` runs fleets of 1 to 12 backends through wrong, old and empty stores, lost and old state, restarts, partitions and wrong clocks.
+**The model.** `proof/tests.rs` runs fleets of 1 to 12 backends through wrong, old and empty stores, lost and old state, restarts, missed acceptances, partitions and wrong clocks.
 It found two faults in the first draft, both of one note hiding another. Doubted backends announced their own steps, and the greatest hid the one step that the
 store lacked. And the greatest silent note was chosen by standing, which hid a founder's later step.
 

@@ -10,7 +10,7 @@ from datetime import datetime
 from faults.cases.store import have_receipts, upload, wait_for_store
 from faults.rig.bucket import PORT
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, drain
+from faults.rig.fleet import PUBLIC, Fleet, Node, drain
 from faults.rig.process import HOMING, Probe, sh
 from faults.rig.service import Answer, Objects, Request, Service
 
@@ -166,9 +166,8 @@ def service_overwrites_without_warning(control: bool) -> None:
     expect_no_second_receipt(fleet)
 
 
-@case()
-def service_overwrites_a_racer(control: bool) -> None:
-    """Two backends write one delivery, and the service ignores create-if-absent for the later. In the control it does not."""
+def delay_the_first_write(service: Service) -> tuple[threading.Event, threading.Event]:
+    """One event says that a photo's write is held up on its way, and the other lets it land."""
     is_held, may_land = threading.Event(), threading.Event()
 
     class Late(Request):
@@ -180,8 +179,15 @@ def service_overwrites_a_racer(control: bool) -> None:
 
         do_PUT = serve
 
-    service = Service()
     service.RequestHandlerClass = Late
+    return is_held, may_land
+
+
+@case()
+def service_overwrites_a_racer(control: bool) -> None:
+    """Two backends write one delivery, and the service ignores create-if-absent for the later. In the control it does not."""
+    service = Service()
+    is_held, may_land = delay_the_first_write(service)
     fleet = running_fleet(2)
     rival = upload(fleet, "ann", "parcel", 5000)
     need(is_held.wait(30), "no photo is written")
@@ -444,3 +450,83 @@ def versioned_bucket_slows_with_every_photo(control: bool) -> None:
     time.sleep(5)
     give_a_receipt(fleet)
     expect(until(has_skipped_old_steps, 60), "each removal walks every earlier step")
+
+
+def copy_of(service: Service) -> Objects:
+    """What a new bucket holds once a tool has filled it."""
+    # The label's time has whole seconds.
+    time.sleep(1)
+    return {key: (body, time.time()) for key, (body, _) in back_up(service).items()}
+
+
+def is_refusing(backend: Node) -> bool:
+    return "it lacks photos" in backend.process.log()
+
+
+def accepted_behind_a_backends_back(service: Service, control: bool) -> Fleet:
+    """The store goes back and is accepted, while the second backend is paused and the first is down. Only the first comes back."""
+    fleet = running_fleet(2)
+    first, second = fleet.backends
+    backup = back_up(service)
+    need(have_receipts([upload(fleet, "bob", "parcel", 5000)], 30), "no receipt")
+    drain(first)
+    service.objects = backup
+    need(until(lambda: is_refusing(second), 30), "the older store is not refused")
+    if not control:
+        second.signal(signal.SIGSTOP)
+    fleet.homing("photos", "create")
+    wait_for_store(first.start())
+    return fleet
+
+
+def expect_a_wait_for_the_operator(fleet: Fleet) -> None:
+    first, second = fleet.backends
+    expect(until(lambda: is_refusing(first), 60), "the second loss is not noticed")
+    second.signal(signal.SIGCONT)
+    expect_no_second_receipt(fleet)
+    fleet.homing("photos", "create")
+    app = upload(fleet, "cat", "parcel", 5000)
+    expect(have_receipts([app], 60), "an accepted store gives no receipt")
+
+
+@case()
+def missed_acceptance_serves_a_later_copy(control: bool) -> None:
+    """A backend is paused during `create`, and returns while a later copy lacks a photo. In the control it is not paused."""
+    service = Service()
+    fleet = accepted_behind_a_backends_back(service, control)
+    give_a_receipt(fleet)
+    service.objects = {k: v for k, v in copy_of(service).items() if k != PHOTO}
+    expect_a_wait_for_the_operator(fleet)
+
+
+@case()
+def missed_acceptance_excuses_a_later_loss(control: bool) -> None:
+    """A backend is paused during `create`, and returns once the same store has gone back again. In the control it is not paused."""
+    service = Service()
+    fleet = accepted_behind_a_backends_back(service, control)
+    backup = back_up(service)
+    give_a_receipt(fleet)
+    service.objects = backup
+    expect_a_wait_for_the_operator(fleet)
+
+
+@case()
+def half_copy_takes_over_between_looks(control: bool) -> None:
+    """The address turns to a copy that has every step but no photo, just after a backend has read the label. In the control the copy has the photo."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    is_switched = threading.Event()
+
+    def hold(method: str, key: str) -> None:
+        if key == "v1/label" and not is_switched.is_set():
+            with service.lock:
+                service.objects = {
+                    key: (body, at + 10)
+                    for key, (body, at) in service.objects.items()
+                    if control or key != PHOTO
+                }
+            is_switched.set()
+
+    service.hold = hold
+    need(is_switched.wait(30), "the label is not read")
+    expect_no_second_receipt(fleet)

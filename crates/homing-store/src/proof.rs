@@ -21,7 +21,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures_util::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 
@@ -30,7 +29,7 @@ use crate::folder::Lineage;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use crate::trail::Trail;
-use crate::trail::acceptance::Acceptance;
+use crate::trail::acceptance::{Acceptance, Loss};
 use crate::trail::memory::{HEARD_FILE, Memory, NOTE_FILE};
 use crate::trail::origin::Origin;
 use crate::trail::step::Step;
@@ -245,7 +244,10 @@ impl Proof {
         if self.note.is_proven() {
             let is_rechecked = look || errand.is_some();
             let is_recent = self.posted.is_some_and(|at| now - at < BUSY_POST_EVERY);
-            let (leads_here, lacks, acceptance) = tokio::join!(
+            // A copy can have every step and lack photos. A folder is told from one as the step is taken.
+            let may_be_copy = errand == Some(Errand::Post) && shelf.folder.is_none();
+            let (is_same, leads_here, lacks, acceptance) = tokio::join!(
+                OptionFuture::from(may_be_copy.then(|| shelf.confirm(site.identity))),
                 async { io::Result::Ok(!is_rechecked || trail.leads_to(shelf).await?) },
                 self.lacks_a_step(site, &others, true),
                 OptionFuture::from(
@@ -254,6 +256,7 @@ impl Proof {
                 ),
             );
             if leads_here? && !lacks? && trail.is_open() {
+                is_same.transpose()?;
                 if errand.is_some() {
                     self.announce_post();
                 }
@@ -402,46 +405,46 @@ impl Proof {
         }
     }
 
-    async fn write_mark(&mut self, shelf: &Shelf) -> io::Result<()> {
-        if !self.is_marked {
-            shelf.write(&self.note.mark(), Bytes::new()).await?;
-            self.is_marked = true;
-        }
+    /// How far an acceptance must reach if the store lacks a step. A backend that is away may have
+    /// gone on from the latest that this one knows of.
+    fn loss(&self, trail: &Trail, others: &Others) -> Loss {
+        let known = self.steps(trail, others).map(|it| it.number).max();
+        let lost = known.filter(|_| self.lacking.is_some());
+        Loss(lost.map_or(0, |it| it.saturating_add(UNPOSTED)))
+    }
+
+    async fn write_mark(&mut self, shelf: &Shelf, loss: Loss) -> io::Result<()> {
+        shelf.write(&self.note.mark(), loss.bytes()).await?;
+        self.is_marked = true;
         Ok(())
     }
 
-    /// Sees that the store holds this backend's mark, and whether an operator has accepted that store.
+    /// Sees that the store holds this backend's mark, which tells of its loss, and whether an
+    /// operator has accepted that store.
     async fn keep_mark(
         &mut self,
         site @ Site { shelf, trail, .. }: Site<'_>,
         others: &Others,
         look: bool,
     ) -> io::Result<()> {
-        self.write_mark(shelf).await?;
+        let loss = self.loss(trail, others);
+        if !self.is_marked {
+            self.write_mark(shelf, loss).await?;
+        }
         if !look && self.acceptance.is_some() {
             return Ok(());
         }
         let acceptance = Acceptance::of(shelf, site.identity).await?;
-        if !shelf.objects.exists(&self.note.mark()).await? {
+        let Some(told) = Loss::at(shelf, &self.note.mark()).await? else {
             (self.is_accepted, self.founding_since) = (false, None);
             self.announce(Note::new(self.note.standing, self.note.step().as_ref()));
-            return self.write_mark(shelf).await;
+            return self.write_mark(shelf, loss).await;
+        };
+        if told < loss {
+            self.write_mark(shelf, loss).await?;
         }
-        if self.acceptance.is_some_and(|it| it < acceptance.number())
-            && shelf.objects.exists(&self.note.accepted()).await?
-        {
-            let mut excuses = 0;
-            for step in self.steps(trail, others) {
-                // A backend that is away may have gone on from a lost step. A step that the store
-                // holds may follow the acceptance, so nothing after it is excused.
-                let is_lost = step.is_lacking(shelf, site.identity).await?;
-                excuses = excuses.max(step.number.saturating_add(UNPOSTED * u64::from(is_lost)));
-            }
-            if excuses > acceptance.ceiling() {
-                acceptance.extend(shelf, excuses).await?;
-            }
-            self.is_accepted = true;
-        }
+        self.is_accepted |= self.acceptance.is_some_and(|it| it < acceptance.number())
+            && acceptance.has_signed(shelf, &self.note.accepted()).await?;
         self.acceptance = Some(acceptance.number());
         Ok(())
     }

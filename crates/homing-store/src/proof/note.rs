@@ -121,7 +121,7 @@ impl Note {
         self.directory() + "/witness"
     }
 
-    /// No copy of a store has this, unless an operator accepted the store while it held the mark.
+    /// It names the store that an operator accepted while it held the mark.
     pub fn accepted(&self) -> String {
         self.directory() + ACCEPTED
     }

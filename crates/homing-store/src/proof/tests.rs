@@ -1,4 +1,4 @@
-//! Seeded fleets of 1 to 12 backends meet wrong stores, lost state, restarts and partitions.
+//! Seeded fleets of 1 to 12 backends meet wrong stores, lost state, restarts, pauses and partitions.
 //! Every receipt must come from a store that has every earlier receipt's photo.
 //!
 //! Two things leave no evidence, and are not done here: the loss of every node's memory at once,
@@ -6,6 +6,8 @@
 
 mod folders;
 mod world;
+
+use bytes::Bytes;
 
 use super::*;
 use crate::Races;
@@ -176,6 +178,41 @@ impl Story {
         (self.store, self.wrong) = (bucket, vec![Bucket::default()]);
         self.recover("`homing photos create`").await;
     }
+
+    /// The store goes back, and one backend misses its acceptance. It returns after the next loss.
+    async fn miss_an_acceptance(&mut self) {
+        let (size, bucket) = (self.size(), self.store.copy());
+        self.age().await;
+        let world = &mut self.world;
+        let away = world.random.usize(..size);
+        let [is_paused, waits_alone, is_copied] = [(); 3].map(|()| world.random.bool());
+        let others = Vec::from_iter((0..size).filter(|&it| it != away));
+        if waits_alone {
+            others.iter().for_each(|&it| world.bury(it));
+        }
+        (world.machines.iter_mut()).for_each(|it| it.bucket = Some(bucket.clone()));
+        world.run(20 * SECOND).await;
+        world.machines[away].is_paused = is_paused;
+        world.machines[away].bucket = None;
+        world.accept(&bucket, now()).await;
+        for &index in others.iter().filter(|_| waits_alone) {
+            world.start(index, self.location, &bucket).await;
+        }
+        let (backup, receipts) = (bucket.copy(), world.receipts.len());
+        world.run(20 * SECOND).await;
+        let is_loss = is_copied || world.receipts.len() > receipts;
+        let next = match is_copied {
+            true => bucket.half_copy().await,
+            false => backup,
+        };
+        (world.machines.iter_mut()).for_each(|it| it.bucket = Some(next.clone()));
+        world.machines[away].is_paused = false;
+        world.run(20 * SECOND).await;
+        assert!(!is_loss || world.giving_receipts().is_empty());
+        world.accept(&next, now()).await;
+        (self.store, self.wrong) = (next, vec![Bucket::default()]);
+        self.recover("a missed acceptance").await;
+    }
 }
 
 #[tokio::test]
@@ -278,6 +315,7 @@ async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {
         }
         story.age().await;
         story.rescue().await;
+        story.miss_an_acceptance().await;
     }
 }
 

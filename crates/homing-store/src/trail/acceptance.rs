@@ -2,14 +2,15 @@
 //!
 //! It vouches only for what `homing photos create` saw: that store, the steps that it held, and the
 //! backends that waited there. Acceptances are copied with the rest of a store, so each part names
-//! what was seen, and says nothing anywhere else.
+//! what was seen, and says nothing anywhere else. Only that command writes one, so its reach is fixed
+//! before any receipt can follow it.
 //!
 //! | Key under `v1/checks/` | Meaning |
 //! |---|---|
 //! | `operator/HERE.NUMBER.given` | The store of origin `HERE` may lack any step up to that number |
-//! | `operator/HERE.NUMBER.extended` | The same, from a backend that knows which steps were lost |
+//! | `operator/HERE.NUMBER.extended` | The same, for the greatest [`Loss`] that a waiting backend had told of |
 //! | `operator/HERE.ORIGIN.NUMBER.taken-in` | That origin's steps up to that number were in it |
-//! | `NAME/accepted` | The backend with that mark was waiting in it |
+//! | `NAME/accepted` | The backend with that mark was waiting in the store that this names |
 //! | `operator/NUMBER` | What release 0.2 reads and writes, which excuses that release's steps |
 
 use std::collections::HashMap;
@@ -17,7 +18,7 @@ use std::io;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::claims::Storage;
 use crate::layout::{self, CHECKS};
@@ -32,6 +33,27 @@ const GIVEN: &str = ".given";
 const EXTENDED: &str = ".extended";
 const TAKEN_IN: &str = ".taken-in";
 const AT_ONCE: usize = 16;
+
+/// What a waiting backend's mark holds: the number up to which the store may lack steps, or nothing.
+/// So an acceptance needs no clock to cover them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Loss(pub u64);
+
+impl Loss {
+    /// It gives `None` if there is no such mark.
+    pub async fn at(shelf: &Shelf, mark: &str) -> io::Result<Option<Self>> {
+        let number = |bytes: Bytes| str::from_utf8(&bytes).ok()?.parse().ok();
+        let bytes = shelf.objects.get(mark).await?;
+        Ok(bytes.map(|it| Self(number(it).unwrap_or(0))))
+    }
+
+    pub fn bytes(self) -> Bytes {
+        match self.0 {
+            0 => Bytes::new(),
+            number => number.to_string().into(),
+        }
+    }
+}
 
 /// Every acceptance that a store holds, its own and those that came with a copy.
 #[derive(Debug)]
@@ -69,6 +91,11 @@ impl Acceptance {
         self.greatest(&self.here, GIVEN) > 0
     }
 
+    /// Whether `key` was written for this store, and did not come with a copy.
+    pub async fn has_signed(&self, shelf: &Shelf, key: &str) -> io::Result<bool> {
+        Ok((shelf.objects.get(key).await?).is_some_and(|it| it == self.here))
+    }
+
     pub fn excuses(&self, step: &Step) -> bool {
         let own = [GIVEN, EXTENDED].map(|it| self.greatest(&self.here, it));
         let is_tied = !self.here.is_empty() && Origin::of_trail(&step.trail).is_some();
@@ -103,20 +130,29 @@ impl Acceptance {
         let (mut latest, mut waiting) = (HashMap::<_, Step>::new(), Vec::new());
         let mut listing = shelf.objects.under(CHECKS);
         while let Some(object) = listing.try_next().await? {
-            waiting.extend(acceptance_beside(&object.key).map(io::Result::Ok));
+            waiting.extend(acceptance_beside(&object.key).map(|it| (object.key.clone(), it)));
             if let Some(step) = Step::at(&object.key) {
                 let known = latest.entry(Origin::of_trail(&step.trail));
                 let known = known.or_insert_with(|| step.clone());
                 known.number = known.number.max(step.number);
             }
         }
-        let sign = |key: String| async move { shelf.write(&key, Bytes::new()).await };
-        (stream::iter(waiting).try_for_each_concurrent(AT_ONCE, sign)).await?;
+        let here = &start_of(identity);
+        let answer = |(mark, accepted): (String, String)| async move {
+            shelf.write(&accepted, here.clone().into()).await?;
+            Loss::at(shelf, &mark).await
+        };
+        let answers = stream::iter(waiting).map(answer).buffer_unordered(AT_ONCE);
+        let losses: Vec<_> = answers.try_collect().await?;
         for (&origin, step) in &latest {
             Self::take_in(shelf, identity, origin, step.number).await?;
         }
         let number = now.max(Self::of(shelf, identity).await?.ceiling().saturating_add(1));
-        write(shelf, format!("{}{number}{GIVEN}", start_of(identity))).await?;
+        // This comes first, so that the steps which follow the acceptance are numbered above it.
+        if let Some(Loss(lost)) = (losses.into_iter().flatten().max()).filter(|it| it.0 > number) {
+            write(shelf, format!("{here}{lost}{EXTENDED}")).await?;
+        }
+        write(shelf, format!("{here}{number}{GIVEN}")).await?;
         write(shelf, number.to_string()).await?;
         Ok(latest.values().map(Step::time).max())
     }
@@ -134,11 +170,6 @@ impl Acceptance {
             }
             _ => Ok(()),
         }
-    }
-
-    /// A backend that was waiting for the acceptance knows, with no clock, which steps came before it.
-    pub async fn extend(&self, shelf: &Shelf, number: u64) -> io::Result<()> {
-        write(shelf, format!("{}{number}{EXTENDED}", self.here)).await
     }
 }
 

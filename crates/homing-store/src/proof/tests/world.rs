@@ -106,6 +106,8 @@ pub struct Machine {
     pub location: usize,
     pub bucket: Option<Bucket>,
     pub side: usize,
+    /// A paused backend does nothing, and keeps what it had heard.
+    pub is_paused: bool,
     process: Option<Process>,
     /// For each side of a partition, its last note there, and until when that is handed out.
     notes: [Option<(Vec<u8>, u64)>; 2],
@@ -219,6 +221,7 @@ impl World {
             CLOCK.set(now() + TICK.as_micros() as u64);
             let mut order = Vec::from_iter(0..self.machines.len());
             self.random.shuffle(&mut order);
+            order.retain(|&it| !self.machines[it].is_paused);
             for &index in &order {
                 self.beat(index, false);
             }
@@ -262,9 +265,7 @@ impl World {
         let (mut heard, mut silent) = (Vec::new(), Vec::new());
         for (_, other) in self.machines.iter().enumerate().filter(|it| it.0 != index) {
             match other.notes[side].clone().filter(|it| tick < it.1) {
-                Some((note, _)) if other.side == side && other.process.is_some() => {
-                    heard.push(note)
-                }
+                Some((note, _)) if other.side == side && other.is_running() => heard.push(note),
                 note => silent.extend(note.map(|it| it.0)),
             }
         }
@@ -372,6 +373,10 @@ impl World {
 }
 
 impl Machine {
+    fn is_running(&self) -> bool {
+        self.process.is_some() && !self.is_paused
+    }
+
     fn save(&mut self) {
         let Some(Process { proof, trail, .. }) = &self.process else {
             return;
