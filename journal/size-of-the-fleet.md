@@ -2,7 +2,7 @@
 
 A majority means nothing to a balancer that does not know the whole. One that started during a cut knew only its own side.
 
-**Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the nodes with a vote, and the balancers that have run.
+**Decision.** A balancer that knows the fleet puts two numbers in its heartbeats: the balancers that have run, and those plus the backends with a vote.
 A 128-bit filter says which balancers those are, so that one which is not running makes up the number only if it was counted.
 Every other node repeats them and writes them to its state file (`homing-fleet/src/roll.rs`). Only a present count from such a balancer can lower them.
 A newcomer takes them as a floor under its own count, and adds the nodes that no count has included. Unless a node has had the numbers firsthand

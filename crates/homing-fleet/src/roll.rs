@@ -15,8 +15,7 @@ use crate::timing::{BEAT, FRESH, SILENT_VERDICT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    /// The balancers and backends that have a vote, heard or not, but for balancers that are draining
-    /// or have never run.
+    /// The backends that have a vote, heard or not, and the `balancers`.
     pub nodes: u32,
     /// How many of those have joined since a majority was last heard.
     pub newcomers: u32,
@@ -31,6 +30,12 @@ pub(crate) struct Roll {
     /// It was first taken, under 200 s ago, by a balancer that had no majority and presumed that
     /// those before it had drained for good.
     pub is_presumed: bool,
+}
+
+impl Roll {
+    pub fn backends(self) -> u32 {
+        self.nodes.saturating_sub(self.balancers)
+    }
 }
 
 /// A set of addresses in a fixed size. In a large one, others may seem to be included too.
@@ -70,7 +75,7 @@ impl Names {
 /// Whom a balancer's own count included. Only its state file holds this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Counted {
-    pub nodes: u32,
+    pub backends: u32,
     pub workers: BTreeSet<SocketAddrV4>,
     /// It included no others, which were absent.
     pub is_complete: bool,

@@ -1,6 +1,7 @@
 //! The least that the fleet can be, to a balancer that knows it only by a remembered count.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
 
 use super::footing::{VOTE, share};
 use super::members::Members;
@@ -12,6 +13,10 @@ use crate::roll::{Counted, Hearsay, Roll};
 pub(super) struct Floor {
     /// The workers in the count that this balancer last took itself.
     pub counted: Counted,
+    /// Those of them that it has not heard since.
+    unheard: BTreeSet<SocketAddrV4>,
+    /// That count is the one that it goes by.
+    is_own: bool,
     /// A remembered count, whether it is recent, and the most votes of its workers that have been heard at one time.
     most_heard: ((Roll, bool), u64),
 }
@@ -19,8 +24,18 @@ pub(super) struct Floor {
 impl Floor {
     pub fn new(counted: Counted) -> Self {
         Self {
+            unheard: counted.workers.clone(),
             counted,
             ..Self::default()
+        }
+    }
+
+    /// The workers that are known to be in the remembered count, and have not been heard.
+    pub fn unheard(&self) -> BTreeSet<SocketAddrV4> {
+        if self.is_own {
+            self.unheard.clone()
+        } else {
+            BTreeSet::new()
         }
     }
 
@@ -38,7 +53,15 @@ impl Floor {
         let recent = members.by_address.values().filter_map(|it| it.witnessed);
         let recent = BTreeSet::from_iter(recent.chain(hearsay.recent_workers));
         let is_latest = |workers: Known| !witnessed || recent.contains(&workers);
-        let own = Some(&self.counted).filter(|it| it.nodes == told.nodes && is_latest(it.known()));
+        let own = Some(&self.counted)
+            .filter(|it| it.backends == told.backends() && is_latest(it.known()));
+        self.is_own = own.is_some();
+        (self.unheard).retain(|it| {
+            members
+                .by_address
+                .get(it)
+                .is_none_or(|it| it.report.is_none())
+        });
         let (mut new, mut old, mut heard) = (0, 0, 0);
         for (worker, member) in &members.by_address {
             let vote = member.report.map_or(0, share);

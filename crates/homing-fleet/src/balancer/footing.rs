@@ -120,9 +120,8 @@ impl Balancer {
             (self.footing.calm_since, self.footing.woke) = (None, now);
         }
         let hears_a_worker = self.members.any_reporting(now);
-        let may_lapse = hears_a_worker && !self.peers.any_lost(now);
         let (_, known) = self.votes(now, false, |_| true);
-        (self.footing.absent).tick(now, &self.members, known, may_lapse);
+        (self.footing.absent).tick(now, &self.members, &self.peers, known);
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
         let witnessed = self.node.told.witnessed;
@@ -149,8 +148,10 @@ impl Balancer {
             let agreed = told.map(|told| told.nodes.saturating_sub(told.newcomers));
             self.footing.agreed = agreed.map(|nodes| VOTE * u64::from(nodes));
         }
+        let joined = remembered.map_or(0, |it| {
+            self.peers.joined_since(now, it, self.drained_since(it))
+        });
         let floor = remembered.map_or(0, |it| {
-            let joined = self.peers.joined_since(it, self.drained_since(it));
             self.floor.votes(it, &self.node.told, joined, &self.members)
         });
         let all = known.max(floor);
@@ -210,9 +211,16 @@ impl Balancer {
             // With every balancer accounted for, new backends can be taken to replace the old.
             let size = told.filter(|_| whole).map(|it| VOTE * u64::from(it.nodes));
             let (_, known) = self.votes(now, false, |_| true);
-            let counted = floor.min(size.unwrap_or(floor));
-            let nameless = told.is_some_and(|it| !self.peers.make_up(now, it, false));
-            (self.footing.absent).inherit(now, known, counted, nameless);
+            // A balancer that is known to have left is not among the unseen.
+            let named = told.filter(|it| self.peers.all().covers(it.names));
+            let left = named.map_or(0, |it| {
+                (it.balancers + joined).saturating_sub(self.peers.votes(now))
+            });
+            let counted = floor.saturating_sub(VOTE * u64::from(left));
+            let counted = counted.min(size.unwrap_or(counted));
+            let nameless = told.filter(|it| !self.peers.make_up(now, *it, false));
+            let (workers, balancers) = (self.floor.unheard(), nameless.map(|it| it.names));
+            (self.footing.absent).inherit(now, known, counted, workers, balancers);
         }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
@@ -365,9 +373,10 @@ impl Balancer {
         // A successor at another address could never account for this one.
         let stays = !self.state().is_leaving();
         let (balancers, names) = self.peers.count(stays);
-        let uncounted = self.peers.uncounted_votes(now) + u32::from(!stays);
+        // A balancer that goes by this count gives a vote to those that it names, and to no others.
+        let backends = nodes(known).saturating_sub(self.peers.votes(now));
         Roll {
-            nodes: nodes(known).saturating_sub(uncounted),
+            nodes: backends + balancers,
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
             balancers,
             names,
@@ -381,7 +390,7 @@ impl Balancer {
 
     /// Whom it counts, or counted before it restarted.
     pub(super) fn counted(&self) -> Counted {
-        let Some(Roll { nodes, .. }) = self.footing.count else {
+        let Some(roll) = self.footing.count else {
             return self.floor.counted.clone();
         };
         let reporting = self
@@ -392,7 +401,7 @@ impl Balancer {
         let workers = reporting.map(|(worker, _)| *worker).collect();
         let is_complete = self.footing.absent.votes() == 0;
         Counted {
-            nodes,
+            backends: roll.backends(),
             workers,
             is_complete,
         }

@@ -246,13 +246,15 @@ impl Peers {
         self.name(stays, Peer::is_counted)
     }
 
-    /// How many belong in a count, this one included, that `roll` leaves out, and that have not taken
-    /// the place of one that it names and that has `drained`.
-    pub fn joined_since(&self, roll: Roll, drained: Names) -> u32 {
-        let counted = self.iter().filter(|(_, it)| it.is_counted());
+    /// How many belong in a count or are still draining, this one included, that `roll` leaves out,
+    /// and that have not taken the place of one that it names and that has `drained`.
+    pub fn joined_since(&self, now: Time, roll: Roll, drained: Names) -> u32 {
+        // One that is draining has a vote, which must not pass for that of a node beyond a cut.
+        let belongs = |it: &Peer| it.is_counted() || it.is_leaving() && it.has_vote(now);
+        let counted = self.iter().filter(|(_, it)| belongs(it));
         let all = counted.map(|(address, _)| address).chain([self.own]);
         let unnamed = all.filter(|it| !roll.names.contains(*it)).count() as u32;
-        let (count, names) = self.count(true);
+        let (count, names) = self.name(true, belongs);
         (unnamed.saturating_sub(names.lacks(drained))).max(count.saturating_sub(roll.balancers))
     }
 
@@ -305,10 +307,9 @@ impl Peers {
         drained.filter(|it| !it.has_stopped(now)).count() as u32
     }
 
-    /// How many have a vote here that a balancer which goes by this one's count would not give them.
-    pub fn uncounted_votes(&self, now: Time) -> u32 {
-        let uncounted = (self.peers.values()).filter(|it| it.has_vote(now) && !it.is_counted());
-        uncounted.count() as u32
+    /// How many have a vote, this one included.
+    pub fn votes(&self, now: Time) -> u32 {
+        1 + self.peers.values().filter(|it| it.has_vote(now)).count() as u32
     }
 
     /// How many are still draining.

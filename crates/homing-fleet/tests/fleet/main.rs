@@ -3,6 +3,7 @@
 mod admin;
 mod balancers;
 mod closed_ports;
+mod counts;
 mod draining;
 mod epochs;
 mod floods;

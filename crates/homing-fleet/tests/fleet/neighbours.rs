@@ -89,7 +89,7 @@ fn an_impaired_backend_keeps_its_phones_unless_it_is_emptied() {
     assert!(rig.phones.iter().all(|phone| phone.asked_to_move.is_none()));
 }
 
-fn count(rig: &Rig) -> Option<u32> {
+pub fn count(rig: &Rig) -> Option<u32> {
     rig.workers[0].core.presence(rig.now)?.backends
 }
 
@@ -112,7 +112,7 @@ fn the_count_of_backends_is_complete_or_absent_while_balancers_restart() {
 }
 
 /// Runs for `seconds`, in which each of the `workers` is served and has no count but one of `allowed`.
-fn assert_counts(rig: &mut Rig, seconds: u32, workers: &[usize], allowed: &[Option<u32>]) {
+pub fn assert_counts(rig: &mut Rig, seconds: u32, workers: &[usize], allowed: &[Option<u32>]) {
     for step in 0..seconds * 10 {
         rig.run(secs(1) / 10);
         for &index in workers {
@@ -122,7 +122,7 @@ fn assert_counts(rig: &mut Rig, seconds: u32, workers: &[usize], allowed: &[Opti
     }
 }
 
-fn settled(balancers: usize, workers: usize) -> Rig {
+pub fn settled(balancers: usize, workers: usize) -> Rig {
     let mut rig = Rig::new(balancers, workers);
     rig.until(secs(15), "a count", |rig| count(rig).is_some());
     rig.run(secs(3));

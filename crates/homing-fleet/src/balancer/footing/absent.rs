@@ -1,12 +1,15 @@
 //! The votes of nodes that were lost in silence. They may be running beyond a cut, where they count,
 //! so they count as silent here. They lapse after ten minutes, but never while a balancer is lost too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
 use homing_quic::Time;
 
+use super::{ROUNDING, share};
 use crate::balancer::members::Members;
+use crate::balancer::peers::Peers;
+use crate::roll::Names;
 use crate::timing::MEMORY;
 
 #[derive(Default)]
@@ -19,10 +22,13 @@ pub struct Absent {
 /// The nodes that were in the count when this balancer started, and that it has never heard.
 struct Unseen {
     votes: u64,
-    /// The votes in that count. As the fleet grows back to it, these are taken to have come.
+    /// The votes in that count. As the fleet grows back to it, these are taken to have come, but not
+    /// while a balancer is missed, since that one may be serving them.
     of: u64,
-    /// One is a balancer whose address this one does not know.
-    has_a_balancer: bool,
+    /// Some of their workers, which are known when they come.
+    workers: BTreeSet<SocketAddrV4>,
+    /// The balancers in that count, if one's address was not known here.
+    balancers: Option<Names>,
     since: Time,
 }
 
@@ -32,17 +38,25 @@ impl Absent {
     }
 
     /// The fleet was `counted` at this many votes, and only `known` of them have shown themselves.
-    pub fn inherit(&mut self, now: Time, known: u64, counted: u64, has_a_balancer: bool) {
+    pub fn inherit(
+        &mut self,
+        now: Time,
+        known: u64,
+        counted: u64,
+        workers: BTreeSet<SocketAddrV4>,
+        balancers: Option<Names>,
+    ) {
         self.unseen = Some(Unseen {
             votes: counted.saturating_sub(known),
             of: counted,
-            has_a_balancer,
+            workers,
+            balancers,
             since: now,
         });
     }
 
     pub fn has_a_balancer(&self) -> bool {
-        self.unseen.as_ref().is_some_and(|it| it.has_a_balancer)
+        (self.unseen.as_ref()).is_some_and(|it| it.balancers.is_some())
     }
 
     pub fn includes(&self, worker: SocketAddrV4) -> bool {
@@ -55,16 +69,25 @@ impl Absent {
     }
 
     /// `known` is all the votes, these included.
-    pub fn tick(&mut self, now: Time, members: &Members, known: u64, may_lapse: bool) {
-        let (has_lapsed, before) = (|since| may_lapse && now - since >= MEMORY, self.votes());
-        self.given_up.retain(|worker, (_, since)| {
-            let is_back = (members.by_address.get(worker)).is_some_and(|it| it.report.is_some());
-            !is_back && !has_lapsed(*since)
-        });
+    pub fn tick(&mut self, now: Time, members: &Members, peers: &Peers, known: u64) {
+        let misses_a_balancer = peers.any_lost(now);
+        let may_lapse = members.any_reporting(now) && !misses_a_balancer;
+        let has_lapsed = |since| may_lapse && now - since >= MEMORY;
+        let report = |worker: &SocketAddrV4| members.by_address.get(worker)?.report;
+        let before = self.votes();
+        (self.given_up)
+            .retain(|worker, (_, since)| report(worker).is_none() && !has_lapsed(*since));
+        if let Some(it) = &mut self.unseen {
+            let back = it.workers.extract_if(.., |worker| report(worker).is_some());
+            let votes = back.filter_map(|worker| report(&worker)).map(share).sum();
+            it.votes = it.votes.saturating_sub(votes);
+        }
         let known = known + self.votes() - before;
         self.unseen.take_if(|it| {
-            it.votes = it.votes.saturating_sub(known.saturating_sub(it.of));
-            it.votes == 0 || has_lapsed(it.since)
+            if !misses_a_balancer && it.balancers.is_none_or(|it| peers.all().covers(it)) {
+                it.votes = it.votes.saturating_sub(known.saturating_sub(it.of));
+            }
+            it.votes < ROUNDING || has_lapsed(it.since)
         });
     }
 }
