@@ -50,9 +50,9 @@ impl Connection {
     }
 
     /// Client: a silent session sends only what `check_by` asks, until its server is heard.
-    pub(crate) fn supersede(&mut self) {
+    pub(crate) fn supersede(&mut self, now: Time) {
         if let Some(paths) = self.paths.client() {
-            paths.supersede();
+            paths.supersede(now);
         }
     }
 

@@ -416,7 +416,7 @@ impl Dialer {
                 }
                 continue;
             }
-            slot.connection.supersede();
+            slot.connection.supersede(now);
             if slot.vigil.get_or_insert(Vigil::new(now)).due > now {
                 continue;
             }

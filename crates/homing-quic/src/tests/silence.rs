@@ -328,6 +328,44 @@ fn several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths()
     assert!(survives, "P9 is broken");
 }
 
+/// In a silence, the phone spends every ID on new paths, and keeps its standby.
+fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
+    let mut fleet = with_standby();
+    fleet.loses = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    if !keeps_wifi {
+        fleet.dialer.path_lost(fleet.now, WIFI);
+    }
+    for name in 2..40 {
+        fleet.dialer.migrate(fleet.now, path(name));
+        fleet.run(200);
+    }
+    assert_eq!(fleet.first().stats().spare_ids, 0);
+    fleet.run(60_000);
+    assert_eq!(fleet.first().close_reason(), None);
+    (fleet, finished)
+}
+
+#[test]
+fn a_session_with_no_id_left_outlasts_a_silence_on_its_standby() {
+    for keeps_wifi in [false, true] {
+        let (mut fleet, finished) = out_of_ids_with_a_standby(keeps_wifi);
+        fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
+        assert!(fleet.await_event(15_000, finished).is_some());
+        assert!(fleet.run_until(3000, |it| runs_on(it, 39)).is_some());
+    }
+}
+
+#[test]
+fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_while() {
+    let (mut fleet, _) = out_of_ids_with_a_standby(false);
+    fleet.loses = Box::new(|port, _| path_of(port) != 39);
+    let is_followed = |it: &Fleet| it.dialer.current() > FIRST;
+    assert!(fleet.run_until(60_000, is_followed).is_some());
+    assert!(fleet.await_event(11_000, Event::Closed) > Some(9000));
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::OutOfIds));
+}
+
 /// Each dead network in turn is chosen, and the one before it stays up as the standby.
 fn outlasts_soft_moves(silent_ms: u64, gap_ms: u64, loses_older: bool) -> bool {
     let mut fleet = Fleet::connect();

@@ -68,6 +68,7 @@ pub(crate) struct ClientPaths {
     is_lossy: bool,
     /// It is silent while a newer session works. Its dialer then decides what it sends.
     superseded: bool,
+    superseded_at: Time,
     copies_left: u8,
     waiting_for_id: bool,
     last_heard: Time,
@@ -114,6 +115,7 @@ impl ClientPaths {
             silent: false,
             is_lossy: false,
             superseded: false,
+            superseded_at: now,
             copies_left: 0,
             waiting_for_id: false,
             last_heard: now,
@@ -251,7 +253,10 @@ impl ClientPaths {
     }
 
     /// Stops searching and resending until the server answers.
-    pub fn supersede(&mut self) {
+    pub fn supersede(&mut self, now: Time) {
+        if !self.superseded {
+            self.superseded_at = now;
+        }
         self.superseded = self.silent;
     }
 
@@ -633,14 +638,20 @@ impl ClientPaths {
         }
     }
 
+    /// When a move that has no ID ends the session. A standby path with an ID is a path left (P9),
+    /// so its silence counts only from when a newer session has shown that the fleet can be reached.
     fn id_deadline(&self) -> Time {
-        let waiting = self
-            .next
-            .as_ref()
-            .filter(|next| next.id.is_none() && self.confirmed);
-        waiting.map_or(Time::NEVER, |next| {
-            next.since.max(self.last_heard) + ID_PATIENCE
-        })
+        let is_waiting = |next: &&Leg| next.id.is_none() && self.confirmed;
+        let Some(next) = self.next.as_ref().filter(is_waiting) else {
+            return Time::NEVER;
+        };
+        let since = next.since.max(self.last_heard);
+        let is_left = |leg: &Leg| leg.id.is_some() && self.choice.standby == Some(leg.path);
+        match (self.legs().any(is_left), self.superseded) {
+            (false, _) => since + ID_PATIENCE,
+            (true, true) => since.max(self.superseded_at) + ID_PATIENCE,
+            (true, false) => Time::NEVER,
+        }
     }
 
     fn outlet(&self, leg: &Leg) -> Option<Outlet> {
