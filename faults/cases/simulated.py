@@ -37,11 +37,11 @@ def expect_promises(report: dict[str, Any]) -> None:
     expect(not broken, "; ".join(firsts))
 
 
-def expect_promises_at_any_seed(name: str, *left_out: str) -> None:
-    """Plays a small scenario with its own seed and 400 more, since a change of code shifts each one's luck."""
+def expect_promises_at_any_seed(name: str, *left_out: str, seeds: int = 400) -> None:
+    """Plays a small scenario with its own seed and many more, since a change of code shifts each one's luck."""
     scenario = without((ROOT / f"faults/scenarios/{name}.toml").read_text(), *left_out)
     expect_promises(simulate(scenario))
-    for seed in range(400):
+    for seed in range(seeds):
         expect_promises(simulate(scenario, "--seed", str(seed)))
 
 
@@ -256,4 +256,25 @@ def returning_balancer_is_ready_too_soon(control: bool) -> None:
     """A balancer returns from a cut in which the secret was replaced. The control has no cut."""
     expect_promises_at_any_seed(
         "returning-balancer-is-ready-too-soon", *["cut"] * control
+    )
+
+
+@case()
+def standby_outlasts_the_last_id(control: bool) -> None:
+    """Phones with a standby path keep moving while every balancer is down for 25 s. In the control none is killed."""
+    scenario = (ROOT / "faults/scenarios/standby-outlasts-the-last-id.toml").read_text()
+    expect_promises(simulate(without(scenario, "kill") if control else scenario))
+
+
+@case()
+def moves_after_the_last_id(control: bool) -> None:
+    """Phones make over 20 moves while their backend is cut off, and more when it returns. The control has no cut."""
+    expect_promises_at_any_seed("moves-after-the-last-id", *["cut"] * control, seeds=12)
+
+
+@case()
+def missed_secret_is_held_but_unused(control: bool) -> None:
+    """A balancer that missed a new secret hears only backends that do not use it yet. The control has no cut."""
+    expect_promises_at_any_seed(
+        "missed-secret-is-held-but-unused", *["cut"] * control, seeds=40
     )

@@ -9,3 +9,6 @@ A backend starts beside a balancer that is cut off, and takes sessions there. Wh
 **Fix.** None has been tried. Standing aside would leave the larger side with no balancer.
 
 **Test.** `faults/run backend-starts-beyond-a-cut` shows it.
+
+**Seen again.** At plain seed 980004816 a backend restarts twice beyond a cut. The larger side never heard its second life, so that one's phones get no reset until the cut heals, 17 s after it died.
+The seed passes before 34b0cb6, which stopped verdicts on incarnations that this side has never heard, because they ended living sessions.

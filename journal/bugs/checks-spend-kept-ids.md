@@ -17,3 +17,5 @@ Later a [port on which a second session was answered](dead-zone-then-move-strand
 **Still open.** Within one silence, each further port that answers a handshake but not the session costs one of the 16 dead paths. So does the first, if a swap was under way when the silence began.
 To refuse such ports an ID would bring back the stranded sessions, which are far more common. One idea has not been tried: once those ports have taken kept IDs, moves could wait for a handshake to find a port, and spend none on dead paths.
 `several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths` shows it, and is marked as expected to fail.
+
+**Seen again.** At dense seed 990327674 the backend was cut off, and three ports that answered handshakes took an ID each. The session had none for its 17th path.

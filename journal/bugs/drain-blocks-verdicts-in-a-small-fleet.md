@@ -21,3 +21,6 @@ For the same reason, `drained_balancers_have_no_vote_after_the_others_restart` h
 **Rejected.** Having a balancer that returns from a drain take no traffic until it hears the others. If they had died meanwhile, nobody would be served.
 
 **Tests.** `faults/run restart-without-a-drained-balancer` and `a_drain_after_many_losses_blocks_no_verdict`. `faults/run loss-soon-after-a-drain` shows way 1.
+
+**Seen again.** Plain seed 980026332 is way 1 with three balancers. One drains, its machine goes silent, and the last backend is lost 9 s after the drain.
+The verdict's 12 s begin only when that machine reports its closed port again, so the close comes 1 s late.

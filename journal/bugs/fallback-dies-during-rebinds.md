@@ -10,3 +10,5 @@ That happens just after the last rebinding. The old network then goes away, and 
 **Fix.** None has been tried. The phone cannot tell these rebindings from a dead path, and a later fallback would prolong every move onto a dead one.
 
 **Test.** The case `fallback-dies-during-rebinds` times the rebindings for 400 phones. From 9 to 17 were late on four seeds, and none if the old network stays.
+
+**Seen again.** Dense seed 990353087 has two rebindings on a path of 647 ms. The phone falls back 0.2 s after it first sends from the last address, and the old network goes 0.1 s later.

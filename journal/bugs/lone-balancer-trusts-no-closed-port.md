@@ -14,3 +14,6 @@ while the others serve its phones. This balancer gets silence and the same ICMP 
 So it sends none in the first. It is `isolated` 3 s later, and gives its verdict as soon as any node answers.
 
 **Test.** `faults/run lone-balancer-trusts-no-closed-port` shows it.
+
+**Seen again.** At dense seeds 990161461 and 990280392, one of two balancers drains, starts again, and is paused before it is ready. The only backend is then killed, and its phones get no reset until another node answers.
+The checker flags these because it takes a balancer for drained until it is ready.
