@@ -210,6 +210,23 @@ def service_overwrites_a_racer(control: bool) -> None:
 
 
 @case()
+def service_overwrites_an_old_racer(control: bool) -> None:
+    """A rival is stored with no claim, as by release 0.2, and the service ignores create-if-absent for a write that was on its way. In the control it does not."""
+    service = Service()
+    is_held, may_land = delay_the_first_write(service)
+    app = upload(running_fleet(), "ann", "parcel", 5000)
+    need(is_held.wait(30), "no photo is written")
+    # That release gives its receipt once this one write is confirmed.
+    with service.lock:
+        service.objects[PHOTO] = b"rival", time.time()
+        service.refuses_overwrites = control
+    may_land.set()
+    need(until(lambda: app.child.poll() is not None, 60), "there is no answer")
+    expect(app.child.poll() != 0, "one delivery has receipts for two photos")
+    expect(service.objects[PHOTO][0] == b"rival", "a stored photo is replaced")
+
+
+@case()
 def address_alternates_between_stores(control: bool) -> None:
     """The request that writes a photo reaches another bucket than those around it. In the control it does not."""
     service = Service()
@@ -508,6 +525,28 @@ def missed_acceptance_excuses_a_later_loss(control: bool) -> None:
     give_a_receipt(fleet)
     service.objects = backup
     expect_a_wait_for_the_operator(fleet)
+
+
+@case()
+def upgrade_refuses_a_restored_store(control: bool) -> None:
+    """A whole copy is accepted as release 0.2 does it, by a number that names no store. In the control this release accepts it."""
+    service, fleet = Service(), running_fleet()
+    [backend] = fleet.backends
+    give_a_receipt(fleet)
+    drain(backend)
+    copy = copy_of(service)
+    service.objects = dict(copy)
+    fleet.homing("photos", "create")
+    for key in back_up(service).keys() - copy.keys():
+        if not (control or re.fullmatch(r"v1/checks/operator/\d+", key)):
+            del service.objects[key]
+    backend.start()
+
+    def is_proven() -> float:
+        return backend.metric("homing_photo_store_ready")
+
+    need(until(lambda: is_proven() or is_refusing(backend), 60), "there is no verdict")
+    expect(is_proven(), "the store that release 0.2 accepted is refused")
 
 
 @case()

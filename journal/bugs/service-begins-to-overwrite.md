@@ -22,7 +22,7 @@ which settles a race with release 0.2, and the claims are deleted. That is safe 
 **What was set aside.** A conditional copy would save sending the photo again, but services differ in whether they keep to one. A claim without the photo's bytes could not be carried on,
 so a dead writer would block its delivery. Labelling every bucket for claims is not safe beside release 0.2.
 
-**What is left.** A backend of 0.2 makes no claims there, so its held write can still replace a photo if the service changes. Claims also trust the service's listings.
+**What is left.** A backend of 0.2 makes no claims there, so its held write can still replace a photo if the service changes. `faults/run service-overwrites-an-old-racer` shows the same with the newer backend's write held up, as an expected failure. Claims also trust the service's listings.
 
 **Tests.** `faults/run service-begins-to-overwrite`, `service-overwrites-without-warning` and `service-overwrites-a-racer`,
 and `a_service_that_ignores_create_if_absent_is_sent_one_photo_though_claims_are_deleted`.
