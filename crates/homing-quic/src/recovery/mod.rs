@@ -494,6 +494,10 @@ impl Recovery {
         };
         let promised = u64::from(self.peer_max_ack_delay);
         self.rtt.update(now, sent, delay.min(promised));
+        if !self.rtt.is_measured() {
+            // The path's first sample was too long to believe, so the guess stands.
+            return self.rtt.smoothed;
+        }
         // The timeout must allow for a late acknowledgement, but its wait was in no queue. A server
         // holds one back until it next challenges a new address.
         let least = self.rtt.least();
