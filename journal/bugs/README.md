@@ -6,25 +6,20 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
-- [`homing check` passes a bucket's key that cannot list marks](check-passes-a-key-that-cannot-list.md)
-- [`homing check` and SIGHUP refuse a chain that phones accept](check-refuses-a-working-chain.md)
-- [A rolling restart of balancers during a cut drops a backend from the fleet's size](draining-balancer-stands-in-for-a-backend.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
-- [On Garage, a prefix that the manual allows makes `photos create` fail](garage-prefix-of-the-manual-fails.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A backend that is added during a cut hides the one beyond it](new-node-hides-a-cut-off-backend.md)
-- [Nine of 700,000 random scenarios break a promise](nine-seeds-break-a-promise.md)
+- [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
+- [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
 - [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [A backend that missed an acceptance applies it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
@@ -46,6 +41,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
+- [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
@@ -111,10 +107,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
 - [`homing check` did not look at the state directory of the shipped unit](check-ignores-the-units-state.md)
+- [`homing check` passed a bucket's key that cannot list marks](check-passes-a-key-that-cannot-list.md)
 - [`homing check` passes a bucket's key that cannot store photos, or cannot delete](check-passes-a-key-that-cannot-store.md)
 - [`homing check` passes a store's folder that is mounted read-only](check-passes-a-read-only-folder.md)
 - [`homing check` passed a store that the backend refused as older](check-passes-an-older-store.md)
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
+- [`homing check` and SIGHUP refused a chain that phones accept](check-refuses-a-working-chain.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
@@ -154,6 +152,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A drained worker stopped before the clients that it had sent a Retry returned](drain-strands-retried-dials.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
 - [After a scale-down and a restart, the key never rotates and lost backends are never declared dead](drained-balancers-still-vote.md)
+- [A rolling restart of balancers during a cut dropped a backend from the fleet's size](draining-balancer-stands-in-for-a-backend.md)
 - [A node that drained on SIGTERM dropped SIGHUP](draining-node-ignores-sighup.md)
 - [A handler that returned lost a stream finished through `with_connection`, and the codes of resets and stops](dropped-session-loses-last-frames.md)
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
@@ -175,12 +174,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A full backend that alone loses the store never sends its phones away](full-backend-keeps-phones.md)
 - [A backend that refused every new session said that it was ready](full-backend-says-ready.md)
 - [An update that was read on a full disk was shown again by a later run](full-disk-shows-update-twice.md)
+- [On Garage, a prefix that the manual allows made `photos create` fail](garage-prefix-of-the-manual-fails.md)
 - [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
 - [A drain closed an HTTP/3 session a second after a GOAWAY that had not arrived](goaway-lost-in-a-short-outage.md)
 - [Over HTTP/3, a service that wrote while it read lost the end of an acknowledged upload](h3-close-drops-acknowledged-upload.md)
 - [A service that answered 202 and half-closed got only the start of the upload](half-close-after-202-cuts-upload.md)
 - [A half-closed upload ignored its hold, and stopped its whole session](half-closed-upload-ignores-its-hold.md)
 - [`homing check` or a new backend labelled a folder that was still being copied](half-copied-folder-gets-a-label.md)
+- [A half-made copy of a bucket gave receipts until the next look](half-copy-takes-over-between-looks.md)
 - [Half-open handshakes held 250 MiB on a worker that allows them 4](half-open-handshakes-escape-the-budget.md)
 - [Sixty anonymous HTTP/3 sessions held 390 MiB on a budget of 32](headers-escape-memory-budget.md)
 - [A backend that did not know the revocations confirmed pings, and a drain then dropped them](held-pings-die-in-a-drain.md)
@@ -210,6 +211,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [A balancer that was told to drop reserved networks stayed isolated with its default route back](late-bogon-route-isolates-a-balancer.md)
+- [A path's first acknowledgement, if it was over 8 s late, counted as an endless round trip](late-first-answer-overflows.md)
 - [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
@@ -327,6 +329,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a change of secret, a dead backend's quiet phones got no reset](secret-dead-backend.md)
 - [A balancer that came back with the old file moved every worker back, and the last step then stopped the fleet](secret-step-4-stops-every-balancer.md)
 - [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
+- [A session on a short path crawled for half a minute after a full worker had drained](session-crawls-after-a-full-worker-drains.md)
 - [A `--set` before a subcommand was dropped, so an import went to the wrong store](set-before-subcommand-is-dropped.md)
 - [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [Photos queued before a driver's first session were stored as the next driver's](shift-change-takes-photos.md)
@@ -344,11 +347,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
+- [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
 - [Acknowledgements that came by the standby hid a dead downlink](standby-acks-hide-a-deaf-path.md)
 - [Quick soft moves with a standby stalled a session, and about 20 ended it](standby-forgets-an-overtaken-move.md)
+- [A session with no ID left ended, though it still had its standby path](standby-session-ends-out-of-ids.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
 - [A full gateway resets streams that are read slowly](steady-slow-readers-are-reset.md)
@@ -364,6 +369,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
+- [With TLS, backends did not learn the servers that NATS 2.9 announces](tls-hides-announced-servers.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
 - [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
