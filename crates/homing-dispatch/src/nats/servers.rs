@@ -75,55 +75,81 @@ impl Target {
     }
 }
 
+#[derive(Clone)]
+struct Known {
+    target: Target,
+    /// How often it has failed since it last worked.
+    failures: u64,
+    /// It is only announced, and has never answered. A cluster may announce addresses that its clients cannot reach.
+    is_hearsay: bool,
+}
+
 pub struct Servers {
-    /// Each with how often it has failed since it last worked. Those of the settings come first.
-    known: Vec<(Target, u64)>,
+    /// Those of the settings come first.
+    known: Vec<Known>,
     listed: usize,
 }
 
 impl Servers {
     pub fn new(listed: Vec<ServerAddr>) -> Self {
+        let known = |it: ServerAddr| Known {
+            target: it.target,
+            failures: 0,
+            is_hearsay: false,
+        };
         Self {
             listed: listed.len(),
-            known: listed.into_iter().map(|it| (it.target, 0)).collect(),
+            known: listed.into_iter().map(known).collect(),
         }
     }
 
     /// One round of tries. Backends spread over the servers that have failed least.
+    /// Only one of them is hearsay, so that hidden addresses cannot keep a backend from a server that works.
     pub fn in_turn(&self) -> Vec<Target> {
         let mut known = self.known.clone();
-        known.retain(|(it, _)| it.tls_name.is_some() || !it.demands_tls);
         fastrand::shuffle(&mut known);
-        known.sort_by_key(|it| it.1);
-        known.into_iter().map(|it| it.0).collect()
+        known.sort_by_key(|it| it.failures);
+        let mut has_room = true;
+        known.retain(|it| !it.is_hearsay || std::mem::take(&mut has_room));
+        known.into_iter().map(|it| it.target).collect()
     }
 
     /// A server has been left, or could not be reached.
     pub fn note(&mut self, target: &Target, has_worked: bool) {
-        for (_, failures) in self.known.iter_mut().filter(|it| it.0.is_at(target)) {
-            *failures = if has_worked { 1 } else { *failures + 1 };
+        for it in self.known.iter_mut().filter(|it| it.target.is_at(target)) {
+            it.failures = if has_worked { 1 } else { it.failures + 1 };
+            it.is_hearsay &= !has_worked;
         }
     }
 
     /// Takes a server's list of its cluster, in place of any earlier one.
     ///
     /// An address in it must show the name of the server that gave it. A name in it is believed
-    /// only if it came over TLS.
+    /// only if it came over TLS. A list from before TLS has lost its names, so one with none erases none.
     pub fn learn(&mut self, urls: &[String], from: &Target, has_tls: bool) {
         if urls.is_empty() {
             return;
         }
-        let is_address = |host: &String| host.parse::<IpAddr>().is_ok();
+        let is_address = |it: &Target| it.host.parse::<IpAddr>().is_ok();
+        let urls: Vec<ServerAddr> = urls.iter().filter_map(|it| it.parse().ok()).collect();
         let before = self.known.split_off(self.listed);
-        for ServerAddr { mut target, .. } in urls.iter().filter_map(|it| it.parse().ok()) {
+        if has_tls && urls.iter().all(|it| is_address(&it.target)) {
+            let named = before.iter().filter(|it| !is_address(&it.target));
+            self.known.extend(named.cloned());
+        }
+        for ServerAddr { mut target, .. } in urls {
             target.demands_tls = has_tls;
-            target.tls_name = match is_address(&target.host) {
-                true => from.tls_name.clone().filter(|it| !is_address(it)),
+            target.tls_name = match is_address(&target) {
+                true => from.tls_name.clone(),
                 false => target.tls_name.filter(|_| has_tls),
             };
-            if !self.known.iter().any(|it| it.0.is_at(&target)) {
-                let same = before.iter().find(|it| it.0.is_at(&target));
-                self.known.push((target, same.map_or(0, |it| it.1)));
+            if !self.known.iter().any(|it| it.target.is_at(&target)) {
+                let same = before.iter().find(|it| it.target.is_at(&target));
+                self.known.push(Known {
+                    target,
+                    failures: same.map_or(0, |it| it.failures),
+                    is_hearsay: same.is_none_or(|it| it.is_hearsay),
+                });
             }
         }
     }
@@ -133,22 +159,56 @@ impl Servers {
 mod tests {
     use super::*;
 
+    fn fail_a_round(servers: &mut Servers) -> Vec<Target> {
+        let round = servers.in_turn();
+        round.iter().for_each(|it| servers.note(it, false));
+        round
+    }
+
+    #[test]
+    fn announced_addresses_that_never_answer_take_turns_between_tries_of_the_listed_one() {
+        let own: ServerAddr = "own".parse().unwrap();
+        let mut servers = Servers::new(vec![own.clone()]);
+        let urls = Vec::from_iter((1..=5).map(|n| format!("10.0.0.{n}:4222")));
+        servers.learn(&urls, &own.target, true);
+        let mut tried = Vec::new();
+        for _ in &urls {
+            let round = fail_a_round(&mut servers);
+            assert!(round.len() == 2 && round.contains(&own.target), "{round:?}");
+            tried.extend(round.iter().map(Target::to_string));
+        }
+        assert!(urls.iter().all(|it| tried.contains(it)), "{tried:?}");
+    }
+
+    #[test]
+    fn a_list_from_before_tls_erases_no_name() {
+        let own: ServerAddr = "own".parse().unwrap();
+        let mut servers = Servers::new(vec![own.clone()]);
+        servers.learn(&["other:1".into(), "10.0.0.1:1".into()], &own.target, true);
+        servers.learn(&["10.0.0.2:1".into()], &own.target, true);
+        let tried = (0..3).flat_map(|_| fail_a_round(&mut servers));
+        let hosts = std::collections::BTreeSet::from_iter(tried.map(|it| it.host));
+        assert_eq!(Vec::from_iter(hosts), ["10.0.0.2", "other", "own"]);
+    }
+
     #[test]
     fn an_announced_server_is_never_trusted_further_than_the_one_that_announced_it() {
         let urls = ["10.0.0.2:4222".into(), "other:4222".into()];
         for (own, has_tls, names) in [
             ("own", true, vec![Some("own"), Some("other")]),
             ("own", false, vec![Some("own"), None]),
-            ("[::1]", true, vec![Some("other")]),
+            ("[::1]", true, vec![Some("::1"), Some("other")]),
         ] {
             let own: ServerAddr = own.parse().unwrap();
             let mut servers = Servers::new(vec![own.clone()]);
             servers.learn(&["gone:1".into()], &own.target, has_tls);
             servers.learn(&urls, &own.target, has_tls);
             servers.note(&own.target, true);
-            let mut targets = servers.in_turn();
-            assert_eq!(targets.pop(), Some(own.target));
+            assert_eq!(servers.in_turn().pop().as_ref(), Some(&own.target));
+            let mut targets = Vec::from_iter((0..4).flat_map(|_| fail_a_round(&mut servers)));
+            targets.retain(|it| *it != own.target);
             targets.sort_by_key(Target::to_string);
+            targets.dedup();
             assert!(targets.iter().all(|it| it.demands_tls == has_tls));
             assert_eq!(
                 Vec::from_iter(targets.iter().map(|it| it.tls_name.as_deref())),
