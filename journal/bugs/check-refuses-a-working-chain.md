@@ -6,9 +6,9 @@ The independent test of the operator's tools found it. A leaf with its root was 
 
 **Cause.** [The check of a renewal](renewal-takes-a-broken-chain.md) demanded the first certificate's issuer in every chain of several. The same file is right or wrong by what phones trust.
 
-**Fix.** `homing check` and a backend warn of such a chain. A reload refuses it only if the chain in force holds its own issuer, whether or not that chain has expired.
+**Fix.** A backend warns of such a chain, and a reload takes it if the chain in force lacks the same issuer. `homing check` exits with 1, not 2, and names both remedies.
 
-**Cost.** `homing check` exits with 0 for a chain that is really broken, and only its warning tells. So does a reload after a leaf that stood alone.
+**Cost.** `homing check` cannot pass the chain, since that [passed broken ones too](broken-chain-passes-check-again.md).
 A fleet whose phones trust the issuer, and whose chain holds it too, needs a restart to drop it from a chain of several.
 
 **Tests.** `a_chain_that_lacks_its_issuer_may_follow_one_that_phones_accept_without_it` and `a_chain_that_lacks_its_issuer_draws_a_warning_and_never_replaces_one_that_has_it`.

@@ -31,7 +31,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         .fingerprints()
         .map(|print| print.to_string())
         .collect();
-    let (seeds, unresolved) = config.look_up_seeds().await?;
+    let (seeds, mut lack) = config.look_up_seeds().await?;
     let seeds = Vec::from_iter(seeds.iter().map(SocketAddr::to_string));
     let mut lines = vec![
         format!("{} is good", args.config.config.display()),
@@ -56,7 +56,9 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
         ),
         _ => {
-            lines.extend(backend(&config)?);
+            let (report, doubt) = backend(&config)?;
+            lines.extend(report);
+            lack = doubt.or(lack);
             if config.served_courier().is_some_and(|it| !it.discard) {
                 let store = photos::connect(&config).await?;
                 let fault = || format!("courier.photos: cannot use {}", store.location());
@@ -80,7 +82,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             }
         }
     }
-    unresolved.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
+    lack.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
 }
 
 fn compared(memories: &[PathBuf]) -> String {
@@ -128,7 +130,8 @@ fn holds_tls_files(config: &Config) -> bool {
     files.into_iter().any(may_exist)
 }
 
-fn backend(config: &Config) -> Result<[String; 2]> {
+/// The lines of the report, and why phones may refuse the chain.
+fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     if let Some(first) = config.backend.tunnel {
         let (range, others) = (config.range()?, config.workers().get() - 1);
         for worker in [
@@ -150,9 +153,7 @@ fn backend(config: &Config) -> Result<[String; 2]> {
     expect_writable(config, "log.qlog", config.log.qlog.as_ref())?;
     expect_writable(config, "log.tls_keys", config.log.tls_keys.as_ref())?;
     let tls = Tls::load(config)?;
-    if let Some(cause) = tls.doubt(config) {
-        crate::report(format_args!("warning: {cause}"));
-    }
+    let doubt = tls.doubt(config).map(NotYet);
     tls.acceptable?;
     let left_s = tls.expiry_s - host::unix_time().cast_signed();
     let protocols: Vec<_> = tls
@@ -161,12 +162,13 @@ fn backend(config: &Config) -> Result<[String; 2]> {
         .iter()
         .map(|name| String::from_utf8_lossy(name))
         .collect();
-    Ok([
+    let lines = [
         format!("applications  {}", protocols.join(", ")),
         format!(
             "certificate   expires in {} days, and is for {}",
             left_s / 86_400,
             crate::pem::names(&tls.chain)?.join(", ")
         ),
-    ])
+    ];
+    Ok((lines, doubt))
 }

@@ -10,6 +10,7 @@ use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::ParsedCertificate;
+use x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
 use x509_parser::prelude::{ASN1Time, GeneralName, X509Certificate};
 
 use crate::files::{self, unmarked};
@@ -105,7 +106,7 @@ pub fn ensure_linked(chain: &[CertificateDer<'_>]) -> Result<()> {
     let leaf = parse(&chain[0])?;
     ensure_issued(chain).with_context(|| {
         format!(
-            "the certificate of {} was issued by none of those that follow it: unless phones trust {} itself, put its certificate there",
+            "the certificate of {} was issued by none of those that follow it: unless phones trust {} itself, put its certificate there, and if they do, leave the first alone in the file",
             leaf.subject(),
             leaf.issuer()
         )
@@ -142,11 +143,19 @@ pub fn names(chain: &[CertificateDer<'_>]) -> Result<Vec<String>> {
     Ok(all.filter_map(name).collect())
 }
 
-/// Fails if the `new` chain drops the issuer that phones are shown today, or every name that they can dial.
+/// The name and the key's identifier of the first certificate's issuer.
+fn issuer<'a>(chain: &'a [CertificateDer<'_>]) -> Result<(Vec<u8>, Option<&'a [u8]>)> {
+    let leaf = parse(&chain[0])?;
+    let key = leaf.get_extension_unique(&OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER)?;
+    Ok((leaf.issuer().as_raw().to_vec(), key.map(|it| it.value)))
+}
+
+/// Fails if the `new` chain lacks an issuer that phones are not known to trust, or every name that they can dial.
 pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
-    if ensure_issued(old).is_ok() {
+    let phones_trust_the_issuer = ensure_issued(old).is_err() && issuer(old)? == issuer(new)?;
+    if !phones_trust_the_issuer {
         ensure_linked(new).context(
-            "the chain in force holds its issuer: if you mean to drop that, restart the backend",
+            "nothing shows that phones trust its issuer: if they do, restart the backend",
         )?;
     }
     let (old, new) = (names(old).unwrap_or_default(), names(new)?);
@@ -239,6 +248,17 @@ mod tests {
         ensure_linked(&new).unwrap_err();
         ensure_successor(&with(&[]), &new).unwrap();
         ensure_successor(&with(&[&other]), &new).unwrap();
+    }
+
+    #[test]
+    fn a_chain_that_lacks_its_issuer_never_follows_one_of_another_issuer() {
+        let [issuer, other, namesake] = ["r11", "r10", "r11"].map(authority);
+        let mut leaf = named("a.example");
+        leaf.use_authority_key_identifier_extension = true;
+        let new = chain(leaf.clone(), &issuer, &[&other]);
+        for trusted in [&other, &namesake] {
+            ensure_successor(&chain(leaf.clone(), trusted, &[]), &new).unwrap_err();
+        }
     }
 
     #[test]

@@ -80,7 +80,7 @@ async fn a_chain_that_lacks_its_issuer_draws_a_warning_and_never_replaces_one_th
 
     reload(format!("{leaf}{leftover}"), "reloaded").await;
     let check = fleet.homing(&["check"]).await;
-    assert!(check.status.success(), "{check:?}");
+    assert_eq!(check.status.code(), Some(1), "{check:?}");
     for said in [fleet.log(), String::from_utf8(check.stderr).unwrap()] {
         assert!(said.contains("issued by none of those"), "{said}");
     }
@@ -89,7 +89,7 @@ async fn a_chain_that_lacks_its_issuer_draws_a_warning_and_never_replaces_one_th
     let key = fleet.dir().join("server.key");
     fs::copy(other.path().join("server.key"), key).unwrap();
     let broken = read(other.path(), "server.pem") + &issuer;
-    reload(broken, "the chain in force holds its issuer").await;
+    reload(broken, "nothing shows that phones trust its issuer").await;
 }
 
 #[tokio::test]
