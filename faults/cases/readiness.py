@@ -1,10 +1,15 @@
 """A balancer that says `ready` must be able to route."""
 
+import ctypes
+import os
 import time
+from concurrent.futures import ThreadPoolExecutor
+
+from aioquic.quic.events import QuicEvent
 
 from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
-from faults.rig.network import Device, cut
+from faults.rig.network import Device, cut, drop
 from faults.rig.process import run, sh
 from faults.rig.stock import (
     SOURCE,
@@ -113,6 +118,121 @@ def balancer_started_without_a_route_stays_ready(control: bool) -> None:
 
 
 @case()
+def restarted_balancer_takes_all_traffic(control: bool) -> None:
+    """Both balancers lose their default routes, and one restarts. In the control neither does."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    sh("ip route add default dev lo")
+    fleet = Fleet(seeds=2).start(2, 1)
+    other, restarted = fleet.balancers
+    wait_served(dial(fleet, 1, 3) + dial(fleet, 2, 3))
+    refuse_routes("from 127.0.9.0/24")
+    logs = [it.process.log for it in fleet.balancers]
+    have_noticed = until(lambda: all("a route to them" in it() for it in logs), 15)
+    need(have_noticed, "the loss was not noticed")
+    if not control:
+        restarted.process.kill()
+        wait_ready(restarted.start())
+    expect(all(watch([other], 15)), "it stands aside for one that does no better")
+    sh(f"ip rule add pref 5 from {public(2)[0]} lookup local")
+    stands_aside = until(lambda: not other.is_ready(), 15)
+    expect(stands_aside, "ready while only the other can reply")
+
+
+def dial_from(
+    device: Device, fleet: Fleet, address: tuple[str, int], source: str
+) -> list[Stock]:
+    """A socket stays in the namespace of the thread that made it."""
+
+    def enter_and_dial() -> list[Stock]:
+        with open(device.enter[1].removeprefix("--net=")) as space:
+            need(ctypes.CDLL(None).setns(space.fileno(), 0) == 0, "setns failed")
+        return [Stock(fleet, address, source=source) for _ in range(3)]
+
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(enter_and_dial).result()
+
+
+@case()
+def path_filter_hides_a_lost_route(control: bool) -> None:
+    """A balancer loses its default route, and the reverse-path filter drops what phones send it. The control has no filter."""
+    world, fleet, source = Device("eth"), Fleet(seeds=2), "203.0.113.9"
+    world.sh(f"ip address add {source} dev lo")
+    sh(f"""ip address add 192.0.2.1 dev lo; ip address add 192.0.2.2 dev lo
+        ip route add default via 10.1.0.2
+        sysctl -qw net.ipv4.conf.to-eth.rp_filter={0 if control else 2}""")
+    other, victim = (fleet.balancer(listen=f"192.0.2.{n}:4433").start() for n in (1, 2))
+    wait_ready(fleet.backend().start(), other, victim)
+    wait_served(phones := dial_from(world, fleet, ("192.0.2.2", 4433), source))
+    # A reply that is under way would be refused, and give the loss away.
+    for phone in phones:
+        phone.talking = False
+    time.sleep(2)
+    mend = refuse_routes("from 192.0.2.2")
+    for phone in phones:
+        phone.talking = True
+    expect(until(lambda: not victim.is_ready(), 15), "ready while it cannot reply")
+    expect(other.is_ready(), "no balancer is left")
+    sh(mend)
+    expect(until(victim.is_ready, 10), "not ready with its route back")
+    wait_served(dial_from(world, fleet, ("192.0.2.2", 4433), source))
+
+
+class Downloader(Stock):
+    """It asks for long echoes and loses a packet of each, until it awaits data with nothing left to send.
+
+    From then on it hears nothing while it `is_held`.
+    """
+
+    is_held = owes_a_loss = False
+
+    def handle(self, event: QuicEvent, now: float) -> None:
+        super().handle(event, now)
+        if self.echoes and self.talking and not self.awaited:
+            self.awaited, self.owes_a_loss = os.urandom(3000), True
+            self.quic.send_stream_data(0, self.awaited)
+
+    def receive(self, data: bytes) -> None:
+        if self.echoes and self.talking and not self.quic._loss.bytes_in_flight:
+            self.is_held = self.quic._streams[0].sender.buffer_is_empty
+            self.talking = not self.is_held
+        if self.talking and self.owes_a_loss and len(data) > 600:
+            self.owes_a_loss = False
+        elif not self.is_held:
+            super().receive(data)
+
+
+@case()
+def dead_uplink_keeps_replies(control: bool) -> None:
+    """A balancer's link to phones dies in silence during downloads, and the router turns to another. In the control the balancer dies too."""
+    machine, fleet, address = Device("eth"), Fleet(), "192.0.2.1"
+    loose = "sysctl -qw " + " ".join(
+        f"net.ipv4.conf.all.{it}"
+        for it in ("route_localnet=1", "accept_local=1", "arp_announce=2")
+    )
+    sh(f"""{loose}; ip address add {address} dev lo
+        ip rule add pref 100 lookup local; ip rule del pref 0
+        ip route add default via 10.1.0.2 table 7""")
+    machine.sh(f"""{loose}; ip address del 127.0.0.1/8 dev lo
+        ip address add {address} dev lo""")
+    victim, other = (fleet.balancer(listen=f"{address}:4433") for _ in range(2))
+    other.argv = [*machine.enter, *other.argv[:-4]]
+    other.start("--tunnel", "10.1.0.2:4434", "--admin", "10.1.0.2:9464")
+    wait_ready(victim.start(), fleet.backend().start())
+    phones = [Downloader(fleet, (address, 4433)) for _ in range(6)]
+    need(until(lambda: all(it.is_held for it in phones), 30), "phones still send")
+    drop(f"iif lo ip saddr {address}")
+    drop(f"iif lo ip daddr {address}")
+    time.sleep(0.5)
+    sh(f"ip rule add pref 10 iif lo to {address} lookup 7")
+    if control:
+        victim.process.kill()
+    for phone in phones:
+        phone.is_held = False
+    is_served = until(lambda: not any(it.awaited for it in phones), 30)
+    expect(is_served, "replies stay on a balancer whose link is dead")
+
+
+@case()
 def nearby_clients_hide_a_lost_route(control: bool) -> None:
     """A balancer has served eight clients on its own subnet, and loses its default route. In the control they are beyond it."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
@@ -212,6 +332,21 @@ def firewall_refuses_a_balancers_replies(control: bool) -> None:
     failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
     need(until(lambda: victim.metric(failed), 15), "no reply was refused")
     expect(until(lambda: not victim.is_ready(), 12), "ready while it cannot reply")
+
+
+@case()
+def mute_uplink_stays_ready(control: bool) -> None:
+    """A balancer's replies are lost beyond its machine, while phones still reach it. In the control it loses its route to them."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    fleet = Fleet(seeds=2).start(2, 1)
+    victim, source = fleet.balancers[1], public(2)[0]
+    wait_served(dial(fleet, 2, 3))
+    if control:
+        refuse_routes(f"from {source}")
+    else:
+        drop(f"ip saddr {source} ip daddr {SOURCE}")
+    expect(until(lambda: not victim.is_ready(), 12), "ready while it cannot reply")
+    expect(not any(watch([victim], 5)), "ready while it cannot reply")
 
 
 @case()

@@ -12,11 +12,13 @@ the refused phone still has no route, and one of the last eight addresses that i
 A backend needs neither, since a false alarm costs it only a detour. A route that rejects counts as none, but never without a served address, since a list of reserved networks may hide a default route.
 A backend then replies through the balancers. A balancer tells the workers, which reply through another, and it stands aside after 3 s if another is sound.
 It then sends nothing by which to see that it was wrong, so its verdict lapses five minutes after the last refusal.
+A later fix lets a balancer notice the loss [without a refusal](path-filter-hides-a-lost-route.md).
 
 **What is left.** A firewall's refusal cannot be looked up without sending, so it is only reported, by `HomingRepliesRefused`. The case `firewall-refuses-a-balancers-replies` shows that.
 The same holds for a lost route to some phones beside a default route, and for a balancer whose last eight clients are all on its own subnet (`nearby-clients-hide-a-lost-route`), or that has served nobody and has a route that rejects.
 It also holds for a balancer that starts without its route (`balancer-started-without-a-route-stays-ready`). That one sees just what an idle balancer on a private network sees when a stranger writes to it:
 no default route, nobody served, and a refused reply. [Standing aside for that](stray-ipv6-packet-isolates-a-balancer.md) was the worse fault.
+A balancer with only nearby clients likewise sees just what one sees whose default route was replaced by narrower ones, when a stranger writes to it.
 
 **Tests.** The cases `balancer-that-cannot-reply-stays-ready`, `balancer-with-no-default-route-stays-isolated`, `replaced-default-route-isolates-a-balancer`,
 `rejecting-route-hides-a-lost-default` and `direct-backend-cannot-reply`, the tests in `routes.rs`, and `a_balancer_that_cannot_reply_stands_aside_only_while_another_can`.

@@ -16,7 +16,7 @@ use crate::state_file::StateFile;
 
 /// Inputs to take before the timers get a turn.
 const INPUTS_PER_TURN: usize = 1024;
-/// After this long with no reply refused, a balancer that stands aside tries phones again.
+/// After this long with no reply refused and no route lost, a balancer that stands aside tries phones again.
 const REFUSAL_LASTS: Duration = Duration::from_secs(300);
 
 /// The handle's owner ends a drain, by dropping the handle.
@@ -108,6 +108,7 @@ impl Control {
                 }
             }
             self.review_routes();
+            (self.core).compare_routes(self.shared.now(), |it| self.routes.lacks(it));
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
@@ -128,12 +129,14 @@ impl Control {
         }
         self.routes.look(ways);
         let is_lost = self.routes.is_lost();
-        self.core.set_route_lost(now, is_lost);
+        self.core.set_lost_routes(now, self.routes.lost());
         match (was_lost, is_lost) {
             (false, true) => {
-                tracing::error!("replies to phones are refused: give this machine a route to them")
+                tracing::error!(
+                    "phones cannot be reached: give this machine a route to them, or restart the balancer if it needs none"
+                )
             }
-            (true, false) => tracing::info!("replies to phones are no longer refused"),
+            (true, false) => tracing::info!("the way to phones no longer counts as lost"),
             _ => {}
         }
     }

@@ -4,7 +4,7 @@
 //! which follows the message, and which release 0.1 ignores. Any other change needs a new
 //! [`VERSION`].
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKeys};
 use serde::{Deserialize, Serialize};
@@ -114,7 +114,7 @@ pub(crate) struct Tail {
     pub acquaintances: Vec<u32>,
     /// From a balancer: incarnations of other workers, whose IDs name the receiver by another range.
     pub namesakes: Vec<u32>,
-    /// From a balancer: it has lost its route to phones.
+    /// From a balancer: it has lost its route to phones, or lacks all that others have lost.
     pub cannot_reply: bool,
     /// From a worker: a note that it wants on the balancer's disk.
     pub awaited: Option<Note>,
@@ -122,6 +122,8 @@ pub(crate) struct Tail {
     pub keeping: Option<Keeping>,
     /// From a balancer: backends that its outlook leaves out may be serving phones beyond a cut.
     pub may_undercount: bool,
+    /// From a balancer to another: some addresses that it has lost its route to.
+    pub lost_routes: Vec<IpAddr>,
 }
 
 /// Tells whether two balancers know the same workers.

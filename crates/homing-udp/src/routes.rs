@@ -4,6 +4,9 @@
 //! a private network may have no default route at all. So the way is lost only while there is no
 //! default route, the last refused phone still has none, and a witness shows that a route has gone.
 //! The witness is an address that was served, or the default route itself until one has been.
+//!
+//! No send need be refused, since a reverse-path filter drops the packets of phones that have no
+//! route. So on a machine that phones write to, a witness that loses its route is enough.
 
 use std::collections::VecDeque;
 use std::io;
@@ -75,6 +78,16 @@ struct Family {
     served: VecDeque<Way>,
     /// The latest refusal and its time, for as long as the way is lost.
     refused: Option<(Way, Instant)>,
+    /// The witnesses that had no route at the last look, with no default route either.
+    cut: Vec<Way>,
+    /// When the latest of them lost its route, for as long as that counts.
+    went: Option<Instant>,
+}
+
+impl Family {
+    fn is_lost(&self) -> bool {
+        self.refused.is_some() || self.went.is_some()
+    }
 }
 
 impl Routes {
@@ -107,13 +120,25 @@ impl Routes {
         }
     }
 
-    /// Takes the ways since the last look. While idle or refused it asks the kernel, in a few system calls.
+    /// Takes the ways since the last look. It asks the kernel, in a few system calls.
     pub fn look(&mut self, ways: Ways) {
         self.judge(Instant::now(), ways, look_up);
     }
 
     pub fn is_lost(&self) -> bool {
-        self.families.iter().any(|it| it.refused.is_some())
+        self.families.iter().any(Family::is_lost)
+    }
+
+    /// Up to two witnesses from each family in which the way is lost.
+    pub fn lost(&self) -> impl Iterator<Item = IpAddr> {
+        let lost = self.families.iter().filter(|it| it.is_lost());
+        lost.flat_map(|it| it.cut.iter().take(2).map(|way| way.to))
+    }
+
+    /// Whether the kernel says that it has no route to an address.
+    pub fn lacks(&self, to: IpAddr) -> bool {
+        let source = self.sources[usize::from(to.is_ipv6())];
+        matches!(source.and_then(|from| look_up(from, to)), Some(Err(_)))
     }
 
     fn judge(
@@ -134,23 +159,50 @@ impl Routes {
             let Some(source) = self.sources[index] else {
                 continue;
             };
-            let to = NOWHERE[index];
-            family.had_default_route =
-                is_idle && (family.had_default_route || look_up(source, to) == Some(Ok(())));
-            let fault = |way: &Way| look_up(way.from.unwrap_or(source), way.to)?.err();
-            let is_cut = |way: &Way| fault(way).is_some();
             let latest = ways.refused[index].map(|way| (way, now)).or(family.refused);
+            if latest.is_none() && !self.needs_witness {
+                continue;
+            }
+            let to = NOWHERE[index];
+            let route = |way: &Way| look_up(way.from.unwrap_or(source), way.to);
+            let default_fault = |way: &Way| route(&Way { to, ..*way })?.err();
+            let is_cut = |way: &Way| matches!(route(way), Some(Err(_)));
+            let is_routed = |way: &Way| route(way) == Some(Ok(()));
+
+            let anywhere = Way { from: None, to };
+            family.had_default_route = family.had_default_route || is_routed(&anywhere);
+            let default_went = |way: &Way| {
+                family.had_default_route && default_fault(way) == Some(NoRoute::Missing)
+            };
+            let mut cut = Vec::from(family.served.clone());
+            // A list of reserved networks may hide a default route.
+            cut.retain(|it| is_cut(it) && default_fault(it).is_some());
+            if is_idle {
+                let refused = latest.map(|(way, _)| Way { to, ..way });
+                cut.extend([anywhere].into_iter().chain(refused).find(default_went));
+            }
+
+            let mut missed = (family.cut.iter()).chain(family.refused.iter().map(|(way, _)| way));
+            if self.needs_witness && cut.iter().any(|it| !family.cut.contains(it)) {
+                family.went = Some(now);
+            } else if cut.is_empty() || missed.any(is_routed) {
+                family.went = None;
+            }
             family.refused = latest.filter(|&(way, at)| {
-                let is_lost = match fault(&Way { to, ..way }) {
-                    Some(NoRoute::Missing) if family.had_default_route || !self.needs_witness => {
-                        true
-                    }
-                    // A list of reserved networks may hide a default route.
-                    Some(_) => family.served.iter().any(is_cut),
-                    None => false,
-                };
+                let is_lost = default_fault(&way).is_some_and(|fault| {
+                    !cut.is_empty() || fault == NoRoute::Missing && !self.needs_witness
+                });
                 is_lost && is_cut(&way) && now - at < self.patience
             });
+
+            // One of several private networks may be gone for good. Any wider loss counts anew at
+            // the next look, since no refusal may come to renew it.
+            let is_over = |at: &mut Instant| now - *at >= self.patience;
+            let has_lapsed = family.refused.is_none() && family.went.take_if(is_over).is_some();
+            if has_lapsed && (default_went(&anywhere) || cut.len() == family.served.len()) {
+                cut.clear();
+            }
+            family.cut = cut;
         }
     }
 }
@@ -238,6 +290,8 @@ mod tests {
                 let is_routed = routed.iter().any(|it| address(*it) == to);
                 (!routed.contains(&MOVED)).then_some(is_routed.then_some(()).ok_or(fault))
             });
+            let is_named = routes.lost().next().is_some();
+            assert!(is_named == routes.is_lost() || !routes.needs_witness);
         }
         routes.is_lost()
     }
@@ -252,7 +306,35 @@ mod tests {
         let near: &[u8] = &[MONITOR];
         let both: &[u8] = &[PHONE, MONITOR];
         assert!(lost_after(&[(ALL, &[PHONE]), (near, both), (near, near)]));
-        assert!(!lost_after(&[(ALL, &[PHONE]), (&[], &[])]), "none needs it");
+    }
+
+    #[test]
+    fn a_route_that_goes_needs_no_refusal() {
+        let (served, quiet): (Look, Look) = ((ALL, &[PHONE]), (&[], &[]));
+        assert!(lost_after(&[served, quiet]));
+        assert!(lost_by(NoRoute::Rejected, &[served, quiet]));
+        assert!(lost_after(&[(ALL, &[]), quiet]), "it was idle");
+        assert!(!lost_after(&[served, (&[DEFAULT], &[])]), "one is barred");
+        assert!(!lost_after(&[served, (&[PHONE], &[])]));
+        assert!(!lost_after(&[(ALL, &[]), quiet, (&[PHONE], &[PHONE])]));
+        let narrow: Look = (&[PHONE], &[]);
+        assert!(!lost_after(&[served, (ALL, &[STRAY]), quiet, narrow]));
+        let backend = Routes::with_detour(address(0));
+        assert!(!judge(backend, NoRoute::Missing, &[served, quiet]));
+    }
+
+    #[test]
+    fn a_loss_counts_again_after_it_lapses_unless_only_one_private_network_went() {
+        let lost = |before: &'static [u8], after: &'static [u8]| {
+            [3, 4, 5].map(|seconds| {
+                let mut looks: Vec<Look> = vec![(before, &[PHONE]), (before, &[MONITOR])];
+                looks.resize(2 + seconds, (after, &[]));
+                lost_after(&looks)
+            })
+        };
+        assert_eq!(lost(ALL, &[MONITOR]), [true, false, true]);
+        assert_eq!(lost(&[PHONE, MONITOR], &[]), [true, false, true]);
+        assert_eq!(lost(&[PHONE, MONITOR], &[MONITOR]), [true, false, false]);
     }
 
     #[test]

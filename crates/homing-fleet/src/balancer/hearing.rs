@@ -255,7 +255,7 @@ impl Balancer {
             is_veteran: self.is_veteran(now),
             restarting: self.peers.seen_restarting(now) + self.peers.draining(now),
             misses_a_worker: self.readiness.misses_a_worker,
-            cannot_reply: self.readiness.cannot_reply.is_some(),
+            cannot_reply: self.readiness.cannot_reply.is_some() || self.readiness.is_no_better,
             awaits_a_peer: self.needs.awaits_a_peer,
             acquaintances,
             ..beat.tail.unwrap_or_default()
@@ -297,6 +297,8 @@ impl Balancer {
                     peer.restarting = beat.tail.as_ref().map_or(0, |it| it.restarting);
                     let known = beat.tail.as_ref().map(|it| it.known);
                     peer.knows_more = known.filter(|it| it.exceeds(self.census.known));
+                    let lost = beat.tail.as_ref().map_or(&[][..], |it| &it.lost_routes);
+                    self.readiness.hear_of_losses(peer, lost);
                 }
                 self.learn(now, beat);
                 self.knows_epoch |= beat.report.state.has_caught_up();
@@ -338,11 +340,12 @@ impl Balancer {
         let newcomer = peer
             .report
             .is_none_or(|report| report.state == State::Starting);
-        let beat = Beat {
+        let mut beat = Beat {
             balancers: self.gossip(newcomer),
             urgent,
             ..self.beat(now, acquaintances::page(now, &self.strangers.heard))
         };
+        beat.tail.get_or_insert_default().lost_routes = self.readiness.lost_routes.clone();
         self.node.send(now, address, echo, Body::Beat(beat.into()));
     }
 

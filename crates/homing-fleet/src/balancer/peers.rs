@@ -1,7 +1,7 @@
 //! The other balancers.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use homing_quic::Time;
@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub restarting: u32,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
+    /// By its last heartbeat, some addresses that it has lost its route to.
+    pub lost_routes: Vec<IpAddr>,
     /// When its port was last reported closed, if it has not been heard since.
     pub port_closed: Option<Time>,
     /// It has been reported missing.

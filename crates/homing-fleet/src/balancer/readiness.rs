@@ -3,12 +3,20 @@
 //! It stands aside only where another may do better. When the workers are simply dead, it stays to
 //! reset their phones.
 
+use std::net::IpAddr;
+
 use homing_quic::Time;
 
 use super::Balancer;
 use super::members::Member;
-use crate::timing::{MISSING, UNHEARD};
+use super::peers::Peer;
+use crate::timing::{BEAT, MISSING, UNHEARD};
 use crate::{Role, State};
+
+/// How many addresses a heartbeat names.
+pub(super) const MAX_LOST_ROUTES: usize = 4;
+/// How many of those are looked up at a time.
+const MAX_COMPARED: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Readiness {
@@ -20,13 +28,41 @@ pub(super) struct Readiness {
     pub misses_a_worker: bool,
     /// Since when it has had no route to phones.
     pub cannot_reply: Option<Time>,
+    /// Some addresses that it has lost its route to.
+    pub lost_routes: Vec<IpAddr>,
+    /// Other balancers have lost routes, and it has none of them either.
+    pub is_no_better: bool,
+    next_comparison: Time,
+}
+
+impl Readiness {
+    pub fn hear_of_losses(&mut self, peer: &mut Peer, lost: &[IpAddr]) {
+        if peer.lost_routes != lost {
+            (peer.lost_routes, self.next_comparison) = (lost.to_vec(), Time::ZERO);
+        }
+    }
 }
 
 impl Balancer {
-    /// Says whether replies to phones fail for want of a default route.
-    pub fn set_route_lost(&mut self, now: Time, is_lost: bool) {
+    /// Names addresses that show that the machine has lost its way to phones, or none if it has not.
+    pub fn set_lost_routes(&mut self, now: Time, lost: impl IntoIterator<Item = IpAddr>) {
         let readiness = &mut self.readiness;
+        readiness.lost_routes = lost.into_iter().take(MAX_LOST_ROUTES).collect();
+        let is_lost = !readiness.lost_routes.is_empty();
         readiness.cannot_reply = is_lost.then(|| readiness.cannot_reply.unwrap_or(now));
+    }
+
+    /// Call ahead of each [`Balancer::handle_timeout`]. A balancer that started after a route went
+    /// has seen no loss, and the others must not stand aside for it if it `lacks_route` too.
+    pub fn compare_routes(&mut self, now: Time, lacks_route: impl Fn(IpAddr) -> bool) {
+        if now < self.readiness.next_comparison {
+            return;
+        }
+        let heard = self.peers.iter().filter(|(_, it)| it.is_heard(now));
+        let lost = heard.flat_map(|(_, it)| it.lost_routes.iter().copied());
+        let mut lost = lost.take(MAX_COMPARED).peekable();
+        self.readiness.is_no_better = lost.peek().is_some() && lost.all(lacks_route);
+        self.readiness.next_comparison = now + BEAT;
     }
 
     /// A short fault is waited out, since the router is slower to bring a balancer back.

@@ -263,14 +263,15 @@ impl Worker {
         let direct = &self.config.direct_return;
         let headroom = if direct.is_empty() { HEADER_LEN } else { 0 };
         let packet = &mut buffer[headroom..];
-        let (route, len) = if let Some(reset) = self.resets.pop_front() {
+        let (route, len, timeouts) = if let Some(reset) = self.resets.pop_front() {
             packet[..reset.len].copy_from_slice(&reset.bytes[..reset.len]);
-            (reset.route, reset.len)
+            (reset.route, reset.len, 0)
         } else {
             let transmit = self.listener.poll_transmit(now, packet)?;
-            (transmit.route, transmit.len)
+            let timeouts = self.listener.timeouts_before_datagram();
+            (transmit.route, transmit.len, timeouts)
         };
-        let (balancer, public) = self.links.way_out(route);
+        let (balancer, public) = self.links.way_out(route, timeouts);
         if direct.iter().any(|bound| can_send_from(*bound, public)) {
             return Some(Transmit {
                 to: route.remote,

@@ -1,9 +1,13 @@
 //! A balancer that is ready can route, and the fleet is never left without one that can.
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use homing_fleet::{Action, State};
 
 use crate::partitions::{is_between, ready};
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
+
+const FAR: IpAddr = IpAddr::V4(Ipv4Addr::new(198, 51, 100, 1));
 
 #[track_caller]
 fn assert_settles(rig: &mut Rig, expected: &[bool]) {
@@ -129,10 +133,54 @@ fn a_balancer_that_cannot_reply_stands_aside_only_while_another_can() {
         [true, true],
     ] {
         for (node, is_lost) in rig.balancers.iter_mut().zip(lost) {
-            node.core.set_route_lost(rig.now, is_lost);
+            node.core.set_lost_routes(rig.now, is_lost.then_some(FAR));
         }
         assert_settles(&mut rig, &[!lost[0] || lost[1], !lost[1] || lost[0]]);
     }
+}
+
+#[test]
+fn no_balancer_stands_aside_for_a_restarted_one_that_lacks_the_same_route() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let mut rig = Rig::busy(2, 3, 6);
+        for node in &mut rig.balancers {
+            node.core.set_lost_routes(rig.now, [FAR]);
+        }
+        rig.run(secs(5));
+        rig.start_balancer(1, disk);
+        for _ in 0..800 {
+            rig.balancers[1].core.compare_routes(rig.now, |_| true);
+            rig.run(ms(10));
+            assert!(ready(&rig)[0]);
+        }
+        assert!(ready(&rig)[1]);
+        rig.run(secs(1));
+        rig.balancers[1].core.compare_routes(rig.now, |_| false);
+        assert_settles(&mut rig, &[false, true]);
+    }
+}
+
+#[test]
+fn replies_leave_a_draining_balancer_though_the_others_lack_a_route() {
+    let mut rig = Rig::busy(2, 1, 8);
+    for node in &mut rig.balancers {
+        node.core.set_lost_routes(rig.now, [FAR]);
+    }
+    rig.balancers[0].core.drain(rig.now, secs(60));
+    rig.run(secs(1));
+    rig.tape = Some(Vec::new());
+    for _ in 0..2000 {
+        // The router has not noticed, so this copy comes first.
+        rig.run(ms(1));
+        let phone = &rig.phones[0];
+        let (from, packet) = (phone.address(0), phone.last_sent.clone());
+        rig.arrive(0, from, &packet);
+    }
+    let tape = rig.tape.take().unwrap();
+    let went =
+        |from, to| (tape.iter()).any(|it| !it.is_control() && (it.from, it.to) == (from, to));
+    assert!(went(balancer(0), worker(0)));
+    assert!(!went(worker(0), balancer(0)));
 }
 
 #[test]

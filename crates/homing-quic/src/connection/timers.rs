@@ -157,6 +157,14 @@ impl Connection {
         self.recovery.clear_backoff();
     }
 
+    /// The timeouts in a row, if a probe is owed and the peer has been silent since an earlier one.
+    pub(crate) fn timeouts_before_owed_probe(&self) -> u8 {
+        match self.data.sent.probes_owed {
+            0 => 0,
+            _ => self.recovery.timeouts_in_silence(),
+        }
+    }
+
     fn idle_deadline(&self) -> Time {
         let probe_timeout = self.recovery.probe_timeout(Space::Data);
         self.idle.deadline(probe_timeout)

@@ -160,6 +160,7 @@ pub struct Listener<I: ?Sized> {
     deferred: Deferred,
     governor: Governor,
     to_send: VecDeque<u32>,
+    timeouts_before_datagram: u8,
     to_report: VecDeque<u32>,
     replies: VecDeque<(Route, Vec<u8>)>,
     timers: TimerWheel,
@@ -197,6 +198,7 @@ impl<I: IdIssuer> Listener<I> {
             governor: Governor::new(),
             deferred: Deferred::default(),
             to_send: VecDeque::new(),
+            timeouts_before_datagram: 0,
             to_report: VecDeque::new(),
             replies: VecDeque::new(),
             timers: TimerWheel::new(now),
@@ -230,6 +232,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Datagrams of one session come together. `buffer` holds at least `MAX_DATAGRAM` bytes.
     /// Sending can raise events.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        self.timeouts_before_datagram = 0;
         let transmit = self.next_from_sessions(now, buffer).or_else(|| {
             let (route, datagram) = self.replies.pop_front()?;
             buffer[..datagram.len()].copy_from_slice(&datagram);
@@ -240,6 +243,13 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         })?;
         self.stats.datagrams_sent += 1;
         Some(transmit)
+    }
+
+    /// If `poll_transmit` has just given a probe for a client that stays silent, the number of
+    /// timeouts in a row that led to it, and otherwise 0. A driver may send it by another way.
+    #[inline]
+    pub fn timeouts_before_datagram(&self) -> u8 {
+        self.timeouts_before_datagram
     }
 
     /// Right only after `poll_transmit` has given `None`. Timers have 1 ms steps.
@@ -498,9 +508,13 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                     slot.session.set_fleet_queue(self.governor.queue());
                 }
                 let mut source = self.directory.for_session(key, slot.first_block);
+                let timeouts = slot.session.timeouts_before_owed_probe();
                 if !is_deferred
                     && let Some(transmit) = slot.session.transmit(now, buffer, Some(&mut source))
                 {
+                    if timeouts > 0 && slot.session.timeouts_before_owed_probe() == 0 {
+                        self.timeouts_before_datagram = timeouts;
+                    }
                     return Some(transmit);
                 }
                 slot.awaits_send = false;

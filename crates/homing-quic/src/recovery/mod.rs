@@ -433,6 +433,11 @@ impl Recovery {
         self.timeouts = self.timeouts.saturating_add(1);
     }
 
+    /// The timeouts in a row, or 0 if the peer has been heard since the last but one.
+    pub fn timeouts_in_silence(&self) -> u8 {
+        if self.backoff > 1 { self.timeouts } else { 0 }
+    }
+
     pub fn is_backing_off(&self) -> bool {
         self.backoff > 0
     }

@@ -5,6 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::*;
+use crate::balancer::readiness::MAX_LOST_ROUTES;
 use crate::keys::Keys;
 use crate::message::{Extras, MAX_NAMESAKES, Outlook, Stamp};
 use crate::note::Keeping;
@@ -94,6 +95,21 @@ fn from_a_balancer(is_starting: bool) -> (Extras, Tail) {
     (extras, tail)
 }
 
+fn between_balancers() -> (Extras, Tail) {
+    let extras = Extras {
+        publics: Some(addresses(MAX_PUBLICS)),
+        ..Extras::default()
+    };
+    let lost_routes = vec![addresses(1)[0].ip(); MAX_LOST_ROUTES];
+    (
+        extras,
+        Tail {
+            lost_routes,
+            ..tail()
+        },
+    )
+}
+
 fn size(balancers: usize, (extras, tail): (Extras, Tail)) -> usize {
     let secret = Fingerprint([0; 4]);
     let report = Report {
@@ -143,6 +159,7 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
     let sizes = [
         size(GOSSIP, from_a_balancer(false)),
         size(GOSSIP_TO_NEWCOMER, from_a_balancer(true)),
+        size(GOSSIP_TO_NEWCOMER, between_balancers()),
     ];
     assert!(sizes.iter().all(|it| *it <= ROOM), "{sizes:?}");
 }

@@ -52,6 +52,9 @@ pub(super) struct Link {
     added: Time,
     /// Known only as the source of a tunnel packet.
     hearsay: bool,
+    /// It answers, and is neither leaving nor without a secret.
+    is_running: bool,
+    /// It is running, and has its routes to phones.
     usable: bool,
     forgotten: bool,
 }
@@ -87,6 +90,7 @@ impl Links {
             delivered: [false; 2],
             added: now,
             hearsay: false,
+            is_running: false,
             usable: false,
             forgotten: false,
         };
@@ -185,24 +189,41 @@ impl Links {
 
     /// The balancer and the public address for a reply: those that it came by, unless that
     /// balancer is quiet or leaving and a better one has the address.
+    ///
+    /// A balancer may not know that its link to phones is dead, and a phone that only listens sends
+    /// nothing by another. So the others take turns to carry the probe that follows an even number of
+    /// `timeouts`. Only probes go that way, since the other balancer may be the worse one.
     #[inline]
-    pub fn way_out(&self, route: Route) -> (SocketAddr, SocketAddr) {
+    pub fn way_out(&self, route: Route, timeouts: u8) -> (SocketAddr, SocketAddr) {
         let (mut link, public) = (
             &self.links[(route.local >> 16) as usize],
             route.local as u16,
         );
         if !link.usable {
-            let first = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len().max(1);
-            let (before, after) = self.usable.split_at(first);
-            let mut others = after
-                .iter()
-                .chain(before)
-                .map(|&it| &self.links[usize::from(it)]);
-            link = others
-                .find(|other| other.can_send_from(public))
-                .unwrap_or(link);
+            link = self.stand_in_for(link, route);
+        }
+        if timeouts > 0 && timeouts.is_multiple_of(2) {
+            let others = (self.usable_for(route)).filter(|it| it.address != link.address);
+            let turn = usize::from(timeouts / 2) % others.clone().count().max(1);
+            link = others.clone().nth(turn).unwrap_or(link);
         }
         (link.address, self.publics.address(public))
+    }
+
+    /// The usable links that have a route's public address, in an order of that phone's own.
+    fn usable_for(&self, route: Route) -> impl Iterator<Item = &Link> + Clone {
+        let first = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len().max(1);
+        let (before, after) = self.usable.split_at(first);
+        let links = (after.iter().chain(before)).map(|&it| &self.links[usize::from(it)]);
+        links.filter(move |it| it.can_send_from(route.local as u16))
+    }
+
+    /// A balancer that has no route to some phones is still better than one that is quiet or leaving.
+    fn stand_in_for<'a>(&'a self, link: &'a Link, route: Route) -> &'a Link {
+        let mut all = std::iter::once(link).chain(&self.links);
+        (self.usable_for(route).next())
+            .or_else(|| all.find(|it| it.is_running && it.can_send_from(route.local as u16)))
+            .unwrap_or(link)
     }
 
     pub fn heard(&mut self, index: u16, contact: Contact) {
@@ -231,11 +252,11 @@ impl Links {
             && can_reply
             && (beat.tail.as_ref()).is_some_and(|it| !it.misses_a_worker && !it.out_of_touch);
         link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
-        let usable = can_reply
-            && !matches!(
-                report.state,
-                State::Draining | State::Stopped | State::LacksSecret
-            );
+        link.is_running = !matches!(
+            report.state,
+            State::Draining | State::Stopped | State::LacksSecret
+        );
+        let usable = can_reply && link.is_running;
         let is_first = usable && self.usable.is_empty();
         self.set_usable(index, usable);
         if !is_first {
@@ -277,6 +298,7 @@ impl Links {
             }
             let (address, last) = (link.address, link.contact.heard.unwrap_or(link.added));
             to_ask.extend(link.usable.then_some(index));
+            link.is_running = false;
             self.set_usable(index, false);
             if now - last > MEMORY && !self.usable.is_empty() && !seeds.contains(&address) {
                 let link = self.get_mut(index);
