@@ -17,7 +17,9 @@ The price is that [a stream in another account](bugs/lost-stream-starves-another
 
 **One event tests a stream.** JetStream's word on a leader can be stale, and subscribers see every repeat.
 
-**Until JetStream has listed its streams, every event may have one.** Those that nobody acknowledges are kept, and sorted when the list comes. Silence and errors never make a backend forget a stream that it has known.
-[Thirty seconds with no answer at all](bugs/unanswered-listing-keeps-every-event.md) mean that there is none.
+**Only a whole listing says which streams there are, and only a stream's own answer settles its events.** Silence, errors and [refusals](bugs/brief-refusal-unguards-a-stream.md) never make a backend forget a stream.
+Until the first listing, every event may have one. So events [wait for their turn](bugs/new-backend-puts-pings-out-of-order.md), and a copy of each stays [whoever answers it](bugs/other-stream-answers-for-a-lost-one.md). They are sorted when the listing comes.
+If [a plain server has brought no word of JetStream](bugs/new-backend-on-a-plain-server-loses-pings.md), or NATS refuses the question, events go at once and only the copies stay.
+[Thirty seconds with no answer at all](bugs/unanswered-listing-keeps-every-event.md) mean that there is no stream. A server with neither JetStream nor a cluster shows that at once.
 
 **Phones keep the pings that a stream is owed,** so those outlive the backend. The price is that a phone whose session breaks during the outage repeats up to 1,024.

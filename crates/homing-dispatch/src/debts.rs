@@ -6,14 +6,19 @@
 //!
 //! Subscribers do not wait with a stream that is stalled. They are shown its events early, in
 //! messages that it is told to refuse, and see them again in their turn.
+//!
+//! Only a listing says which stream keeps an event, and only that stream's answer settles it. Until
+//! then the event is treated as owed to a stream, and a copy stays whoever answers it.
 
+mod copies;
 mod queue;
 
 use std::collections::VecDeque;
 
 use tokio::time::Instant;
 
-use self::queue::{Debt, KEPT_BYTES, MAX_SENT_BYTES, PROMPT, Queue};
+use self::copies::Copies;
+use self::queue::{Debt, KEPT_BYTES, MAX_SENT_BYTES, PROMPT, Queue, TEST_AFTER};
 use crate::events::{Class, Record};
 use crate::outbox::Weigh;
 use crate::subject::{Prefix, matches};
@@ -22,9 +27,19 @@ use crate::subject::{Prefix, matches};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Listed {
     pub name: String,
+    /// Its JetStream domain, if that is known. It may be empty.
+    pub domain: Option<String>,
     /// What it keeps and acknowledges, with wildcards.
     pub subjects: Vec<String>,
     pub is_led: bool,
+}
+
+/// Who has answered an event. A stream beyond a leaf node can have the name of one on this side.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Signer {
+    pub name: String,
+    /// A refusal does not give it.
+    pub domain: Option<String>,
 }
 
 /// What a stream says of an event.
@@ -49,8 +64,13 @@ pub enum Ticket {
 
 pub struct Debts {
     prefix: Prefix,
-    /// If there may be others, the last has no name and stands for them.
+    /// If there may be others, the last few have no name and stand for them.
     streams: Vec<Stream>,
+    /// The names of those others, if JetStream has given them.
+    missing: Vec<String>,
+    copies: Copies,
+    /// There is no sign of a stream, so nothing waits for one, but copies are kept.
+    is_in_doubt: bool,
     /// What a stream that is gone had held up, and so many of those are on their way.
     /// Subscribers, or a stream in another account, may still lack them.
     orphans: (VecDeque<Debt>, usize),
@@ -61,6 +81,7 @@ pub struct Debts {
 
 struct Stream {
     name: Option<String>,
+    domain: Option<String>,
     subjects: Vec<String>,
     state: State,
     /// By [`Class`], so that pings never push a photo out.
@@ -80,8 +101,11 @@ impl Debts {
     /// Until it learns otherwise, any event may have a stream.
     pub fn new(prefix: Prefix) -> Self {
         Self {
+            streams: Stream::unlisted(&prefix, State::Led).into(),
             prefix,
-            streams: vec![Stream::unlisted()],
+            missing: Vec::new(),
+            copies: Copies::default(),
+            is_in_doubt: false,
             orphans: Default::default(),
             next_number: 0,
             unkept: 0,
@@ -91,15 +115,16 @@ impl Debts {
     /// Takes JetStream's answer to a question that was put at `asked`. Of the `missing` streams it
     /// gave only the names.
     pub fn learn(&mut self, mut listed: Vec<Listed>, missing: &[String], asked: Instant) {
-        let mut is_whole = true;
+        (self.missing, self.is_in_doubt) = (Vec::new(), false);
         for name in missing {
             match (self.streams.iter()).find(|it| it.name.as_ref() == Some(name)) {
                 Some(known) => listed.push(Listed {
                     name: name.clone(),
+                    domain: known.domain.clone(),
                     subjects: known.subjects.clone(),
                     is_led: false,
                 }),
-                None => is_whole = false,
+                None => self.missing.push(name.clone()),
             }
         }
         let mut before = std::mem::take(&mut self.streams);
@@ -110,34 +135,94 @@ impl Debts {
             let same = before.extract_if(.., is_same).next();
             let mut stream = same.unwrap_or(Stream {
                 name: Some(it.name),
+                domain: None,
                 subjects: it.subjects,
                 state: State::Lost(asked),
                 queues: Default::default(),
             });
+            stream.domain = it.domain;
             if it.is_led && matches!(stream.state, State::Lost(since) if since <= asked) {
                 stream.state = State::Led;
             }
             self.streams.push(stream);
         }
-        self.streams.extend((!is_whole).then(Stream::unlisted));
-        // Whatever was owed to a stream that is unlisted, changed or gone goes to its present one.
+        if !self.missing.is_empty() {
+            (self.streams).extend(Stream::unlisted(&self.prefix, State::Lost(asked)));
+        }
+        self.sort_out(before, asked);
+    }
+
+    /// Says, before any listing, whether there is a sign of JetStream. Either way no event is forgotten.
+    pub fn expect_streams(&mut self, is_likely: bool, now: Instant) {
+        let was_likely = !self.streams.is_empty();
+        self.is_in_doubt = !is_likely;
+        if is_likely != was_likely {
+            let before = std::mem::take(&mut self.streams);
+            if is_likely {
+                self.streams = Stream::unlisted(&self.prefix, State::Lost(now)).into();
+            }
+            self.sort_out(before, now);
+        }
+    }
+
+    /// Gives the copies, and what was owed to streams that are unlisted, changed or gone, to their
+    /// present streams.
+    fn sort_out(&mut self, before: Vec<Stream>, now: Instant) {
         let mut debts = Vec::new();
+        for mut copy in std::mem::take(&mut self.copies).drain() {
+            let subject = copy.debt.record.subject(&self.prefix);
+            let stays = match self.streams.iter().find(|it| it.keeps(&subject)) {
+                None => self.is_in_doubt,
+                Some(stream)
+                    if (copy.signers.iter()).any(|it| stream.may_be(it, &self.missing)) =>
+                {
+                    stream.name.is_none()
+                }
+                Some(_) => {
+                    self.unkept += copy.dropped;
+                    debts.push((Some(copy.number), copy.debt));
+                    continue;
+                }
+            };
+            if stays {
+                // This keeps it ahead of those that have had no ticket.
+                copy.number = copy.debt.first;
+                self.copies.put_back(copy);
+            }
+        }
         for queue in before.into_iter().flat_map(|it| it.queues) {
             self.unkept += queue.dropped;
             debts.extend((queue.sent.into_iter()).map(|(number, debt)| (Some(number), debt)));
             debts.extend(queue.unsent.into_iter().map(|debt| (None, debt)));
         }
         debts.sort_by_key(|(_, debt)| debt.first);
-        for (number, debt) in debts {
+        for (number, mut debt) in debts {
             let Some(stream) = self.keeper(&debt.record.subject(&self.prefix)) else {
-                let was_held = debt.shown != Some(debt.first);
-                self.orphans.0.extend(was_held.then_some(debt));
+                if debt.shown.replace(debt.first) != Some(debt.first) {
+                    self.orphans.0.push_back(debt.clone());
+                }
+                if self.is_in_doubt {
+                    self.copies.keep(debt.first, debt);
+                }
                 continue;
             };
             let queue = &mut stream.queues[debt.record.class() as usize];
             match number.filter(|_| queue.unsent.is_empty()) {
-                Some(number) => queue.send(number, debt),
+                Some(number) => {
+                    queue.send(number, debt);
+                    queue.closed.get_or_insert(now);
+                }
                 None => queue.keep(debt),
+            }
+        }
+    }
+
+    /// Has one event test each listed stream that has been lost for a while. Without a
+    /// listing, only a new event would show that it is back.
+    pub fn test_lost(&mut self, now: Instant) {
+        for stream in self.streams.iter_mut().filter(|it| it.name.is_some()) {
+            if matches!(stream.state, State::Lost(since) if since + TEST_AFTER <= now) {
+                stream.state = State::Led;
             }
         }
     }
@@ -154,22 +239,27 @@ impl Debts {
     /// Whether news from JetStream would let something go.
     pub fn awaits_news(&self) -> bool {
         let waits = |it: &Stream| it.name.is_none() || matches!(it.state, State::Lost(_));
-        (self.streams.iter()).any(|it| waits(it) && it.queues.iter().any(|it| it.len() > 0))
+        self.copies.len() > 0
+            || (self.streams.iter()).any(|it| waits(it) && it.queues.iter().any(|it| it.len() > 0))
     }
 
     /// Whether an acknowledgement, or room in the next batch, would let something go.
     pub fn is_busy(&self) -> bool {
-        let is_up = |it: &&Stream| it.name.is_some() && !matches!(it.state, State::Lost(_));
-        let mut queues = self.streams.iter().filter(is_up).flat_map(|it| &it.queues);
+        let is_up = |it: &&Stream| !matches!(it.state, State::Lost(_));
+        let mut queues = (self.streams.iter().filter(is_up))
+            .flat_map(|it| [Class::Ping, Class::Photo].map(|class| &it.queues[class as usize]));
         !self.orphans.0.is_empty() || queues.any(|it| !it.unsent.is_empty())
     }
 
-    /// Whether a new event of this kind could push out one that subscribers have yet to see.
+    /// Whether a new event of this kind could push out one that subscribers have yet to see, or
+    /// would only wait behind the orphans.
     pub fn is_full(&self, class: Class) -> bool {
         let mut queues = self.streams.iter().map(|it| &it.queues[class as usize]);
-        queues.any(|it| {
-            it.unsent_bytes > KEPT_BYTES && it.unsent.back().is_some_and(|it| it.shown.is_none())
-        })
+        !self.orphans.0.is_empty()
+            || queues.any(|it| {
+                it.unsent_bytes > KEPT_BYTES
+                    && it.unsent.back().is_some_and(|it| it.shown.is_none())
+            })
     }
 
     /// Takes a new event. Unless it can go at once, [`Self::due`] gives it later.
@@ -181,18 +271,28 @@ impl Debts {
         now: Instant,
     ) -> Option<Ticket> {
         let number = self.next_number;
-        let Some(stream) = self.keeper(subject) else {
+        let is_held = !self.orphans.0.is_empty() && record.class() != Class::Visit;
+        let keeper = self.streams.iter_mut().find(|it| it.keeps(subject));
+        if keeper.is_none() && !is_held && !self.is_in_doubt {
             return Some(Ticket::Plain);
-        };
+        }
         let mut debt = Debt {
             record: record.clone(),
             after,
             came: now,
             first: number,
-            shown: None,
+            shown: Some(number),
         };
-        // Only what can be repeated waits for its turn. Unlisted streams may be well, and many.
-        let is_in_order = stream.name.is_some() && record.class() != Class::Visit;
+        self.next_number += 1;
+        let Some(stream) = keeper else {
+            self.orphans.0.extend(is_held.then(|| debt.clone()));
+            if self.is_in_doubt {
+                self.copies.keep(number, debt);
+            }
+            return (!is_held).then_some(Ticket::Awaited(number));
+        };
+        // Only what can be repeated waits for its turn.
+        let is_in_order = record.class() != Class::Visit;
         let (state, queue) = (stream.state, &mut stream.queues[record.class() as usize]);
         let goes = !is_in_order
             || (queue.unsent.is_empty() && state.admits(queue, now, || subject.to_owned()));
@@ -201,7 +301,6 @@ impl Debts {
             true => queue.send(number, debt),
             false => queue.keep(debt),
         }
-        self.next_number += 1;
         goes.then_some(Ticket::Awaited(number))
     }
 
@@ -215,6 +314,7 @@ impl Debts {
     pub fn take_back(&mut self, first: u64) {
         self.orphans.1 = 0;
         self.orphans.0.retain(|it| it.first < first);
+        self.copies.take_back(first);
         for queue in self.streams.iter_mut().flat_map(|it| &mut it.queues) {
             queue.take_back(first);
         }
@@ -247,7 +347,7 @@ impl Debts {
             due.push((Ticket::Plain, debt.record.clone()));
             self.orphans.1 += 1;
         }
-        for stream in self.streams.iter_mut().filter(|it| it.name.is_some()) {
+        for stream in &mut self.streams {
             let (state, is_lost) = (stream.state, matches!(stream.state, State::Lost(_)));
             for class in [Class::Photo, Class::Ping] {
                 let (queue, mut used) = (&mut stream.queues[class as usize], 0);
@@ -287,17 +387,22 @@ impl Debts {
         due
     }
 
-    pub fn hear(&mut self, number: u64, name: &str, ack: Ack, now: Instant) {
-        for stream in &mut self.streams {
-            let is_own = stream.name.as_deref() == Some(name);
+    pub fn hear(&mut self, number: u64, signer: &Signer, ack: Ack, now: Instant) {
+        for stream in (self.streams.iter_mut()).filter(|it| it.may_be(signer, &self.missing)) {
             if ack == Ack::Skipped {
-                if is_own && matches!(stream.state, State::Lost(_)) {
+                if matches!(stream.state, State::Lost(_)) {
                     stream.state = State::Led;
                 }
-            } else if stream.queues.iter_mut().any(|it| it.settle(number)) {
+            } else if let Some(debt) = stream.queues.iter_mut().find_map(|it| it.settle(number)) {
                 stream.state = State::Answered(now);
                 self.unkept += u64::from(ack == Ack::Refused);
+                if stream.name.is_none() {
+                    self.copies.keep(number, debt);
+                }
             }
+        }
+        if ack != Ack::Skipped {
+            self.copies.sign(number, signer);
         }
     }
 
@@ -332,16 +437,24 @@ impl Debts {
         let queues = (self.streams.iter()).map(|it| &it.queues[Class::Ping as usize]);
         let oldest = queues.flat_map(|it| [it.sent.values().next(), it.unsent.front()]);
         let orphan = (self.orphans.0.iter()).find(|it| it.record.class() == Class::Ping);
-        oldest.flatten().chain(orphan).map(|it| it.after).min()
+        let others = orphan.into_iter().chain(self.copies.oldest_ping());
+        oldest.flatten().chain(others).map(|it| it.after).min()
     }
 
+    /// Copies count only if there is a sign of JetStream.
     pub fn len(&self) -> usize {
-        self.queues().map(Queue::len).sum::<usize>() + self.orphans.0.len()
+        let copies = if self.is_in_doubt {
+            0
+        } else {
+            self.copies.len()
+        };
+        self.queues().map(Queue::len).sum::<usize>() + self.orphans.0.len() + copies
     }
 
     pub fn bytes(&self) -> usize {
         let queues = self.queues().map(|it| it.sent_bytes + it.unsent_bytes);
-        queues.chain(self.orphans.0.iter().map(Debt::weight)).sum()
+        let orphans = self.orphans.0.iter().map(Debt::weight);
+        queues.chain(orphans).sum::<usize>() + self.copies.bytes()
     }
 
     fn queues(&self) -> impl Iterator<Item = &Queue> {
@@ -349,18 +462,31 @@ impl Debts {
     }
 
     fn keeper(&mut self, subject: &str) -> Option<&mut Stream> {
-        let keeps = |it: &&mut Stream| it.subjects.iter().any(|it| matches(it, subject));
-        self.streams.iter_mut().find(keeps)
+        self.streams.iter_mut().find(|it| it.keeps(subject))
     }
 }
 
 impl Stream {
-    fn unlisted() -> Self {
-        Self {
+    /// Pings may have a stream that is well while photos have none, so each kind waits by itself.
+    fn unlisted(prefix: &Prefix, state: State) -> [Self; 3] {
+        ["ping.*", "photo.*", ">"].map(|subject| Self {
             name: None,
-            subjects: vec![">".into()],
-            state: State::Led,
+            domain: None,
+            subjects: vec![prefix.join(subject)],
+            state,
             queues: Default::default(),
+        })
+    }
+
+    fn keeps(&self, subject: &str) -> bool {
+        self.subjects.iter().any(|it| matches(it, subject))
+    }
+
+    fn may_be(&self, signer: &Signer, missing: &[String]) -> bool {
+        let domains = self.domain.as_ref().zip(signer.domain.as_ref());
+        match &self.name {
+            Some(name) => *name == signer.name && domains.is_none_or(|(own, its)| own == its),
+            None => missing.is_empty() || missing.contains(&signer.name),
         }
     }
 }

@@ -137,7 +137,7 @@ pub async fn events(shared: Arc<Shared>, has_spare: bool) {
         };
         let owed_after = {
             let debts = shared.debts.lock();
-            (owes, is_busy) = (debts.len() > 0, debts.is_busy());
+            (owes, is_busy) = (debts.bytes() > 0, debts.is_busy());
             debts.pings_before()
         };
         events.kept.lock().settle(doubtful, owed_after);

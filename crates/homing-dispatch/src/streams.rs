@@ -9,21 +9,23 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::debts::{Ack, Listed};
-use crate::nats::{Message, Outgoing, Subscriber};
+use crate::debts::{Ack, Listed, Signer};
+use crate::nats::{Info, Outgoing, Subscriber};
 use crate::service::Shared;
 
 pub const LIST: &str = "$JS.API.STREAM.LIST";
 const ASK_EVERY: Duration = Duration::from_secs(3);
 /// The same, while events wait for a stream.
 const ASK_SOON: Duration = Duration::from_millis(500);
-/// A user that may not ask tries again after this long.
-const FORBIDDEN_FOR: Duration = Duration::from_secs(300);
+/// NATS logs each refusal, so a user that may not ask waits longer each time, up to this.
+const FORBIDDEN_FOR: Duration = Duration::from_secs(30);
 /// JetStream itself waits 4 s for a stream that has no leader.
 const LIST_LIMIT: Duration = Duration::from_secs(5);
-/// JetStream answers, if only with an error, even while it has no leader. So after this many
-/// questions with no answer at all, it is taken to be off for this account.
-const MAX_UNANSWERED: u32 = 6;
+/// JetStream answers, if only with an error, even while it has no leader. So if it has never listed
+/// its streams, and has not been heard for this long, it is taken to be off for this account.
+const MAX_UNHEARD: Duration = Duration::from_secs(30);
+/// A page has 256 streams, so only a server that invents them reaches this.
+const MAX_PAGES: usize = 256;
 const LOOK: Duration = Duration::from_millis(50);
 
 /// Gives what the reply subject of an event starts with.
@@ -40,22 +42,24 @@ async fn hear_acks(mut acks: Subscriber, shared: Arc<Shared>) {
     while let Some(message) = acks.next().await {
         if let Some((_, number)) = message.subject.rsplit_once('.')
             && let Ok(number) = number.parse()
-            && let Some((stream, ack)) = read_ack(&message.payload)
+            && let Some((signer, ack)) = read_ack(&message.payload)
         {
             shared
                 .debts
                 .lock()
-                .hear(number, &stream, ack, Instant::now());
+                .hear(number, &signer, ack, Instant::now());
         }
     }
 }
 
 /// A stream that is too busy or has no leader settles nothing, nor does another subscriber's reply.
-fn read_ack(body: &[u8]) -> Option<(String, Ack)> {
+fn read_ack(body: &[u8]) -> Option<(Signer, Ack)> {
     #[derive(Deserialize)]
     struct Body {
         #[serde(default)]
         stream: String,
+        #[serde(default)]
+        domain: String,
         seq: Option<u64>,
         error: Option<Error>,
     }
@@ -68,85 +72,210 @@ fn read_ack(body: &[u8]) -> Option<(String, Ack)> {
     let ack = match body.error.map(|it| (it.code, it.err_code)) {
         None if body.stream.is_empty() || body.seq.is_none() => return None,
         None => Ack::Kept,
-        Some((429, _) | (_, Some(10008))) => return None,
+        Some((429, _) | (503, None) | (_, Some(10008))) => return None,
         Some((_, Some(10060))) => Ack::Skipped,
         Some(_) => Ack::Refused,
     };
-    Some((body.stream, ack))
+    let (name, domain) = (body.stream, (ack == Ack::Kept).then_some(body.domain));
+    Some((Signer { name, domain }, ack))
+}
+
+/// What comes of asking for the streams. Only a listing says anything about them.
+enum Answer {
+    Listing(Listing),
+    /// JetStream is there, but cannot list them now.
+    Error,
+    /// Something listens for the question, and has not answered.
+    Silence,
+    NoResponders,
+    Forbidden,
+    /// An answer may not have reached this backend.
+    Void,
+}
+
+#[derive(Default)]
+struct Listing {
+    streams: Vec<Listed>,
+    /// The names of any others.
+    missing: Vec<String>,
+    /// How many there are on all pages, and on a full one.
+    total: u64,
+    limit: u64,
 }
 
 async fn keep_asking(shared: Arc<Shared>) {
-    let (own, prefix) = (shared.events.backend, &shared.events.prefix);
-    let inbox = prefix.join(format_args!("fleet.streams.{own}"));
-    let mut answers = shared.client.subscribe(&format!("{inbox}.*"), None);
-    let question = json!({"subject": prefix.join("*.*")}).to_string();
-    let (mut has_listing, mut unanswered) = (false, 0_u32);
-    for number in 0u64.. {
+    let mut asker = Asker::new(&shared);
+    let (mut has_listing, mut unheard, mut refusals) = (false, Duration::ZERO, 0_u32);
+    let expect_streams =
+        |is_likely| (shared.debts.lock()).expect_streams(is_likely, Instant::now());
+    for round in 0_u64.. {
         while !shared.client.is_connected() {
             sleep(LOOK).await;
         }
         let (connection, began) = (shared.client.connections(), Instant::now());
-        // Other servers of its cluster may have JetStream. Only an answer shows that.
-        let has_jetstream = shared.client.server().jetstream;
-        if !has_jetstream && !has_listing {
-            shared.debts.lock().learn(Vec::new(), &[], began);
+        let server = shared.client.server();
+        // In a cluster, other servers may have JetStream, and may all be away.
+        let is_bare = !server.jetstream && server.cluster.is_empty();
+        // A plain server of a cluster is just as silent if no other has JetStream.
+        if !server.jetstream && round == 0 {
+            expect_streams(false);
         }
-        shared.may_not_list.store(false, Relaxed);
-        let is_in_vain =
-            || shared.client.connections() != connection || shared.may_not_list.load(Relaxed);
-        let reply = format!("{inbox}.{number}");
-        let mut request = Outgoing::new(LIST, question.as_bytes());
-        request.reply = Some(&reply);
-        shared.client.publish(request).await;
-        while !is_in_vain() {
-            if began.elapsed() >= LIST_LIMIT {
-                unanswered += 1;
-                break;
+        let is_seeking = !has_listing && unheard < MAX_UNHEARD;
+        let has_listener = || {
+            if is_seeking && server.jetstream {
+                expect_streams(true);
             }
-            if let Ok(Some(answer)) = timeout(LOOK, answers.next()).await
-                && answer.subject == reply
-            {
-                unanswered = 0;
-                if let Some((streams, missing)) = read_listing(&answer) {
-                    has_listing = true;
-                    shared.debts.lock().learn(streams, &missing, began);
-                }
-                break;
+        };
+        let answer = asker.list(connection, &server, has_listener).await;
+        refusals = match answer {
+            Answer::Forbidden => refusals.saturating_add(1),
+            _ => 0,
+        };
+        if refusals % 10 == 1 && (has_listing || !is_bare) {
+            tracing::warn!(
+                "JetStream can miss events while a stream has no leader: let this NATS user publish to {LIST}"
+            );
+        }
+        if !matches!(answer, Answer::Listing(_)) {
+            shared.debts.lock().test_lost(Instant::now());
+        }
+        let mut is_unheard = false;
+        match answer {
+            Answer::Listing(it) => {
+                has_listing = true;
+                shared.debts.lock().learn(it.streams, &it.missing, began);
             }
-        }
-        if unanswered == MAX_UNANSWERED && has_jetstream && !has_listing {
-            tracing::warn!(
-                "JetStream does not answer {LIST}: keeping no events for streams until it does"
-            );
-            shared.debts.lock().learn(Vec::new(), &[], began);
-        }
-        let is_forbidden = shared.may_not_list.load(Relaxed);
-        if is_forbidden {
-            shared.debts.lock().learn(Vec::new(), &[], began);
-        }
-        if is_forbidden && has_jetstream {
-            tracing::warn!(
-                "JetStream misses events while a stream has no leader: let this NATS user publish to {LIST}"
-            );
+            Answer::Error if !has_listing => {
+                unheard = Duration::ZERO;
+                expect_streams(true);
+            }
+            Answer::NoResponders | Answer::Forbidden if is_seeking && is_bare => {
+                unheard = MAX_UNHEARD;
+                shared.debts.lock().learn(Vec::new(), &[], began);
+            }
+            Answer::NoResponders | Answer::Forbidden if is_seeking => {
+                is_unheard = true;
+                expect_streams(false);
+            }
+            Answer::Silence => is_unheard = is_seeking,
+            _ => {}
         }
         let pause = || match shared.debts.lock().awaits_news() {
-            _ if is_forbidden => FORBIDDEN_FOR,
-            true => ASK_SOON,
-            false => ASK_EVERY,
+            true if is_seeking || refusals == 0 => ASK_SOON,
+            _ if is_seeking => ASK_EVERY,
+            _ => (ASK_SOON * refusals).clamp(ASK_EVERY, FORBIDDEN_FOR),
         };
         while began.elapsed() < pause() && shared.client.connections() == connection {
             sleep(LOOK).await;
         }
+        if is_unheard {
+            // The time that this process stood still is not held against JetStream.
+            unheard += began.elapsed().min(LIST_LIMIT);
+            if unheard >= MAX_UNHEARD {
+                if server.jetstream {
+                    tracing::warn!(
+                        "JetStream does not answer {LIST}: keeping no events for streams until it does"
+                    );
+                }
+                shared.debts.lock().learn(Vec::new(), &[], began);
+            }
+        }
     }
 }
 
-/// The streams, and the names of any others. An error says nothing, nor does "no responders".
-fn read_listing(answer: &Message) -> Option<(Vec<Listed>, Vec<String>)> {
-    let body: Value = serde_json::from_slice(&answer.payload).ok()?;
-    let is_off_for_account = body["error"]["err_code"] == 10039;
-    if !is_off_for_account && (!body["error"].is_null() || !body["total"].is_u64()) {
-        return None;
+struct Asker<'a> {
+    shared: &'a Shared,
+    inbox: String,
+    answers: Subscriber,
+    asked: u64,
+}
+
+impl<'a> Asker<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        let (own, prefix) = (shared.events.backend, &shared.events.prefix);
+        let inbox = prefix.join(format_args!("fleet.streams.{own}"));
+        Self {
+            answers: shared.client.subscribe(&format!("{inbox}.*"), None),
+            shared,
+            inbox,
+            asked: 0,
+        }
     }
+
+    /// A listing has every page. `has_listener` is called once NATS has passed a question on.
+    async fn list(&mut self, connection: u64, server: &Info, has_listener: impl Fn()) -> Answer {
+        let (mut all, mut offset) = (Listing::default(), 0_u64);
+        for _ in 0..MAX_PAGES {
+            let page = match self.page(offset, connection, server, &has_listener).await {
+                // A stream that came or went between two pages has shifted the others.
+                Answer::Listing(page) if offset > 0 && page.total != all.total => break,
+                Answer::Listing(page) => page,
+                other => return other,
+            };
+            all.streams.extend(page.streams);
+            all.missing.extend(page.missing);
+            (all.total, offset) = (page.total, offset.saturating_add(page.limit));
+            if offset >= all.total {
+                return Answer::Listing(all);
+            }
+        }
+        Answer::Error
+    }
+
+    async fn page(
+        &mut self,
+        offset: u64,
+        connection: u64,
+        server: &Info,
+        has_listener: impl Fn(),
+    ) -> Answer {
+        let (shared, client, began) = (self.shared, &self.shared.client, Instant::now());
+        self.asked += 1;
+        let reply = format!("{}.{}", self.inbox, self.asked);
+        let question = json!({"subject": shared.events.prefix.join("*.*"), "offset": offset});
+        let question = question.to_string();
+        let mut request = Outgoing::new(LIST, question.as_bytes());
+        request.reply = Some(&reply);
+        shared.may_not_list.store(false, Relaxed);
+        client.publish(request).await;
+        // A server refuses the question, or says that nobody listens, before it returns this.
+        let echo = format!("{reply}-echo");
+        client.publish(Outgoing::new(&echo, &[])).await;
+        let mut otherwise = Answer::Void;
+        while began.elapsed() < LIST_LIMIT {
+            let heard = timeout(LOOK, self.answers.next()).await.ok().flatten();
+            match heard {
+                _ if client.connections() != connection => return Answer::Void,
+                _ if shared.may_not_list.load(Relaxed) => return Answer::Forbidden,
+                Some(it) if it.subject == echo => {
+                    otherwise = Answer::Silence;
+                    has_listener();
+                }
+                Some(it) if it.subject == reply && it.is_no_responders() => {
+                    return Answer::NoResponders;
+                }
+                Some(it) if it.subject == reply => {
+                    if let Some(answer) = read_page(&it.payload, server) {
+                        return answer;
+                    }
+                }
+                _ => {}
+            }
+        }
+        otherwise
+    }
+}
+
+/// Gives `None` for a reply that is not JetStream's.
+fn read_page(body: &[u8], server: &Info) -> Option<Answer> {
+    let body: Value = serde_json::from_slice(body).ok()?;
+    let is_off_for_account = body["error"]["err_code"] == 10039;
+    if is_off_for_account {
+        return Some(Answer::Listing(Listing::default()));
+    } else if body["error"].is_object() {
+        return Some(Answer::Error);
+    }
+    let total = body["total"].as_u64()?;
     fn items(list: &Value) -> impl Iterator<Item = &Value> {
         list.as_array().into_iter().flatten()
     }
@@ -157,13 +286,25 @@ fn read_listing(answer: &Message) -> Option<(Vec<Listed>, Vec<String>)> {
     let listed = |it: &Value| {
         let (config, cluster) = (&it["config"], &it["cluster"]);
         let subjects = items(&config["subjects"]).filter_map(|it| Some(it.as_str()?.into()));
+        // A cluster may list no domain. Its servers share one, but a plain one need not be told it.
+        let is_near = cluster["name"]
+            .as_str()
+            .is_none_or(|it| it == server.cluster);
+        let is_told = server.jetstream || !server.domain.is_empty();
+        let domain = (it["domain"].as_str()).or((is_near && is_told).then_some(&server.domain));
         (config["no_ack"] != true).then_some(Listed {
             name: config["name"].as_str()?.into(),
+            domain: domain.map(str::to_owned),
             subjects: subjects.collect(),
             is_led: cluster.is_null() || cluster["leader"].is_string(),
         })
     };
-    Some((streams().filter_map(listed).collect(), missing.collect()))
+    Some(Answer::Listing(Listing {
+        streams: streams().filter_map(listed).collect(),
+        missing: missing.collect(),
+        total,
+        limit: body["limit"].as_u64().unwrap_or(total),
+    }))
 }
 
 #[cfg(test)]
@@ -178,6 +319,10 @@ mod tests {
             (error(r#""code":400"#), Some(Ack::Refused)),
             (error(r#""code":400,"err_code":10060"#), Some(Ack::Skipped)),
             (error(r#""code":429"#), None),
+            (
+                error(r#""code":503,"description":"raft: not leader""#),
+                None,
+            ),
             (r#"{"thanks":true}"#.into(), None),
             (String::new(), None),
         ] {

@@ -14,6 +14,8 @@ pub const ACK_LIMIT: Duration = Duration::from_secs(2);
 pub const PROMPT: Duration = Duration::from_millis(100);
 /// Subscribers wait no longer than this for a stream that is not prompt.
 pub const PATIENCE: Duration = Duration::from_millis(500);
+/// A stream that is lost, and that JetStream says nothing of, is tested after this long.
+pub const TEST_AFTER: Duration = Duration::from_secs(5);
 /// What is on its way beyond this counts as missed.
 pub const MAX_SENT_BYTES: usize = 8 << 20;
 /// A stream that is away loses the oldest of what waits beyond this.
@@ -21,6 +23,7 @@ pub const KEPT_BYTES: usize = 16 << 20;
 /// Those are published once more, unless so much has gathered that NATS cannot be keeping up.
 const MAX_UNSENT_BYTES: usize = KEPT_BYTES + (4 << 20);
 
+#[derive(Clone)]
 pub struct Debt {
     pub record: Record,
     /// How many pings had left before its batch.
@@ -91,17 +94,15 @@ impl Queue {
             && oldest.is_some_and(|it| now >= it.came + PATIENCE)
     }
 
-    /// Says whether the number was awaited here.
-    pub fn settle(&mut self, number: u64) -> bool {
+    /// Gives the debt, if the number was awaited here.
+    pub fn settle(&mut self, number: u64) -> Option<Debt> {
         if self.sent.keys().next() == Some(&number) {
             self.awaited = None;
         }
-        let Some(debt) = self.sent.remove(&number) else {
-            return false;
-        };
+        let debt = self.sent.remove(&number)?;
         self.sent_bytes -= debt.weight();
         self.reopen();
-        true
+        Some(debt)
     }
 
     /// Forgets these events, if one has had its turn. Says how many of them were never published.

@@ -9,8 +9,16 @@ const STEP: Duration = Duration::from_millis(100);
 fn listed(name: &str, is_led: bool) -> Listed {
     Listed {
         name: name.into(),
+        domain: Some("hub".into()),
         subjects: vec![format!("homing.{name}.*")],
         is_led,
+    }
+}
+
+fn signer(name: &str, domain: &str) -> Signer {
+    Signer {
+        name: name.into(),
+        domain: Some(domain.into()),
     }
 }
 
@@ -41,6 +49,7 @@ fn batch(
 
 /// Plays a stream that has a leader, and says whether it keeps the event.
 fn answer(debts: &mut Debts, ticket: Ticket, name: &str, now: Instant) -> bool {
+    let name = &signer(name, "hub");
     match ticket {
         Ticket::Plain => {}
         Ticket::Awaited(number) => debts.hear(number, name, Ack::Kept, now),
@@ -145,11 +154,14 @@ fn a_driver_is_sent_twice_in_a_batch_only_to_a_stream_that_has_just_answered() {
 #[test]
 fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    for record in [ping(b"1"), photo(b"2"), arrival(), photo(b"3")] {
+    for record in [ping(b"1"), photo(b"2"), arrival()] {
         let ticket = add(&mut debts, &record, now);
         assert!(matches!(ticket, Some(Ticket::Awaited(_))));
         miss(&mut debts, now);
     }
+    assert_eq!(add(&mut debts, &photo(b"3"), now), None);
+    let due = debts.due(usize::MAX, now);
+    assert!(matches!(&due[..], [(Ticket::Early(_), it)] if it.body() == b"3"));
     assert!(debts.due(usize::MAX, now).is_empty());
     debts.learn(vec![listed("photo", true)], &[], now);
     for body in [b"2", b"3"] {
@@ -219,7 +231,7 @@ fn a_batch_that_nats_missed_is_owed_only_once() {
         debts.take_back(first);
         assert_eq!(debts.len(), 2);
     }
-    debts.hear(0, "ping", Ack::Skipped, now);
+    debts.hear(0, &signer("ping", "hub"), Ack::Skipped, now);
     let first = debts.next_number();
     assert_eq!(debts.due(usize::MAX, now).len(), 1);
     debts.take_back(first);
@@ -239,4 +251,81 @@ fn events_that_nats_refuses_hold_up_none_in_a_stream() {
     assert_eq!(Vec::from_iter(due.iter().map(|it| it.1.body())), [b"2"]);
     answer(&mut debts, due[0].0, "ping", now);
     assert_eq!(debts.len(), 0);
+}
+
+/// The stream comes and goes, others answer for it, and its listing comes late and in stages.
+#[test]
+fn a_new_backends_stream_gets_every_ping_whoever_else_answers() {
+    for seed in 0..400 {
+        let (mut rng, start) = (fastrand::Rng::with_seed(seed), Instant::now());
+        let mut debts = Debts::new(Prefix::default());
+        let others = [None, Some(signer("F", "hub")), Some(signer("ping", "leaf"))];
+        let (other, has_doubts) = (rng.choice(others).unwrap(), rng.bool());
+        let (away, named_at, listed_at) = (
+            rng.u32(..20)..rng.u32(..150),
+            rng.u32(..100),
+            rng.u32(..100),
+        );
+        let (mut kept, mut shown) = (Vec::new(), 0);
+        for step in 0..400_u32 {
+            let (now, is_up) = (start + STEP * step, !away.contains(&step));
+            if step >= listed_at && (step - listed_at) % 5 == 0 {
+                debts.learn(vec![listed("ping", is_up)], &[], now);
+            } else if step >= named_at && (step - named_at) % 40 == 0 {
+                debts.learn(Vec::new(), &["ping".into()], now);
+            } else if has_doubts && step < named_at.min(listed_at) && step % 5 == 0 {
+                debts.expect_streams(rng.bool(), now);
+            }
+            let records = Vec::from_iter((step < 200).then(|| ping(&step.to_be_bytes())));
+            for (ticket, record) in batch(&mut debts, records, rng.usize(100..4000), now) {
+                let number = step_of(&record);
+                assert!(number <= shown, "{seed}");
+                shown += u32::from(number == shown);
+                if let (Some(other), Ticket::Awaited(ticket)) = (&other, ticket) {
+                    debts.hear(ticket, other, Ack::Kept, now);
+                }
+                if is_up && answer(&mut debts, ticket, "ping", now) && !kept.contains(&number) {
+                    kept.push(number);
+                }
+            }
+            debts.review(now);
+            if let Some(lacked) = (0..=step.min(199)).find(|it| !kept.contains(it)) {
+                let before = debts.pings_before();
+                assert!(before.is_some_and(|it| it <= lacked.into()), "{seed}");
+            }
+        }
+        // A stream that returns unseen before its listing can keep new pings ahead of the missed ones.
+        if has_doubts || (other.is_some() && listed_at >= away.end) {
+            kept.sort();
+        }
+        assert_eq!(kept, Vec::from_iter(0..200), "{seed}");
+        assert_eq!((debts.len(), debts.bytes(), debts.unkept), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_stream_that_is_well_does_not_wait_for_its_listing_and_gets_no_repeat() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    for _ in 0..3 {
+        add(&mut debts, &photo(b""), now);
+        add(&mut debts, &arrival(), now);
+        miss(&mut debts, now);
+        let ticket = add(&mut debts, &ping(b""), now).unwrap();
+        assert!(answer(&mut debts, ticket, "ping", now));
+    }
+    debts.learn(vec![listed("ping", true)], &[], now);
+    assert_eq!(debts.pings_before(), None);
+}
+
+#[test]
+fn with_no_sign_of_jetstream_nothing_waits_and_copies_are_bounded() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    debts.expect_streams(false, now);
+    for _ in 0..1000 {
+        assert!(add(&mut debts, &ping(&[0; 65_536]), now).is_some());
+        assert!(debts.bytes() <= 16 << 20);
+    }
+    assert_eq!((debts.len(), debts.unkept), (0, 0));
+    debts.learn(vec![listed("ping", true)], &[], now);
+    assert_eq!(debts.len() as u64 + debts.unkept, 1000);
 }

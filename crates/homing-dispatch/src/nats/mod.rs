@@ -1,7 +1,7 @@
 //! A NATS client that no publisher's bytes can disconnect.
 //!
-//! It keeps one connection, and dials again for ever. Subscriptions outlive a connection, and
-//! nothing that is published does. `journal/nats-client.md` says why it is not a library's.
+//! It keeps one connection, and dials again for ever. Subscriptions outlive a connection or a refusal,
+//! and nothing that is published does. `journal/nats-client.md` says why it is not a library's.
 
 mod login;
 mod pump;
@@ -60,6 +60,8 @@ struct State {
 struct Subscription {
     /// Its subject and any group, until it is drained.
     interest: Option<String>,
+    /// The server has refused or ended it, for lack of a permission.
+    is_refused: bool,
     messages: mpsc::Sender<Message>,
 }
 
@@ -122,6 +124,7 @@ impl Client {
         self.command(&mut state, format_args!("SUB {interest} {id}"));
         let subscription = Subscription {
             interest: Some(interest),
+            is_refused: false,
             messages: sender,
         };
         state.subscriptions.insert(id, subscription);

@@ -12,12 +12,14 @@ use tokio::time::{sleep, timeout};
 use super::login::{Access, Connection, next};
 use super::servers::{ServerAddr, Servers};
 use super::wire::Op;
-use super::{Client, Info};
+use super::{Client, Info, MAX_UNSENT_BYTES, State};
 
 /// A silent server is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(700);
 /// It is left if it is still silent after so many.
 const MAX_PINGS: u32 = 2;
+/// A server does not say when a permission is back, so a refused subscription is tried this often.
+const RENEW_EVERY: Duration = Duration::from_secs(1);
 
 pub enum Event {
     Connected,
@@ -74,6 +76,7 @@ impl Client {
         let Err(cause) = tokio::select! {
             biased;
             () = leave => Err(io::Error::other("leaving the server")),
+            end = self.renew() => end,
             end = self.write(writer) => end,
             end = self.read(reader, connection.unread, learn, hear) => end,
         };
@@ -88,11 +91,27 @@ impl Client {
         state.info = Some(info);
         state.has_pong = false;
         state.connections += 1;
-        let subscriptions = state.subscriptions.iter();
-        let lines = subscriptions
-            .filter_map(|(id, it)| Some(format!("SUB {} {id}", it.interest.as_ref()?)));
+        self.subscribe_again(&mut state, true);
+    }
+
+    async fn renew(&self) -> io::Result<Infallible> {
+        loop {
+            sleep(RENEW_EVERY).await;
+            self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
+                .await;
+            self.subscribe_again(&mut self.0.state.lock(), false);
+        }
+    }
+
+    /// Asks for the subscriptions that were refused, or for all. A server ignores one that it has.
+    fn subscribe_again(&self, state: &mut State, for_all: bool) {
+        let lines = state.subscriptions.iter_mut().filter_map(|(id, it)| {
+            let is_due = std::mem::take(&mut it.is_refused) || for_all;
+            let interest = it.interest.as_ref().filter(|_| is_due)?;
+            Some(format!("SUB {interest} {id}"))
+        });
         for line in Vec::from_iter(lines) {
-            self.command(&mut state, line);
+            self.command(state, line);
         }
     }
 
@@ -155,7 +174,16 @@ impl Client {
                     learn(&info);
                     state.info = Some(info);
                 }
-                Op::Error(error) => hear(Event::Trouble(error)),
+                Op::Error(error) => {
+                    if error.starts_with("Permissions Violation for Subscription") {
+                        let refused = error.split('"').nth(1);
+                        for it in state.subscriptions.values_mut() {
+                            let subject = it.interest.as_ref().and_then(|it| it.split(' ').next());
+                            it.is_refused |= subject == refused;
+                        }
+                    }
+                    hear(Event::Trouble(error));
+                }
                 Op::Ok => {}
             }
         }

@@ -22,6 +22,9 @@ const MAX_MESSAGE_BYTES: usize = 128 << 20;
 pub struct Info {
     pub max_payload: usize,
     pub jetstream: bool,
+    /// Its JetStream domain. It is empty if it has none, and so is its cluster's name.
+    pub domain: String,
+    pub cluster: String,
     /// It is about to hang up on its clients.
     #[serde(rename = "ldm")]
     pub is_leaving: bool,
