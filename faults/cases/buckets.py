@@ -391,15 +391,15 @@ def slow_store_node_keeps_phones(control: bool) -> None:
     expect(is_stored, "its phone has no receipt in 35 s, beside a prompt backend")
 
 
-@case()
-def one_lost_request_holds_every_receipt(control: bool) -> None:
-    """A read of a step is never answered, nor are two repeats of it, while photos keep coming. In the control it is."""
+def lose_three_reads_of_steps(control: bool, after_the_write: bool) -> None:
     service, fleet = Service(), running_fleet()
     give_a_receipt(fleet)
     lost: list[str] = []
 
     def hold(method: str, key: str) -> None:
-        if method == "GET" and is_step(key) and len(lost) < 3:
+        is_written = "v1/photos/bob/parcel" in service.objects
+        is_due = not after_the_write or (is_written and lost[:1] in ([], [key]))
+        if method == "GET" and is_step(key) and len(lost) < 3 and is_due:
             lost.append(key)
             time.sleep(0 if control else 600)
 
@@ -411,6 +411,18 @@ def one_lost_request_holds_every_receipt(control: bool) -> None:
         expect(time.monotonic() < end, "a stored photo has no receipt in 25 s")
         apps.append(upload(fleet, f"driver{len(apps)}", "parcel", 5000))
     expect(have_receipts(apps, 30), "the photos that came meanwhile have no receipt")
+
+
+@case()
+def one_lost_request_holds_every_receipt(control: bool) -> None:
+    """Once a photo is stored, a read of a step is never answered, nor are two repeats of it, while photos keep coming. In the control it is."""
+    lose_three_reads_of_steps(control, after_the_write=True)
+
+
+@case()
+def lost_check_holds_a_photo(control: bool) -> None:
+    """The reads of steps that come before photos' writes are lost three times. In the control they are answered."""
+    lose_three_reads_of_steps(control, after_the_write=False)
 
 
 @case()

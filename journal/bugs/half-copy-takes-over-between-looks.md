@@ -10,6 +10,6 @@ The model of the proof found it, once it turned a running fleet to a copy with n
 
 **Cost.** Each batch makes one more request, but none more in a row. A busy backend whose bucket is labelled anew says `failed` for 2 s before it proves the store again.
 
-**What is left.** In those 2 s a photo can still be written to the copy, though it gets no receipt. A tool that skips the keys that exist would leave it in the place of the backup's photo.
+**What was left.** In those 2 s a photo could still be written to the copy, though it got no receipt. [A later fix](rival-slips-into-restored-bucket.md) closed that.
 
 **Test.** `faults/run half-copy-takes-over-between-looks`, and the model.

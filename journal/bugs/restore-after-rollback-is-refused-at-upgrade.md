@@ -11,4 +11,6 @@ A run with that release's own binary, on a folder, left just these objects and w
 **Why it is not fixed.** The plain number names no store, and is copied with the rest. So the store is the same, object for object, as a half-made copy of a store that release 0.2 had accepted and used.
 Taking that for an acceptance [gave false receipts](accepted-backup-serves-half-copied.md). The refusal loses nothing, and its message names the remedy.
 
+Counting a plain number that is later than the store's label was weighed too, and not built. It would accept a half-made copy whenever the operator's clock was ahead, or `create` ran on the source while it was being copied.
+
 **Test.** `faults/run upgrade-refuses-a-restored-store`, which is an expected failure.

@@ -12,7 +12,7 @@ use crate::StoreError;
 use crate::claims;
 use crate::client::Clients;
 use crate::layout::{self, CLAIMS, LABEL};
-use crate::shelf::Objects;
+use crate::shelf::{Confirm, Objects};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bucket {
@@ -116,10 +116,11 @@ impl Races {
         objects: &Objects,
         (driver, delivery): &(String, String),
         photo: PutPayload,
+        confirm: Confirm<'_>,
     ) -> Result<(), StoreError> {
         let key = layout::key(driver, delivery);
         let claims = layout::under(CLAIMS, driver, delivery);
-        claims::put(objects, self, &key, &claims, photo).await
+        claims::put(objects, self, &key, &claims, photo, confirm).await
     }
 }
 

@@ -17,6 +17,12 @@
 //! Ballots and votes are empty, and a claim serves every later ballot. So a writer that is outbid,
 //! or that tries again after a failure, needs no more room and sends no more claims.
 //!
+//! Another store, such as a half-made copy, can take the address between any two requests. What a
+//! writer reads there says nothing of the delivery, and a vote or photo that it left there would
+//! displace the true one. So it has the store [confirmed](Confirm) after it opens a ballot, and its vote
+//! is a copy of that ballot, which no other store has. It has the store confirmed again after its last
+//! read. The photo is then the delivery's only one, and does no harm wherever it lands.
+//!
 //! In a store that is labelled for create-if-absent, release 0.2 makes no claims. So the chosen photo
 //! is put in place on that condition, which only that release depends on, and the claims are then deleted.
 
@@ -30,6 +36,7 @@ use futures_util::future::try_join_all;
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::shelf::Confirm;
 use crate::{Races, StoreError};
 pub(crate) use names::longest_name;
 use names::{Ballot, Claim, Digest, Listing, VOID};
@@ -55,6 +62,8 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn put_once(&self, key: &str, bytes: PutPayload)
     -> impl Future<Output = io::Result<()>> + Send;
     fn copy(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
+    /// Like `copy`, but the request is never repeated.
+    fn copy_once(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
     /// Reads `from` and puts it once at `to`, unless it is absent. Unlike a copy, it is safe with
     /// a source whose write may yet be undone.
     fn relay(&self, from: &str, to: &str) -> impl Future<Output = io::Result<bool>> + Send;
@@ -85,13 +94,14 @@ pub(crate) async fn put(
     key: &str,
     claims: &str,
     photo: PutPayload,
+    confirm: Confirm<'_>,
 ) -> Result<(), StoreError> {
     if races == Races::Claims {
-        return contend(storage, races, key, claims, photo).await;
+        return contend(storage, races, key, claims, photo, confirm).await;
     }
     let is_same = match storage.holds(key, &photo).await? {
         Some(is_same) => is_same,
-        None => match contend(storage, races, key, claims, photo.clone()).await {
+        None => match contend(storage, races, key, claims, photo.clone(), confirm).await {
             Ok(()) => true,
             // A writer without claims may have won, and a service may refuse a repeat by hanging up.
             Err(failure) => match (storage.holds(key, &photo).await?, failure) {
@@ -120,9 +130,11 @@ async fn contend(
     key: &str,
     claims: &str,
     photo: PutPayload,
+    confirm: Confirm<'_>,
 ) -> Result<(), StoreError> {
     let mut writer = Writer {
         storage,
+        confirm,
         races,
         key,
         claims,
@@ -151,8 +163,9 @@ async fn contend(
     .into())
 }
 
-struct Writer<'a, S> {
+struct Writer<'a, 'c, S> {
     storage: &'a S,
+    confirm: Confirm<'c>,
     races: Races,
     key: &'a str,
     claims: &'a str,
@@ -167,15 +180,17 @@ struct Writer<'a, S> {
     hang_ups: u32,
 }
 
-impl<S: Storage> Writer<'_, S> {
+impl<S: Storage> Writer<'_, '_, S> {
     /// Says whether the photo is stored. If not, another ballot is needed.
     async fn try_ballot(&mut self) -> Result<bool, StoreError> {
         let ballot = self.seen.next_ballot();
         let opening = self.place(ballot);
-        if !self.write(&opening, PutPayload::new()).await? {
+        let (storage, confirm) = (self.storage, self.confirm);
+        if !(self.write(storage.put_once(&opening, PutPayload::new()))).await? {
             return Ok(false);
         }
-        self.look().await?;
+        let (confirmed, looked) = tokio::join!(confirm(), self.look());
+        confirmed.and(looked)?;
         if self.seen.has_photos() && self.is_stored().await? {
             return self.repeat().await;
         }
@@ -187,7 +202,7 @@ impl<S: Storage> Writer<'_, S> {
             return Ok(false);
         };
         let vote = self.place(digest.voted_in(ballot));
-        if !self.write(&vote, PutPayload::new()).await? {
+        if !self.write(storage.copy_once(&opening, &vote)).await? {
             return Ok(false);
         }
         self.look().await?;
@@ -228,7 +243,8 @@ impl<S: Storage> Writer<'_, S> {
 
     async fn claim_own(&mut self, ballot: Ballot) -> io::Result<Option<String>> {
         let claim = self.place(self.seen.name_claim(self.digest, ballot));
-        if self.own_claim.is_none() && self.write(&claim, self.photo.clone()).await? {
+        let (storage, photo) = (self.storage, self.photo.clone());
+        if self.own_claim.is_none() && self.write(storage.put_once(&claim, photo)).await? {
             self.own_claim = Some(claim);
         }
         Ok(self.own_claim.clone())
@@ -236,9 +252,9 @@ impl<S: Storage> Writer<'_, S> {
 
     /// Writes a ballot, a vote or a claim, and says whether it did. Its key is never written again, so
     /// a write that fails at once is made good by another ballot, as if its writer had died.
-    async fn write(&mut self, key: &str, bytes: PutPayload) -> io::Result<bool> {
+    async fn write(&mut self, request: impl Future<Output = io::Result<()>>) -> io::Result<bool> {
         let began = Instant::now();
-        match self.storage.put_once(key, bytes).await {
+        match request.await {
             Err(_) if self.hang_ups < HANG_UPS && began.elapsed() < AT_ONCE => {
                 self.hang_ups += 1;
                 Ok(false)
@@ -272,6 +288,7 @@ impl<S: Storage> Writer<'_, S> {
 
     /// Puts the photo of a claim in place.
     async fn settle_on(&self, claim: &str, digest: Digest) -> io::Result<()> {
+        (self.confirm)().await?;
         if self.races == Races::Claims {
             return self.storage.copy(claim, self.key).await;
         }

@@ -324,11 +324,13 @@ impl Draft {
 
 /// Says whether `name` durably holds the file's bytes. If not, it holds others.
 fn publish(file: &mut NamedTempFile, directory: &Directory, name: &str) -> io::Result<bool> {
+    // This fails if a copy has taken the store's place, even one that has a file of this name.
+    let ours = file.reopen()?;
     if directory.add(file, name)? {
         return Ok(true);
     }
     let stored = directory.read(name)?;
-    match Comparison(stored.try_clone()?).expect_file(file.reopen()?) {
+    match Comparison(stored.try_clone()?).expect_file(ours) {
         Err(StoreError::Conflict) => return Ok(false),
         Err(StoreError::Io(error)) => return Err(error),
         Ok(()) if is_in_doubt(&stored)? => directory.replace(file, name)?,

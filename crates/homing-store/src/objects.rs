@@ -122,6 +122,11 @@ impl Storage for Objects {
         Ok(self.0.copy(&from, &to).await?)
     }
 
+    async fn copy_once(&self, from: &str, to: &str) -> io::Result<()> {
+        let (from, to) = (layout::path(from)?, layout::path(to)?);
+        Ok(self.1.copy(&from, &to).await?)
+    }
+
     async fn relay(&self, from: &str, to: &str) -> io::Result<bool> {
         let _turn = RELAYS.acquire().await;
         match self.get(from).await? {
@@ -192,6 +197,7 @@ mod tests {
     use futures_util::TryFutureExt;
 
     use super::*;
+    use crate::shelf::trust;
     use crate::{Bucket, Credentials, Races, StoreError};
 
     fn bucket_at(listener: &TcpListener) -> Objects {
@@ -289,7 +295,7 @@ mod tests {
         });
         let names = ("ann".into(), "1".into());
         let outcome = Races::CreateIfAbsent
-            .put(&objects, &names, "x".into())
+            .put(&objects, &names, "x".into(), &trust)
             .await;
         assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
     }
@@ -416,7 +422,7 @@ mod tests {
             false => reply(200, 32_000_000, ""),
         });
         let names = ("ann".into(), "1".into());
-        let put = Races::CreateIfAbsent.put(&objects, &names, "x".into());
+        let put = Races::CreateIfAbsent.put(&objects, &names, "x".into(), &trust);
         let outcome = tokio::time::timeout(Duration::from_secs(25), put).await;
         assert!(matches!(outcome, Ok(Err(StoreError::Conflict))));
     }

@@ -20,7 +20,7 @@ tokio::task_local! {
 }
 
 /// How long the slowest of the recent requests took.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Repeats(Arc<Mutex<Duration>>);
 
 impl Repeats {

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use tokio::sync::Mutex;
@@ -80,6 +81,15 @@ impl Identity {
         let replaced = || io::Error::other("another store has taken this one's place");
         (found == self).then_some(()).ok_or_else(replaced)
     }
+}
+
+/// Fails unless the store that now has the address is the one that a photo is meant for.
+pub(crate) type Confirm<'a> = &'a (dyn Fn() -> BoxFuture<'a, io::Result<()>> + Sync);
+
+/// A [`Confirm`] that any store passes.
+#[cfg(test)]
+pub(crate) fn trust<'a>() -> BoxFuture<'a, io::Result<()>> {
+    Box::pin(async { Ok(()) })
 }
 
 /// The first part of a photo, moved out of memory.
@@ -225,17 +235,25 @@ impl Shelf {
     }
 
     /// Adds the last `pieces`, and returns once the store has confirmed the photo.
+    ///
+    /// A check before a write cannot tell which store the write will reach. So something harmless is
+    /// written first, a folder's draft or a bucket's ballot, and `confirm` follows it. What takes the
+    /// delivery is made out of that, in one request, which fails in any store that has come since.
     pub async fn commit(
         &self,
         identity: Identity,
         names: &(String, String),
         draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
+        confirm: Confirm<'_>,
     ) -> Result<(), StoreError> {
         let key = layout::key(&names.0, &names.1);
         let Identity::Bucket(races, _) = identity else {
             let draft = draft.map(Draft::InFolder);
-            let commit = move |folder| match Draft::append(draft, folder, key, pieces)? {
+            let draft = self.append(identity, names, draft, pieces).await?;
+            // A draft that is refused is deleted, which waits for the disk too.
+            let confirmed = confirm().await;
+            let commit = move |_| match confirmed.map(|()| draft)? {
                 Draft::InFolder(draft) => draft.commit(),
                 Draft::Spooled(_) => unreachable!("only a bucket's photos are spooled"),
             };
@@ -248,7 +266,7 @@ impl Shelf {
             self.expect_a_recent_refusal().await?;
         }
         let photo = pieces.into_iter().collect();
-        races.put(&self.objects, names, photo).await
+        races.put(&self.objects, names, photo, confirm).await
     }
 
     async fn expect_a_recent_refusal(&self) -> io::Result<()> {

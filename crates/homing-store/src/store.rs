@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 
 use crate::budget::Budget;
 use crate::claims::Storage;
@@ -43,7 +44,9 @@ impl Inner {
         draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
     ) -> Result<Option<Sample>, StoreError> {
-        let outcome = (self.shelf.commit(identity, names, draft, pieces.clone())).await;
+        let confirm = || self.trail.confirm(&self.shelf, identity).boxed();
+        let commit = (self.shelf).commit(identity, names, draft, pieces.clone(), &confirm);
+        let outcome = commit.await;
         if matches!(outcome, Err(StoreError::Io(_))) || self.shelf.folder.is_some() {
             return outcome.map(|()| None);
         }

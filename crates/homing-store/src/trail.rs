@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -25,6 +25,7 @@ use crate::StoreError;
 use crate::claims::Storage;
 use crate::health::Trouble;
 use crate::layout;
+use crate::repeats::Repeats;
 use crate::shelf::{Identity, Shelf};
 use crate::threads::blocking;
 use locate::Anchors;
@@ -44,6 +45,7 @@ pub(crate) struct Trail {
     /// Held for the whole of a step.
     turn: tokio::sync::Mutex<Memory>,
     has_written: Notify,
+    repeats: Repeats,
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +57,8 @@ struct State {
     identity: Option<Identity>,
     /// How many trails have been begun. A tool's handle has none, and its answers need no step.
     begun: u64,
+    /// The latest steps that receipts are known to rest on, of this backend and of the others.
+    required: Vec<Step>,
     written: Batch,
     /// Where a bucket's photos are copied to now, and how many have been.
     directory: String,
@@ -93,6 +97,7 @@ impl Trail {
             state: Mutex::default(),
             turn: Default::default(),
             has_written: Notify::new(),
+            repeats: Repeats::new(),
         }
     }
 
@@ -182,6 +187,23 @@ impl Trail {
         let mut state = self.state.lock();
         state.is_open &= state.last != Some(last);
         Ok(state.is_open)
+    }
+
+    /// From now on, a photo is put only into a store that has these steps.
+    pub fn require(&self, steps: Vec<Step>) {
+        self.state.lock().required = steps;
+    }
+
+    /// Fails unless the store is still `identity`, and has not gone back to before a known receipt.
+    pub async fn confirm(&self, shelf: &Shelf, identity: Identity) -> io::Result<()> {
+        let mut steps = self.state.lock().required.clone();
+        steps.retain(|it| !it.may_be_swept());
+        let lacks = try_join_all(steps.iter().map(|it| it.is_lacking(shelf, identity)));
+        let reads = async { tokio::join!(shelf.confirm(identity), lacks) };
+        let (is_same, lacks) = self.repeats.allow(reads).await;
+        is_same?;
+        let is_sound = !lacks?.contains(&true) && (self.is_open() || !self.has_begun());
+        is_sound.then_some(()).ok_or_else(broken)
     }
 
     /// Runs a write, and gives its receipt or conflict only once its [`Batch`] is answered.

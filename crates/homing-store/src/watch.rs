@@ -164,6 +164,7 @@ impl Checker {
         }
         self.proof.set_errand(errand);
         let verdict = self.prove(store, fleet).await;
+        store.trail.require(self.proof.latest_steps());
         if let Some(batch) = self.answers.end_round(verdict.as_ref().err()) {
             let (note, steps) = (
                 self.proof.note(&store.trail, true),

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::*;
 use crate::layout;
+use crate::shelf::trust;
 
 const PHOTO: &str = "photo";
 
@@ -31,6 +33,10 @@ struct Model {
     claims: usize,
     /// Writes of the photo's key are refused.
     is_full: bool,
+    /// After this many more requests an empty store takes the address.
+    replaced_in: Option<u32>,
+    /// The photo that the first store then had.
+    winner: Option<Bytes>,
 }
 
 /// One writer's view. Its requests still arrive after it has died.
@@ -52,6 +58,13 @@ impl Client {
         self.model.lock().is_stormy && fastrand::u32(..odds) == 0
     }
 
+    fn connect(&self) -> io::Result<()> {
+        match self.model.lock().hang_ups.pop() {
+            Some(true) => Err(io::ErrorKind::ConnectionReset.into()),
+            _ => Ok(()),
+        }
+    }
+
     async fn travel(&self) {
         let longest_ms = if self.one_in(12) { 20_000 } else { 30 };
         sleep(Duration::from_millis(fastrand::u64(..longest_ms))).await;
@@ -67,7 +80,14 @@ impl Client {
         let (client, fails) = (self.clone(), self.one_in(12));
         let arrival = tokio::spawn(async move {
             client.travel().await;
-            act(&mut client.model.lock(), !fails)
+            let mut model = client.model.lock();
+            let answer = act(&mut model, !fails);
+            if model.replaced_in == Some(1) {
+                model.winner = model.objects.remove(PHOTO).map(|it| it.0);
+                model.objects.clear();
+            }
+            model.replaced_in = model.replaced_in.map(|it| it.saturating_sub(1));
+            answer
         });
         if fails {
             return Err(io::ErrorKind::TimedOut.into());
@@ -107,9 +127,7 @@ impl Storage for Client {
     }
 
     async fn put_once(&self, key: &str, bytes: PutPayload) -> io::Result<()> {
-        if self.model.lock().hang_ups.pop() == Some(true) {
-            return Err(io::ErrorKind::ConnectionReset.into());
-        }
+        self.connect()?;
         let may_erase = bytes.content_length() > 0;
         if may_erase {
             self.model.lock().claims += 1;
@@ -129,9 +147,34 @@ impl Storage for Client {
         self.write(to, bytes, false).await
     }
 
+    async fn copy_once(&self, from: &str, to: &str) -> io::Result<()> {
+        self.connect()?;
+        let (from, to) = (from.to_owned(), to.to_owned());
+        let copied = self.request(move |model, confirmed| {
+            let object = (
+                model.objects.get(&from)?.0.clone(),
+                confirmed || model.is_atomic,
+            );
+            model.objects.insert(to, object);
+            Some(())
+        });
+        copied.await?.ok_or(io::ErrorKind::NotFound.into())
+    }
+
     /// The service ignores the condition.
-    async fn create_from(&self, claim: &str, _: Option<PutPayload>, key: &str) -> io::Result<bool> {
-        self.copy(claim, key).await.map(|()| true)
+    async fn create_from(
+        &self,
+        claim: &str,
+        bytes: Option<PutPayload>,
+        key: &str,
+    ) -> io::Result<bool> {
+        // Bytes that are sent land in a store that lacks the claim too.
+        let may_be_replaced = self.model.lock().replaced_in.is_some();
+        match bytes.filter(|_| may_be_replaced) {
+            Some(bytes) => self.write(key, bytes.into(), false).await?,
+            None => self.copy(claim, key).await?,
+        }
+        Ok(true)
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
@@ -177,7 +220,7 @@ async fn store(client: Client, photo: &'static str) -> Result<(), StoreError> {
         true => Races::CreateIfAbsent,
         false => Races::Claims,
     };
-    put(&client, races, PHOTO, "claims", photo.into()).await?;
+    put(&client, races, PHOTO, "claims", photo.into(), &trust).await?;
     let mut model = client.model.lock();
     model.receipts += 1;
     assert!(
@@ -496,4 +539,48 @@ fn a_photo_that_cannot_be_put_in_place_is_claimed_once_however_often_it_is_tried
             assert_eq!(model.claims, 1);
         });
     }
+}
+
+#[test]
+fn a_store_that_takes_the_address_during_a_race_gets_nothing_that_displaces_the_winner() {
+    async fn write(client: Client, races: Races, photo: &'static str) {
+        let confirm = || -> BoxFuture<'_, _> {
+            Box::pin(async {
+                match client
+                    .request(|model, _| model.replaced_in == Some(0))
+                    .await?
+                {
+                    true => Err(io::ErrorKind::Other.into()),
+                    false => Ok(()),
+                }
+            })
+        };
+        _ = put(&client, races, PHOTO, "claims", photo.into(), &confirm).await;
+    }
+    async fn has_a_winner(seed: u64) -> bool {
+        let races = [Races::Claims, Races::CreateIfAbsent][seed as usize % 2];
+        let model = Arc::new(Mutex::new(Model {
+            is_stormy: true,
+            is_atomic: races == Races::CreateIfAbsent,
+            replaced_in: Some(fastrand::u32(1..50)),
+            ..Model::default()
+        }));
+        for photo in ["a", "b", "c"] {
+            tokio::spawn(write(Client::new(&model), races, photo));
+            sleep(Duration::from_millis(fastrand::u64(..200))).await;
+        }
+        sleep(Duration::from_secs(3600)).await;
+        let Some(winner) = model.lock().winner.take() else {
+            return false;
+        };
+        model.lock().is_stormy = false;
+        let client = Client::new(&model);
+        let imported = put(&client, races, PHOTO, "claims", winner.into(), &trust).await;
+        assert!(imported.is_ok(), "seed {seed}: {imported:?}");
+        true
+    }
+    let decided = (0..10_000)
+        .filter(|&it| seeded(it, has_a_winner(it)))
+        .count();
+    assert!(decided > 1000, "only {decided} races had a winner");
 }

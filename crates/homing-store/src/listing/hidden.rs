@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::io;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 
 use crate::StoreError;
 use crate::claims::Storage;
@@ -79,13 +79,15 @@ impl Objects {
 impl Shelf {
     /// Puts back the photos of which a copy has brought only the twins.
     pub async fn restore_hidden(&self, identity: Identity) -> io::Result<()> {
+        let confirm = || self.confirm(identity).boxed();
         let mut twins = self.objects.under(TWINS);
         while let Some(twin) = twins.try_next().await? {
             if let Some(names) = twin_names(&twin.key)
                 && !(self.objects.exists(&layout::key(&names.0, &names.1))).await?
                 && let Some(photo) = self.objects.get(&twin.key).await?
-                && let Err(StoreError::Io(error)) =
-                    self.commit(identity, &names, None, vec![photo]).await
+                && let Err(StoreError::Io(error)) = self
+                    .commit(identity, &names, None, vec![photo], &confirm)
+                    .await
             {
                 return Err(error);
             }

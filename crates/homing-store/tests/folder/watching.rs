@@ -285,6 +285,8 @@ async fn a_store_that_goes_back_by_one_photo_gives_no_answer_until_an_operator_a
         }
         let second = send(&backend.store, "ann", "1", b"another").await;
         assert!(matches!(second, Err(StoreError::Io(_))), "{second:?}");
+        let is_taken = backend.store.path("ann", "1").exists();
+        assert!(!is_taken, "an import would find the photo's place taken");
         backend.becomes(Some(Cause::Unproven)).await;
         let reason = backend.store.trouble().unwrap().detail;
         assert!(reason.contains("homing photos create"), "{reason}");

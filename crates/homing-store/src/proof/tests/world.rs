@@ -13,6 +13,7 @@ use crate::health::Cause;
 use crate::layout;
 use crate::objects::Objects;
 use crate::service::Service;
+use crate::shelf::trust;
 use crate::trail::step;
 use crate::watch::answers::Answers;
 use crate::{Location, Races};
@@ -341,7 +342,8 @@ impl World {
             return;
         };
         let (shelf, names) = (bucket.shelf(), (index.to_string(), self.tick.to_string()));
-        let write = shelf.commit(process.identity.unwrap(), &names, None, Vec::new());
+        // An answer must be true whichever store the write has reached.
+        let write = shelf.commit(process.identity.unwrap(), &names, None, Vec::new(), &trust);
         let (trail, mut answers) = (process.trail.clone(), Answers::new());
         let mut answer = pin!(trail.answer(write));
         tokio::select! {

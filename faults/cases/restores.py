@@ -1,0 +1,134 @@
+"""A second photo comes for a delivery while its store is being restored under a running backend."""
+
+import signal
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from faults.cases.buckets import PHOTO, back_up, give_a_receipt, running_fleet
+from faults.cases.store import upload
+from faults.rig.case import case, expect, need, until
+from faults.rig.fleet import Fleet
+from faults.rig.network import drop
+from faults.rig.process import Process
+from faults.rig.service import Objects, Service
+
+CLAIMS = "v1/claims/ann/parcel/"
+
+
+def send_a_rival(
+    service: Service, fleet: Fleet, other: Objects, is_due: Callable[[str], bool]
+) -> Process:
+    """The address turns to `other` just before the first request whose key `is_due`."""
+
+    def route(key: str) -> Objects:
+        if is_due(key):
+            service.objects = other
+        return service.objects
+
+    def is_dealt_with() -> bool:
+        is_ready = fleet.backends[0].metric("homing_photo_store_ready")
+        return rival.child.poll() is not None or not is_ready
+
+    service.route = route
+    rival = upload(fleet, "ann", "parcel", 5000)
+    need(until(lambda: service.objects is other, 60), "the rival is not written")
+    need(until(is_dealt_with, 60), "the other store is not noticed")
+    time.sleep(1)
+    return rival
+
+
+def is_of_the_delivery(key: str) -> bool:
+    return key == PHOTO or key.startswith(CLAIMS)
+
+
+def copy_what_is_missing(service: Service, backup: Objects) -> None:
+    with service.lock:
+        for key, (body, _) in backup.items():
+            service.objects.setdefault(key, (body, time.time()))
+
+
+def import_the_photo(fleet: Fleet, photo: bytes) -> None:
+    file = Path("damaged", PHOTO)
+    file.parent.mkdir(parents=True)
+    file.write_bytes(photo)
+    imported = fleet.homing("photos", "import", "damaged", check=False)
+    expect(imported.returncode == 0, "the photo with the receipt is not imported")
+
+
+def expect_the_first_photo_to_stand(
+    service: Service, fleet: Fleet, rival: Process, first: bytes
+) -> None:
+    fleet.homing("photos", "create")
+    need(until(lambda: rival.child.poll() is not None, 90), "there is no answer")
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
+    need("different photo" in rival.log(), "the rival fails for another reason")
+    expect(service.objects[PHOTO][0] == first, "a stored photo is replaced")
+
+
+@case()
+def rival_slips_into_restored_bucket(control: bool) -> None:
+    """The rival meets an empty bucket, which a tool then fills with the keys that it lacks. In the control it meets the store."""
+    service, fleet = Service(), running_fleet()
+    give_a_receipt(fleet)
+    backup = back_up(service)
+    other = service.objects if control else {}
+    rival = send_a_rival(service, fleet, other, is_of_the_delivery)
+    copy_what_is_missing(service, backup)
+    expect_the_first_photo_to_stand(service, fleet, rival, backup[PHOTO][0])
+
+
+def restore_and_import(control: bool, later_by: float) -> None:
+    """The backup is older than the receipt, and its write times are `later_by` seconds than the store's."""
+    service, fleet = Service(refuses_overwrites=False), running_fleet()
+    older = {k: (body, at + later_by) for k, (body, at) in back_up(service).items()}
+    give_a_receipt(fleet)
+    first = service.objects[PHOTO][0]
+    other = service.objects if control else older
+    rival = send_a_rival(service, fleet, other, is_of_the_delivery)
+    import_the_photo(fleet, first)
+    expect_the_first_photo_to_stand(service, fleet, rival, first)
+
+
+@case()
+def rival_comes_before_an_import(control: bool) -> None:
+    """The rival meets the copy of an older backup, before the first photo is imported. In the control it meets the store."""
+    restore_and_import(control, later_by=10)
+
+
+@case()
+def rival_slips_into_a_snapshot(control: bool) -> None:
+    """The rival meets an older state with the same label, before the first photo is imported. In the control it meets the store."""
+    restore_and_import(control, later_by=0)
+
+
+@case()
+def unheard_receipt_lets_a_rival_in(control: bool) -> None:
+    """A backend is paused in a rival's write while another gives a receipt. The store is rolled back, and the write goes on with no news of that receipt. In the control the store stays."""
+    service, fleet = Service(refuses_overwrites=False), running_fleet(2)
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(_: str, key: str) -> None:
+        if key.startswith(CLAIMS) and not is_held.is_set():
+            is_held.set()
+            may_go_on.wait()
+
+    service.hold = hold
+    rival = upload(fleet, "ann", "parcel", 5000)
+    need(is_held.wait(60), "no ballot is opened")
+    busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
+    # It would send its photo to the other backend.
+    rival.kill()
+    busy.signal(signal.SIGSTOP)
+    drop(f"meta l4proto udp ip daddr {busy.ip}")
+    # New phones pass over a backend that has been silent for this long.
+    time.sleep(2)
+    may_go_on.set()
+    snapshot = service.objects if control else back_up(service)
+    give_a_receipt(fleet)
+    first = service.objects[PHOTO][0]
+    service.objects = snapshot
+    busy.signal(signal.SIGCONT)
+    until(lambda: PHOTO in service.objects, 30)
+    import_the_photo(fleet, first)
