@@ -222,7 +222,7 @@ CASES: list[Callable[[World], str]] = [
 def main(homing: str, only: str = "") -> None:
     cases = {case.__name__: case for case in CASES}
     if only:
-        with tempfile.TemporaryDirectory() as scratch:
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
             print(f"{only}: {cases[only](World(homing, Path(scratch)))}")
         return
     alone = "timeout --signal=KILL 60 unshare --net --pid --mount-proc --kill-child"

@@ -96,5 +96,5 @@ def main(homing: str, directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         main(sys.argv[1], Path(scratch))

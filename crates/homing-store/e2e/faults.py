@@ -21,7 +21,7 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from fleet import Fleet
-from services import Garage
+from services import Garage, until
 
 BACKENDS = 4
 CLONE_NEWNET = 0x4000_0000
@@ -34,6 +34,12 @@ class GroupedGarage(Garage):
         return STORE_GROUP + node
 
 
+def end(pid: int) -> None:
+    """Kills a node of `homing up`, and waits until it has let go of its ports."""
+    os.kill(pid, signal.SIGKILL)
+    until("a killed node to end", lambda: not os.path.exists(f"/proc/{pid}"))
+
+
 class Backends:
     """The fleet's backends, started again so that they use different Garage nodes."""
 
@@ -41,8 +47,7 @@ class Backends:
         self.fleet, self.garage = fleet, garage
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         for number, node in enumerate(fleet.backends):
-            os.kill(node["pid"], signal.SIGKILL)
-            time.sleep(0.2)
+            end(node["pid"])
             self.start(number)
 
     def start(self, number: int) -> None:

@@ -21,6 +21,7 @@ from typing import Self
 TOOLS = Path(__file__).resolve().parents[3] / ".tools"
 REGION = "us-east-1"
 KEY_ID, SECRET = "GK" + secrets.token_hex(12), secrets.token_hex(32)
+GIVEN_PORTS: set[int] = set()
 
 
 def program(name: str, package: str) -> str:
@@ -44,9 +45,14 @@ def program(name: str, package: str) -> str:
 
 
 def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    """Gives no port twice, as the kernel may once the probe is closed."""
+    while True:
+        with socket.socket() as probe:
+            probe.bind(("127.0.0.1", 0))
+            port = int(probe.getsockname()[1])
+        if port not in GIVEN_PORTS:
+            GIVEN_PORTS.add(port)
+            return port
 
 
 def until(what: str, holds: Callable[[], object], seconds: float = 60) -> None:

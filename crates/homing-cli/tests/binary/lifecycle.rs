@@ -1,7 +1,7 @@
 //! `homing up`, and how nodes start, drain and stop.
 
 use std::io::ErrorKind;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::support::fleet::homing;
 use crate::support::stock::{self, echo};
-use crate::support::{Conditions, Fleet, Nat, Role, any_port, services, until};
+use crate::support::{Conditions, Fleet, Nat, Role, services, until};
 
 #[tokio::test]
 async fn up_outlives_its_nodes_and_their_argv_brings_them_back() {
@@ -225,7 +225,9 @@ async fn a_draining_balancer_forwards_for_as_long_as_phones_are_routed_to_it() {
     let mut fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
     let mut balancer = fleet.nodes(Role::Balancer).remove(0);
     fleet.kill(&balancer).await;
-    let public = UdpSocket::bind(any_port()).unwrap().local_addr().unwrap();
+    // No other test uses this fleet's IP address.
+    let mut public: SocketAddr = balancer.option("--tunnel").parse().unwrap();
+    public.set_port(4433);
     let listen = balancer.argv.iter().position(|arg| arg == "--listen");
     balancer.argv[listen.unwrap() + 1] = public.to_string();
     balancer.argv.push("--set=balancer.shared=false".into());

@@ -77,13 +77,8 @@ async fn rebinding() {
 #[tokio::test]
 #[ignore = "needs aioquic: run interop/run"]
 async fn migration() {
-    assert!(
-        run("migration", 200_000, &[], CLEAN)
-            .await
-            .seen()
-            .client_addresses
-            > 10
-    );
+    let nat = run("migration", 200_000, &[], CLEAN).await;
+    assert!(nat.seen().client_addresses.len() > 10);
 }
 
 async fn sees_the_reset(death: Death) {

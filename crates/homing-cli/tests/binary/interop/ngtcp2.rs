@@ -182,7 +182,7 @@ async fn migration() {
         log.contains("succeeded"),
         "the client did not validate its new path:\n{log}"
     );
-    assert_eq!(rig.nat.seen().client_addresses, 2);
+    assert_eq!(rig.nat.seen().client_addresses.len(), 2);
 }
 
 async fn sees_the_reset(death: Death) {

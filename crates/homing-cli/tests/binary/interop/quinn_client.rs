@@ -103,7 +103,7 @@ async fn rebinding() {
 async fn migration() {
     let (_fleet, nat, endpoint, connection) = connect(&[], CLEAN).await;
     echo_in_parts(&connection, LARGE, 12, async |_| move_socket(&endpoint)).await;
-    assert!(nat.seen().client_addresses > 10);
+    assert!(nat.seen().client_addresses.len() > 10);
     // More new IDs than quinn holds at once, so the backend replaced those that were used up.
     assert!(connection.stats().frame_tx.retire_connection_id >= 10);
 }

@@ -162,11 +162,22 @@ async fn rebinding() {
 #[tokio::test]
 async fn migration() {
     let (_server, nat, client, session) = connect(Habit::Plain, CLEAN).await;
+    // On a busy machine an answer may be overdue. A dial then tries further ports, as a session does.
+    let dialled = nat.seen().client_addresses.len();
     for (moves, socket) in (1..).zip(distinct_sockets(12)) {
+        let address = socket.local_addr().unwrap();
         echo(&session, 300_000, || _ = client.migrate(socket).unwrap()).await;
-        until("the move", async || session.stats().moves >= moves).await;
+        until("the move", async || {
+            session.stats().moves >= moves && nat.seen().client_addresses.contains(&address)
+        })
+        .await;
     }
-    assert_eq!(nat.seen().client_addresses, 13);
+    let addresses = nat.seen().client_addresses.len() - dialled;
+    let further = session.stats().ports_tried as usize;
+    assert!(
+        (12..=12 + further).contains(&addresses),
+        "{addresses} addresses, with {further} further ports"
+    );
 }
 
 #[tokio::test]

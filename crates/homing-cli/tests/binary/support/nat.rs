@@ -22,8 +22,8 @@ pub struct Conditions {
 pub struct Seen {
     pub retries: usize,
     pub rebindings: usize,
-    /// How many addresses the client itself has sent from.
-    pub client_addresses: usize,
+    /// The addresses that the client itself has sent from.
+    pub client_addresses: Vec<SocketAddr>,
     /// The client's latest 1-RTT packets, the newest first.
     pub recent: VecDeque<Vec<u8>>,
 }
@@ -130,7 +130,7 @@ async fn upstream(
             let mut seen = seen.lock().unwrap();
             match mappings.insert(client, mapping) {
                 Some(_) => seen.rebindings += 1,
-                None => seen.client_addresses += 1,
+                None => seen.client_addresses.push(client),
             }
         }
         let mapping = mappings.get_mut(&client).unwrap();

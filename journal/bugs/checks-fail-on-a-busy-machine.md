@@ -1,0 +1,16 @@
+# Some checks failed now and then on a busy machine
+
+Status: fixed
+
+Repeating the checks of CI on a few busy cores found these. In each the check was wrong, and the product did not change.
+
+| Check | How it showed | Cause | Fix |
+|---|---|---|---|
+| `interop::quinn_server::migration` | The NAT saw 14 addresses and not 13, in 4 runs of 24. | A dial tries another port when its answer is overdue. | The test counts from the end of the dial, and allows only the further ports that the session reports. It now also waits for a packet from each of its twelve sockets. |
+| The gateways' `paths.py` | A case passed, and then ended with "Directory not empty", in 1 run of 12. | It removed its folder while the fleet was still writing there. `roaming.py` and `stalled.py` did the same. | A folder that cannot be removed fails no check. |
+
+Three more races were found by reading, and were not seen to fail.
+
+- The test of a draining balancer bound a port and closed it, to give it to the balancer. [Another test's child may still hold it](xdp-test-meets-its-own-port.md). It now uses a fixed port at its fleet's own address.
+- The store's fault test started a backend 0.2 s after killing the one on its ports. It now waits for that one to end.
+- It could also give two Garage nodes one port.
