@@ -162,7 +162,9 @@ impl Balancer {
         let workers = (self.members.by_address.values()).map(|it| (it.contact, it.report));
         let nodes = workers.chain(self.peers.iter().map(|(_, it)| (it.contact, it.report)));
         let lately = nodes.filter(|(contact, _)| contact.heard.is_some_and(|at| now - at <= FRESH));
-        let oldest = lately.filter_map(|(_, report)| report?.oldest_epoch).min();
+        let oldest = lately.filter_map(|(_, report)| report?.oldest_epoch);
+        // A silent worker may only be paused, so its last word stands here as it does in our report.
+        let oldest = oldest.chain(self.census.oldest_epoch).min();
         oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))
     }
 }

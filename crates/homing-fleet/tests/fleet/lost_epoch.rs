@@ -4,7 +4,7 @@ use homing_fleet::Action;
 use homing_fleet::balancer::Discard;
 
 use crate::epochs::routes;
-use crate::rig::{Disk, Life, Rig, balancer, ms, secs};
+use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
 
 /// Its one phone is dark.
 fn fleet_that_lost_its_disks() -> Rig {
@@ -116,4 +116,26 @@ fn ids_of_a_dropped_epoch_route_only_while_a_balancer_may_be_beyond_a_cut() {
     rig.heal();
     rig.run(secs(2));
     assert!(!routes(&mut rig, &packet));
+}
+
+#[test]
+fn ids_of_a_dropped_epoch_route_while_the_worker_that_minted_them_is_paused() {
+    let mut rig = Rig::new(2, 1);
+    (0..10).for_each(|_| rig.rotate(0));
+    rig.cut_off([balancer(0), worker(0)]);
+    rig.start_balancer(0, Disk::Empty);
+    rig.start_worker(0, Disk::Empty);
+    rig.until(secs(30), "it serves", |rig| {
+        rig.balancers[0].core.is_ready()
+    });
+    rig.run(secs(5));
+    rig.connect(1);
+    rig.run(secs(1));
+    let packet = rig.phones[0].last_sent.clone();
+    rig.workers[0].life = Life::Paused;
+    assert_eq!(rig.balancers[0].core.report().epoch, 0);
+    rig.heal();
+    rig.run(secs(6));
+    assert!(rig.balancers[0].core.report().epoch >= 10);
+    assert!(routes(&mut rig, &packet));
 }
