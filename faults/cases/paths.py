@@ -126,6 +126,46 @@ def standby_stays_on_a_dead_address(control: bool) -> None:
     expect(phone.does("echo 100", 1), "a silent Wi-Fi is not left within 1 s")
 
 
+def phone_with_standby() -> Probe:
+    phone = lone.phone(lone.server())
+    phone.do("stand_by wifi")
+    need(until(lambda: "StandbyReady" in phone.log(), 30), "there is no standby")
+    return phone
+
+
+def hang_ports(source: str, count: int) -> None:
+    """The next `count` ports to send from this address lead nowhere, as if to a failed balancer."""
+    ports = f"set ports {{ type inet_service; flags dynamic; size {count}; }}"
+    rule = f"ip saddr {source} add @ports {{ udp sport }} drop"
+    chain = f"chain in {{ type filter hook input priority 0; {rule}; }}"
+    run("nft", f"table inet hung {{ {ports}; {chain}; }}")
+
+
+@case()
+def lost_path_seeks_no_port(control: bool) -> None:
+    """A silent network is lost, and ten ports of the other lead to a failed balancer. In the control none does."""
+    phone = phone_with_standby()
+    phone.do("upload")
+    drop(f"ip saddr {CELL}")
+    mend = drop(f"ip saddr {WIFI}")
+    time.sleep(8)
+    if not control:
+        hang_ports(WIFI, 10)
+    mend()
+    phone.do("path_lost cell")
+    expect(phone.does("echo 100", 20), "no echo in 20 s on the network that is left")
+
+
+@case()
+def standby_keeps_a_failed_port(control: bool) -> None:
+    """A network goes silent, and ten ports of the standby lead to a failed balancer. In the control none does."""
+    phone = phone_with_standby()
+    if not control:
+        hang_ports(WIFI, 10)
+    drop(f"ip saddr {CELL}")
+    expect(phone.does("echo 100", 20), "no echo in 20 s beside a standby that works")
+
+
 @case()
 def soft_moves_cost_two_ids(control: bool) -> None:
     """The app tries 16 dead networks, each with the one before as its standby. The control has no standby."""

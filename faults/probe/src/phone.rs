@@ -48,6 +48,7 @@ pub async fn run(address: &str, ca: &str, streams: &[&str]) -> Outcome<()> {
             }
             ["switch_to", name] => assert!(client.switch_to(paths[name])),
             ["stand_by", name] => assert!(client.stand_by(paths[name])),
+            ["path_lost", name] => client.path_lost(paths[name]),
             ["wake"] => client.wake(),
             ["session"] => session = Some(client.session().await?),
             ["session_after"] => session = Some(client.session_after(&held?).await),

@@ -59,6 +59,12 @@ impl Connection {
             .unwrap_or(false)
     }
 
+    /// Client: how many ports of a full search of this path it cannot try for itself.
+    pub(crate) fn untried_ports(&mut self, now: Time, path: Path) -> usize {
+        self.with_client_paths(now, |paths, context| paths.untried_ports(path, context))
+            .unwrap_or(0)
+    }
+
     /// Client: whether no datagram has left by the path of this name.
     pub(crate) fn set_unsent(&mut self, name: u32, is_unsent: bool) {
         if let Some(paths) = self.paths.client() {

@@ -3,6 +3,7 @@
 mod backoff;
 mod false_alarms;
 mod race;
+mod scouts;
 #[cfg(all(test, feature = "server"))]
 mod tests;
 mod vigil;
@@ -60,8 +61,6 @@ pub struct Dialer {
     goal: Goal,
     /// Since when the current session has been silent, if that is why another is wanted.
     silent_since: Option<Time>,
-    /// In that silence it has moved, without the IDs to try further ports.
-    seeks_port: bool,
     false_alarms: FalseAlarms,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
@@ -102,7 +101,6 @@ impl Dialer {
             false_winners: Vec::new(),
             goal: Goal::Satisfied,
             silent_since: None,
-            seeks_port: false,
             false_alarms: FalseAlarms::default(),
             next_number: 0,
             failure: None,
@@ -143,18 +141,26 @@ impl Dialer {
     /// Keeps this path validated without using it, in place of any other standby path. Sessions
     /// move to it by themselves while the chosen path is silent.
     pub fn set_standby(&mut self, now: Time, path: impl Into<Path>) {
+        let before = self.choice.standby;
         self.choice.set_standby(path.into());
         self.pass_on_choice(now, None);
+        if self.choice.standby != before {
+            self.scout_afresh(now);
+        }
         self.advance(now);
     }
 
     /// This path carries nothing any more, by any of its ports.
     pub fn path_lost(&mut self, now: Time, name: u32) {
         let was_dialed = self.is_dialing_on(name);
+        let was_known = self.choice.find(name).is_some();
         self.choice.lose(name);
         self.pass_on_choice(now, Some(name));
         if was_dialed {
             self.dial_afresh(now);
+        }
+        if was_known {
+            self.scout_afresh(now);
         }
     }
 
@@ -396,7 +402,6 @@ impl Dialer {
                     self.backoff.forgive();
                 }
                 (self.goal, self.silent_since) = (Goal::DialAt(due), Some(now));
-                self.seeks_port = false;
             }
             (false, Some(_), _) => {
                 self.false_alarms.record(now);

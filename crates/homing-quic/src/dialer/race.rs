@@ -10,17 +10,14 @@ use super::{Dialer, Dialled, Role, SessionNumber};
 use crate::{CloseReason, Connection, ErrorCode, Path, Time, path_of};
 
 /// After a move, a silent session has this long to answer on the new path before a second is dialled.
-const FIRST_CLAIM: Duration = Duration::from_millis(350);
+pub(super) const FIRST_CLAIM: Duration = Duration::from_millis(350);
 /// A silence that has lasted is probably lost coverage, which the silent session will notice the
 /// end of. So a second is dialled only after as long again, up to this.
 const LONGEST_SILENT_PAUSE: Duration = Duration::from_secs(30);
 /// A client's very first race tries this many ports quickly, and five within half a second. With one of four
 /// balancers hung, all five lead there once in a thousand races. The rest allow for an uneven hash.
 const QUICK_RACERS: u8 = 8;
-const QUICK_GAP: Duration = Duration::from_millis(110);
-/// So many races stand in for a session's search. With one of two balancers hung, all their ports
-/// lead there once in 65,000 searches.
-const SEEKING_RACES: u8 = 2;
+pub(super) const QUICK_GAP: Duration = Duration::from_millis(110);
 /// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
 const REPEAT_GAP: Duration = Duration::from_millis(375);
 /// A handshake that is to be repeated has this long at least.
@@ -52,8 +49,11 @@ pub(super) struct Race {
     turn: u8,
     turn_ends: Time,
     next_racer_at: Time,
-    give_up_at: Time,
-    answered: bool,
+    /// How many scouts have gone beside those handshakes.
+    pub scouts: u8,
+    pub next_scout_at: Time,
+    pub give_up_at: Time,
+    pub answered: bool,
 }
 
 impl Dialer {
@@ -61,7 +61,11 @@ impl Dialer {
         match self.goal {
             Goal::Satisfied => None,
             Goal::DialAt(at) => self.path_for_dial(0).map(|_| at),
-            Goal::Racing(race) => Some(race.give_up_at.min(race.next_racer_at)),
+            Goal::Racing(race) => Some(
+                race.give_up_at
+                    .min(race.next_racer_at)
+                    .min(race.next_scout_at),
+            ),
             Goal::Restart => Some(Time::ZERO),
         }
     }
@@ -86,6 +90,8 @@ impl Dialer {
                 self.fail(now, CloseReason::HandshakeTimeout);
             } else if race.next_racer_at <= now {
                 self.start_handshake(now, race);
+            } else if race.next_scout_at <= now {
+                self.send_scout(now, race);
             }
         }
         if matches!(self.goal, Goal::DialAt(at) if at <= now) {
@@ -94,6 +100,8 @@ impl Dialer {
                 turn: self.backoff.turn(),
                 turn_ends: now + TURN,
                 next_racer_at: Time::NEVER,
+                scouts: 0,
+                next_scout_at: self.first_scout_at(now),
                 give_up_at: now + self.backoff.patience(),
                 answered: false,
             };
@@ -108,6 +116,7 @@ impl Dialer {
         };
         let patience = self.backoff.patience_at(rtt.unwrap_or_default());
         (race.give_up_at, race.next_racer_at) = (now + patience, Time::NEVER);
+        race.next_scout_at = Time::NEVER;
         if !std::mem::replace(&mut race.answered, true) {
             self.end_race(now, Some(number));
             // This port reaches the fleet, so it may reach the silent session's backend too.
@@ -127,10 +136,10 @@ impl Dialer {
         let current = self.current().and_then(|number| self.session_mut(number));
         let can_search = current.is_some_and(|session| session.can_try_ports(now));
         self.goal = Goal::DialAt(match self.silent_since {
-            // It has IDs for one port only. If that is dead, a handshake must find it another.
+            // It has IDs for one port only. If that is dead, a scout must find it another.
             Some(_) if !can_search => {
                 self.backoff.forgive();
-                (self.silent_since, self.seeks_port) = (Some(now), true);
+                self.silent_since = Some(now);
                 now + FIRST_CLAIM
             }
             // The silent session tries the new path for itself, so the back-off goes on.
@@ -161,10 +170,7 @@ impl Dialer {
     }
 
     fn start_handshake(&mut self, now: Time, mut race: Race) {
-        if self.is_seeking_port() && race.racers < QUICK_RACERS {
-            // These stand in for the session's search of the chosen path. Other paths come after.
-            (race.turn, race.turn_ends) = (0, now);
-        } else if race.turn_ends <= now {
+        if race.turn_ends <= now {
             (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
         }
         let Some(path) = self.path_for_dial(race.turn) else {
@@ -175,27 +181,15 @@ impl Dialer {
             return;
         };
         let port = (path, self.port_for_dial(path, race));
-        let number = SessionNumber(self.next_number);
-        self.next_number = self.next_number.wrapping_add(1);
         // A session that is open and not silent is draining, and may have little time left.
         let urgent = self.current().is_some() && self.silent_since.is_none();
-        let mut connection =
-            match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
-                Ok(connection) => Box::new(connection),
-                Err(error) => {
-                    let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
-                    return self.fail(now, CloseReason::Transport(error));
-                }
-            };
         // On a slow path the first handshake is about to be answered, and this one will be dropped.
         let stagger = self.silent_stagger(now);
         let plain_racers = match self.is_first_redial() {
             true => PLAIN_REDIAL_RACERS,
             false => 1,
         };
-        if race.racers >= plain_racers && stagger.is_none() {
-            connection.ask_for_retry();
-        }
+        let asks_for_retry = race.racers >= plain_racers && stagger.is_none();
         if self.is_first_redial() && race.racers == PLAIN_REDIAL_RACERS {
             race.give_up_at += REDIAL_EXTENSION;
         }
@@ -210,20 +204,45 @@ impl Dialer {
         // urgent. Later races repeat each, since a flooded worker answers only repeats.
         let is_replaced = gap.is_some() && self.is_quick();
         let sends_once = (is_replaced && !urgent) || (stagger.is_some() && path.has_ports);
-        let role = match sends_once {
-            true => Role::Listening,
-            false => Role::Handshake,
-        };
-        self.slots.push(Dialled {
-            connection,
-            number,
-            role,
-            vigil: None,
-        });
+        if let Some(racer) = self.add_handshake(now, port, urgent) {
+            if asks_for_retry {
+                racer.connection.ask_for_retry();
+            }
+            if sends_once {
+                racer.role = Role::Listening;
+            }
+        }
+    }
+
+    /// If no handshake can be made, the race fails.
+    pub(super) fn add_handshake(
+        &mut self,
+        now: Time,
+        port: (Path, u32),
+        urgent: bool,
+    ) -> Option<&mut Dialled> {
+        let number = SessionNumber(self.next_number);
+        self.next_number = self.next_number.wrapping_add(1);
+        match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
+            Ok(connection) => {
+                self.slots.push(Dialled {
+                    connection: Box::new(connection),
+                    number,
+                    role: Role::Handshake,
+                    vigil: None,
+                });
+                self.slots.last_mut()
+            }
+            Err(error) => {
+                let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
+                self.fail(now, CloseReason::Transport(error));
+                None
+            }
+        }
     }
 
     /// The paths that have not won a race in vain.
-    fn contenders(&self) -> impl Iterator<Item = Path> {
+    pub(super) fn contenders(&self) -> impl Iterator<Item = Path> {
         (self.choice.for_dials()).filter(|path| !self.false_winners.contains(&path.name))
     }
 
@@ -279,14 +298,9 @@ impl Dialer {
         Some(self.backoff.answer_wait(least))
     }
 
-    /// Whether this is the client's very first race, or stands in for a session's search.
+    /// Whether this is the client's very first race.
     fn is_quick(&self) -> bool {
-        (self.backoff.is_blind() && !self.backoff.has_failed()) || self.is_seeking_port()
-    }
-
-    /// Whether this race looks for a port of the chosen path, which the silent session lacks the IDs to do.
-    fn is_seeking_port(&self) -> bool {
-        self.seeks_port && self.silent_since.is_some() && self.backoff.turn() < SEEKING_RACES
+        self.backoff.is_blind() && !self.backoff.has_failed()
     }
 
     /// Whether this is the first race after a session that ended or is draining.
@@ -297,13 +311,12 @@ impl Dialer {
     /// A session that worked has gone silent, so a dead node is likely. Its successors race at this
     /// pace, and each sends once, since the silence has cost the phone many packets already.
     fn silent_stagger(&self, now: Time) -> Option<Duration> {
-        let is_likely =
-            self.silent_since.is_some() && !self.false_alarms.any(now) && !self.is_quick();
+        let is_likely = self.silent_since.is_some() && !self.false_alarms.any(now);
         (self.backoff.stagger()).filter(|_| is_likely && !self.is_crowded(now))
     }
 
     /// A full fleet is slow to answer every handshake, and another would only join the queue.
-    fn is_crowded(&self, now: Time) -> bool {
+    pub(super) fn is_crowded(&self, now: Time) -> bool {
         self.slots.iter().any(|it| it.connection.is_crowded(now))
     }
 

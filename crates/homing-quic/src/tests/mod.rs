@@ -17,6 +17,7 @@ mod ledger;
 mod lobby;
 mod moves;
 mod overload;
+mod ports;
 mod random;
 mod recovery;
 mod runs;

@@ -162,7 +162,10 @@ impl ClientPaths {
                 Some(old) if old.is_seen_through && self.may_see_through(&old, context) => {
                     self.see_through(old, context)
                 }
-                Some(old) => old.abandon(context),
+                Some(old) => {
+                    self.end_trials(|trial| trial.path == old.path, context);
+                    old.abandon(context);
+                }
                 None => {}
             }
         }
@@ -584,6 +587,8 @@ impl ClientPaths {
             self.show(path.name, leg.since, context);
             leg.end_search();
         }
+        // This path is all that is left, so a search of it that has slowed down begins again.
+        leg.search.take_if(|search| search.is_late());
         // Another port is no wider than the last, whose doubts may have grown since it was tried.
         if let Some(old) = self.active.as_ref().filter(|old| old.path == path)
             && !leg.carried_full
@@ -606,6 +611,9 @@ impl ClientPaths {
             // The standby path has taken over. The search of the chosen one goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
                 (old.rtt, old.challenged) = (None, None);
+                if old.search.is_some_and(|search| search.is_late()) {
+                    self.give_back_ports(old.path, context);
+                }
                 let trials = self.trials.iter_mut().filter(|it| it.path == old.path);
                 trials.for_each(|trial| trial.width.is_on_trial = true);
                 old.width.is_on_trial = true;

@@ -27,7 +27,13 @@ const CROWDED_WAIT: Duration = Duration::from_secs(4);
 const QUICK_ROUNDS: u8 = 3;
 const QUICK_PORTS: usize = 2;
 const LONGEST_GAP: Duration = Duration::from_secs(8);
-/// From this round on, counting from 1, a standby path that has answered takes over.
+/// A full search of a path tries this many ports, its first among them. With one of two balancers
+/// hung, all lead there once in 500 searches.
+const FULL_SEARCH: usize = 9;
+/// From this round on, the ports of the quick rounds have had seconds to answer.
+const LATE_ROUND: u8 = 7;
+/// From this round on, counting from 1, a standby path that has answered takes over. After it, one
+/// that has not is tried from further ports.
 const STANDBY_ROUND: u8 = 2;
 /// With a shorter round trip, a standby path answers within P8's bound for any path that it overtakes.
 const SLOW_STANDBY: Duration = Duration::from_millis(400);
@@ -89,6 +95,10 @@ impl Search {
 
     fn is_young(&self) -> bool {
         self.rounds <= QUICK_ROUNDS
+    }
+
+    pub(super) fn is_late(&self) -> bool {
+        self.rounds >= LATE_ROUND
     }
 }
 
@@ -242,6 +252,15 @@ impl ClientPaths {
         context.ids.spare() > IDS_KEPT_FOR_MOVES
     }
 
+    /// How many ports of a full search of this path it neither holds nor will soon try.
+    pub fn untried_ports(&self, path: Path, context: &Context<'_>) -> usize {
+        let held = self
+            .legs()
+            .filter(|leg| leg.path == path && leg.id.is_some());
+        let affordable = context.ids.spare().saturating_sub(IDS_KEPT_FOR_MOVES) as usize;
+        FULL_SEARCH.saturating_sub(held.count() + affordable.min(QUICK_PORTS))
+    }
+
     /// Whether further ports are being tried in place of sending again from the active one.
     pub fn is_trying_ports(&self) -> bool {
         let Some(active) = &self.active else {
@@ -275,11 +294,12 @@ impl ClientPaths {
         Some(leg)
     }
 
-    pub(super) fn on_active_answered(&mut self, context: &Context<'_>) {
+    pub(super) fn on_active_answered(&mut self, context: &mut Context<'_>) {
         let Some(active) = &mut self.active else {
             return;
         };
         let (path, ended) = (active.path, active.end_search());
+        let is_narrow = active.width.tests.keep_failing();
         if let Some(search) = ended {
             let enough = (context.now - search.since) * 5 / 4;
             call_off(&mut self.trials, path);
@@ -293,6 +313,11 @@ impl ClientPaths {
             } else if enough < self.caution.wait / 2 {
                 // Prompt answers show that the slowness has passed.
                 self.caution.wait /= 2;
+            }
+            // A long search holds every ID that ports may take, and the next may be of another path.
+            // A narrow path keeps them, since new ones come slowly by it.
+            if !(search.is_young() || is_narrow || Self::can_try_ports(context)) {
+                self.end_trials(|trial| trial.is_called_off, context);
             }
         }
         self.await_acknowledgement(context);
@@ -409,7 +434,10 @@ impl ClientPaths {
             active.challenge_by(now);
         }
         if is_active && search.rounds >= STANDBY_ROUND && !context.crowded && !may_be_slow {
-            self.try_fallbacks(search.since, context);
+            self.try_fallbacks(search, context);
+        }
+        if !is_active && search.is_late() && self.may_swap_id(context) {
+            self.give_back_ports(overdue.path, context);
         }
         // IDs come back slowly by a narrow path, and other paths need them more.
         if !(search.is_young() || (is_active && overdue.width.may_be_narrow())) {
@@ -427,12 +455,26 @@ impl ClientPaths {
         }
     }
 
-    /// Tries a port of each path that the session has left for one that is not yet proven.
-    fn try_fallbacks(&mut self, since: Time, context: &mut Context<'_>) {
+    /// Gives up all but the latest of a dead path's further ports, so that the path in use has IDs
+    /// for a search of its own.
+    pub(super) fn give_back_ports(&mut self, path: Path, context: &mut Context<'_>) {
+        let latest = self.trials.iter().rfind(|trial| trial.path == path);
+        let latest = latest.map(|trial| trial.local);
+        self.end_trials(|it| it.path == path && Some(it.local) != latest, context);
+    }
+
+    /// Tries a port of each path that the session has left for one that is not yet proven, and of a
+    /// standby path whose own port is overdue too.
+    fn try_fallbacks(&mut self, search: Search, context: &mut Context<'_>) {
+        let since = search.since;
+        let standby_may_work = self.standby.as_ref().is_some_and(|leg| {
+            let due = since + search.wait + 2 * leg.rtt.unwrap_or_default();
+            leg.answered_for >= since || search.rounds <= STANDBY_ROUND || context.now < due
+        });
         for path in self.choice.for_dials() {
-            if [&self.active, &self.next, &self.standby]
-                .into_iter()
-                .any(|slot| is_on(slot, path))
+            if is_on(&self.active, path)
+                || is_on(&self.next, path)
+                || (is_on(&self.standby, path) && standby_may_work)
             {
                 continue;
             }

@@ -1,0 +1,152 @@
+//! Every network that a phone may use gets a search of its ports, whichever has spent the IDs.
+
+use std::cell::RefCell;
+
+use super::world::fleet::{CELL, Fleet, WIFI, path};
+use crate::dialer::SessionNumber;
+use crate::*;
+
+/// They end before the session is silent, within a race of handshakes, and between races.
+const SILENCES_MS: [u64; 7] = [0, 500, 800, 2000, 7000, 20_000, 100_000];
+
+fn with_standby() -> Fleet {
+    let mut fleet = Fleet::connect();
+    fleet.dialer.set_standby(fleet.now, path(CELL));
+    fleet.run(1000);
+    fleet
+}
+
+/// Wi-Fi is dead. Cellular's first port leads to a hung balancer, and so do the next, up to `count`.
+fn hang_ports(fleet: &mut Fleet, count: usize) {
+    let hung = RefCell::new(vec![CELL]);
+    fleet.loses = Box::new(move |port, _| {
+        let mut hung = hung.borrow_mut();
+        if path_of(port) == CELL && hung.len() < count && !hung.contains(&port) {
+            hung.push(port);
+        }
+        path_of(port) == WIFI || hung.contains(&port)
+    });
+}
+
+/// Whether the first session has a message acknowledged in time, and then gets its IDs back.
+fn flows_within(fleet: &mut Fleet, limit_ms: u64) -> bool {
+    let finished = fleet.write(200);
+    let flows = fleet.await_event(limit_ms, finished).is_some();
+    fleet.run(500);
+    flows
+        && fleet.dialer.current() == Some(SessionNumber(0))
+        && fleet.first().stats().spare_ids >= 18
+}
+
+#[test]
+fn the_network_that_is_left_when_a_silent_one_is_lost_gets_a_search() {
+    for silence_ms in SILENCES_MS {
+        for hung in [1, 4, 8] {
+            let mut fleet = with_standby();
+            fleet.loses = Box::new(|_, _| true);
+            fleet.write(200);
+            fleet.run(silence_ms);
+            hang_ports(&mut fleet, hung);
+            fleet.dialer.path_lost(fleet.now, WIFI);
+            assert!(flows_within(&mut fleet, 2000), "{silence_ms} ms, {hung}");
+        }
+    }
+}
+
+#[test]
+fn a_chosen_network_gets_a_search_when_the_silent_one_in_use_is_lost() {
+    for silence_ms in SILENCES_MS {
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|_, _| true);
+        fleet.write(200);
+        fleet.run(6000);
+        fleet.dialer.migrate(fleet.now, path(CELL));
+        fleet.run(silence_ms);
+        hang_ports(&mut fleet, 8);
+        fleet.dialer.path_lost(fleet.now, WIFI);
+        assert!(flows_within(&mut fleet, 2000), "{silence_ms} ms");
+    }
+}
+
+#[test]
+fn a_chosen_network_that_was_dead_gets_a_new_search_when_the_working_one_is_lost() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| path_of(port) == CELL);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.run(20_000);
+    hang_ports(&mut fleet, 6);
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    assert!(flows_within(&mut fleet, 600));
+}
+
+#[test]
+fn a_dead_zone_that_has_passed_leaves_the_next_network_its_search() {
+    let mut fleet = with_standby();
+    fleet.loses = Box::new(|_, _| true);
+    fleet.write(200);
+    fleet.run(7000);
+    fleet.loses = Box::new(|port, _| port != WIFI);
+    assert!(flows_within(&mut fleet, 10_000));
+    hang_ports(&mut fleet, 4);
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    // The dead zone has made each round of a search wait for a second.
+    assert!(flows_within(&mut fleet, 2500));
+}
+
+#[test]
+fn a_standby_leaves_a_failed_port_while_the_active_path_is_silent() {
+    for (hung, limit_ms) in [(1, 600), (2, 900), (8, 2000), (16, 4000)] {
+        let mut fleet = with_standby();
+        hang_ports(&mut fleet, hung);
+        assert!(flows_within(&mut fleet, limit_ms), "{hung}");
+    }
+}
+
+#[test]
+fn a_standby_that_is_named_in_a_silence_gets_a_search() {
+    for silence_ms in SILENCES_MS {
+        for hung in [1, 4, 8] {
+            let mut fleet = Fleet::connect();
+            hang_ports(&mut fleet, hung);
+            fleet.write(200);
+            fleet.run(silence_ms);
+            fleet.dialer.set_standby(fleet.now, path(CELL));
+            assert!(flows_within(&mut fleet, 2000), "{silence_ms} ms, {hung}");
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_has_taken_over_from_a_dead_network_leaves_a_failed_port() {
+    for (dead_ms, hung, limit_ms) in [(1000, 8, 2000), (10_000, 1, 250), (60_000, 6, 600)] {
+        let mut fleet = with_standby();
+        fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
+        fleet.write(200);
+        fleet.run(dead_ms);
+        hang_ports(&mut fleet, hung);
+        assert!(flows_within(&mut fleet, limit_ms), "{dead_ms} ms, {hung}");
+    }
+}
+
+#[test]
+fn a_standby_that_returns_unannounced_on_failed_ports_is_found_by_the_next_race() {
+    for silence_ms in SILENCES_MS {
+        let mut fleet = with_standby();
+        fleet.loses = Box::new(|_, _| true);
+        fleet.write(200);
+        fleet.run(silence_ms);
+        hang_ports(&mut fleet, 8);
+        assert!(flows_within(&mut fleet, 38_000), "{silence_ms} ms");
+    }
+}
+
+#[test]
+fn a_dead_zone_with_a_standby_costs_few_packets_and_no_kept_id() {
+    let mut fleet = with_standby();
+    fleet.loses = Box::new(|_, _| true);
+    let before = fleet.sent;
+    fleet.write(200);
+    fleet.run(60_000);
+    assert!(fleet.sent - before < 420, "{}", fleet.sent - before);
+    assert_eq!(fleet.first().stats().spare_ids, 18);
+}
