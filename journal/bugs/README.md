@@ -20,6 +20,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
@@ -33,6 +34,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
 - [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
@@ -40,9 +42,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
+- [A backend that started on a server without JetStream kept nothing for a stream that was away](new-backend-on-a-plain-server-loses-pings.md)
+- [A backend that started while a stream was away gave it new pings before the missed ones](new-backend-puts-pings-out-of-order.md)
 - [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
+- [Another stream's answer settled the pings of a stream that was away](other-stream-answers-for-a-lost-one.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
@@ -87,6 +93,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
+- [Announced NATS servers delayed a redial, or were not used](announced-servers-delay-a-redial.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
@@ -95,6 +102,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Uploads that had sent only a header took about 1 kB each, and counted as a quarter of that](begun-uploads-escape-the-budget.md)
 - [After an HTTP/1.0 reply, the next upload of unknown length lost its body and got 200](body-dropped-after-http10-reply.md)
 - [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
+- [One refused listing made a backend forget its streams](brief-refusal-unguards-a-stream.md)
+- [A chain that failed every session passed `homing check`, and some reloads](broken-chain-passes-check-again.md)
 - [A backend whose `$TMPDIR` was full refused large photos for ever, but stayed ready and kept its phones](broken-tmpdir-keeps-phones.md)
 - [After a bucket was copied to a folder, every user could read the photos in its claims](bucket-copied-to-a-folder-is-readable.md)
 - [With `[courier.s3]` set and `courier.photos` left out or mistyped, receipts came from the local disk](bucket-settings-silently-unused.md)
@@ -114,6 +123,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [`homing check` and SIGHUP refused a chain that phones accept](check-refuses-a-working-chain.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
+- [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
@@ -219,11 +229,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
+- [`retire-secret` waited for a lost balancer, and did not name the remedy](lost-balancer-holds-the-old-secret.md)
 - [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
+- [A backend heard nothing more after NATS had refused its subscriptions for a while](mended-right-leaves-a-backend-deaf.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
@@ -271,7 +283,9 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
+- [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
+- [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
@@ -304,6 +318,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A restart of every balancer just after `homing forget-absent` undoes it](restart-just-after-forget-absent.md)
 - [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
+- [Balancers stood aside for a restarted one that lacked the same route](restarted-balancer-takes-all-traffic.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
 - [After a restore, a revocation silently ended at the next full restart](restore-forgets-revocations-later.md)
 - [An idle backend logged too early an end for the interval that a restore lost](restore-gives-wrong-times.md)
@@ -321,6 +336,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
+- [A second photo took a delivery in a bucket that was being restored](rival-slips-into-restored-bucket.md)
 - [Balancers that were replaced in quick turn left the fleet with no majority](rolling-replacement-inflates-the-count.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
 - [With two sessions, updates went to the old phone for good, or were refused](second-session.md)
@@ -353,6 +369,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
 - [Acknowledgements that came by the standby hid a dead downlink](standby-acks-hide-a-deaf-path.md)
 - [Quick soft moves with a standby stalled a session, and about 20 ended it](standby-forgets-an-overtaken-move.md)
+- [A standby kept a port that led to a failed balancer, just when it was needed](standby-keeps-a-failed-port.md)
 - [A session with no ID left ended, though it still had its standby path](standby-session-ends-out-of-ids.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)

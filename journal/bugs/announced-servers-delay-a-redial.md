@@ -10,4 +10,6 @@ The independent test of the connectors found three faults around [the fix for TL
 | A backend that listed its server by address, with TLS, used no announced address. | An address did not count as a name for a certificate. | An announced server must show a certificate for the listed address. | `an_announced_server_is_never_trusted_further_than_the_one_that_announced_it` |
 | After a reconnection, a backend forgot the servers that had been announced by name. | The list from before TLS, without its names, replaced the whole one. | With TLS, a list with no name erases none. | `a_list_from_before_tls_erases_no_name` |
 
+The finder's script for the third also failed when the backend had simply moved to the second server. A copy that keeps it from there fails without the fix, and passes with it.
+
 **Cost.** A redial can still wait 2 s for one hidden address. If the listed servers are silent and only some announced ones can be reached, finding one takes longer, since the listed ones are tried in between.

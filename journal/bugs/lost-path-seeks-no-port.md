@@ -1,6 +1,6 @@
 # After a silent network was lost, the one that was left got no search of its ports
 
-Status: fixed
+Status: partly fixed
 
 The independent test of the core found it. Its script was lost, so the case was rebuilt from its name and the code. A network is silent for 8 s and then lost,
 and the other's ports lead to a failed balancer until the eleventh. There was no echo in 20 s.
@@ -18,6 +18,7 @@ Two smaller rules let the session search for itself more often. A long search th
 **Cost.** Each race in a silence sends up to nine more first packets on each such path. A minute without coverage, with a standby, takes about 400 datagrams where it took 325. None is added while the fleet is known to be full.
 
 **What remains.** If coverage returns unannounced after a long silence, and all the session's ports on that network have failed, it waits for the next race. That is up to 36 s away.
+`a_standby_that_returns_unannounced_on_failed_ports_is_found_soon` shows that, and is marked as expected to fail.
 
 **What failed.** Giving IDs back on a narrow path too made it try over 20 ports, so such a path keeps them.
 

@@ -129,7 +129,9 @@ impl Replacement {
         Some(if state != State::Ready {
             format!("the only balancer that answers is {state}")
         } else if !self.lack_newest.is_empty() {
-            format!("the new one has not reached {lacking}")
+            format!(
+                "the new one has not reached {lacking}: install it there, or run `homing forget-absent` for a node that is gone for good"
+            )
         } else if self.a_worker_waits {
             format!(
                 "it is still in use on {needing}: backends wait up to 10 minutes for a silent balancer, \

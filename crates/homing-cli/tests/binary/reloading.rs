@@ -176,6 +176,8 @@ async fn the_fleet_secret_is_replaced_in_order_and_no_session_drops() {
         Some(1),
         "no node holds the new secret yet"
     );
+    let refusal = fleet.homing(&["keys", "retire-secret"]).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("forget-absent"));
 
     fleet.reload("reloaded").await;
     until("the old secret to fall out of use", async || {

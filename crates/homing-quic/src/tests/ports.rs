@@ -140,6 +140,21 @@ fn a_standby_that_returns_unannounced_on_failed_ports_is_found_by_the_next_race(
     }
 }
 
+/// An open bug: `journal/bugs/lost-path-seeks-no-port.md`.
+#[test]
+#[should_panic(expected = "it waits for its next race")]
+fn a_standby_that_returns_unannounced_on_failed_ports_is_found_soon() {
+    for silence_ms in SILENCES_MS {
+        let mut fleet = with_standby();
+        fleet.loses = Box::new(|_, _| true);
+        fleet.write(200);
+        fleet.run(silence_ms);
+        hang_ports(&mut fleet, 8);
+        let flows = flows_within(&mut fleet, 10_000);
+        assert!(flows, "it waits for its next race");
+    }
+}
+
 #[test]
 fn a_dead_zone_with_a_standby_costs_few_packets_and_no_kept_id() {
     let mut fleet = with_standby();

@@ -328,6 +328,22 @@ fn several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths()
     assert!(survives, "P9 is broken");
 }
 
+/// An open bug: `journal/bugs/soft-moves-end-a-session-that-has-its-path.md`.
+#[test]
+#[should_panic(expected = "P3 is broken")]
+fn a_session_with_no_id_left_outlasts_a_silence_on_its_first_path() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, _| true);
+    fleet.write(200);
+    for name in 2..40 {
+        fleet.dialer.migrate(fleet.now, path(name));
+        fleet.run(200);
+    }
+    fleet.await_event(30_000, Event::Closed);
+    let reason = fleet.first().close_reason();
+    assert_ne!(reason, Some(&CloseReason::OutOfIds), "P3 is broken");
+}
+
 /// In a silence, the phone spends every ID on new paths, and keeps its standby.
 fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
     let mut fleet = with_standby();
