@@ -221,6 +221,8 @@ class Job:
         self.phone.expect("token")
         self.token.write_bytes(self.command("token", DRIVER))
         self.dispatcher.expect(f"route {DRIVER} read")
+        # The app reads events and updates side by side, so it may tell of either first.
+        wait_until(lambda: self.phone.said("connected"), "the phone's session")
 
     def wifi_is_lost(self) -> None:
         self.device.leave("wifi")
