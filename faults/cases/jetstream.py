@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import signal
 import time
@@ -235,6 +236,61 @@ def new_leader_reorders_a_batch(control: bool) -> None:
         expect(kept == [1, 2, 3], f"the stream keeps pings out of order: {kept}")
 
     asyncio.run(story())
+
+
+async def ping_before_an_election(was_listed: bool, control: bool) -> None:
+    """A stream misses a ping, and a new leader then lists no stream, once.
+
+    A real one does so for a moment too short to aim at, so the case answers in JetStream's place.
+    """
+    start_nats()
+    client = await nats.connect("nats://127.0.0.1:4222")
+    stream = {"config": {"name": "E", "subjects": [PINGS]}}
+    asked, is_kept = asyncio.Semaphore(0), asyncio.Event()
+    is_missed, has_caught_up, is_back = False, control, False
+
+    async def list_streams(request: Msg) -> None:
+        nonlocal has_caught_up, is_back
+        answer: object = {"total": 1, "streams": [stream]}
+        if not is_missed:
+            answer = answer if was_listed else {"error": {"err_code": 10008}}
+        elif has_caught_up:
+            is_back = True
+        else:
+            answer, has_caught_up = {"total": 0, "streams": []}, True
+        await request.respond(json.dumps(answer).encode())
+        asked.release()
+
+    async def hear(ping: Msg) -> None:
+        nonlocal is_missed
+        is_missed = True
+        if is_back and "Nats-Expected-Stream" not in (ping.headers or {}):
+            is_kept.set()
+
+    await client.subscribe(PINGS, cb=hear)
+    await client.subscribe("$JS.API.STREAM.LIST", cb=list_streams)
+    await client.flush()
+    fleet, _ = await join()
+    for _ in range(2):
+        await asyncio.wait_for(asked.acquire(), 60)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    await asyncio.to_thread(app.do, "ping")
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(is_kept.wait(), 30)
+    need(is_back, "the backend does not ask again")
+    expect(is_kept.is_set(), "the stream misses a ping")
+
+
+@case()
+def new_leader_lists_no_stream(control: bool) -> None:
+    """One listing leaves out a stream that is owed a ping. In the control none does."""
+    asyncio.run(ping_before_an_election(True, control))
+
+
+@case()
+def new_leader_lists_no_stream_to_a_new_backend(control: bool) -> None:
+    """The same, where that is the backend's first listing."""
+    asyncio.run(ping_before_an_election(False, control))
 
 
 async def ping_thrice(cluster: Cluster) -> None:

@@ -26,6 +26,9 @@ const LIST_LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNHEARD: Duration = Duration::from_secs(30);
 /// A page has 256 streams, so only a server that invents them reaches this.
 const MAX_PAGES: usize = 256;
+/// A cluster's new leader answers before it has read its own log, and so leaves streams out.
+/// That is over within milliseconds, so a listing that may be such is asked for again after this.
+const LEADER_CATCHES_UP: Duration = Duration::from_secs(1);
 const LOOK: Duration = Duration::from_millis(50);
 
 /// Gives what the reply subject of an event starts with.
@@ -93,7 +96,7 @@ enum Answer {
     Void,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Listing {
     streams: Vec<Listed>,
     /// The names of any others.
@@ -101,6 +104,22 @@ struct Listing {
     /// How many there are on all pages, and on a full one.
     total: u64,
     limit: u64,
+}
+
+impl Listing {
+    /// Whether it lacks one of the streams that were listed `before`. A first one may, if it has none.
+    fn may_lack(&self, before: Option<&Self>) -> bool {
+        let Some(before) = before else {
+            return self.total == 0 && self.missing.is_empty();
+        };
+        let has = |name: &String, subjects: &[String]| {
+            let keeps = |it: &Listed| subjects.iter().all(|old| it.subjects.contains(old));
+            self.missing.contains(name)
+                || (self.streams.iter()).any(|it| it.name == *name && keeps(it))
+        };
+        before.streams.iter().any(|it| !has(&it.name, &it.subjects))
+            || before.missing.iter().any(|it| !has(it, &[]))
+    }
 }
 
 async fn keep_asking(shared: Arc<Shared>) {
@@ -188,6 +207,7 @@ struct Asker<'a> {
     inbox: String,
     answers: Subscriber,
     asked: u64,
+    last: Option<Listing>,
 }
 
 impl<'a> Asker<'a> {
@@ -199,11 +219,32 @@ impl<'a> Asker<'a> {
             shared,
             inbox,
             asked: 0,
+            last: None,
         }
     }
 
-    /// A listing has every page. `has_listener` is called once NATS has passed a question on.
+    /// It takes two answers in a row to show that a stream is not there. `has_listener` is called
+    /// once NATS has passed a question on.
     async fn list(&mut self, connection: u64, server: &Info, has_listener: impl Fn()) -> Answer {
+        let mut answer = self.all_pages(connection, server, has_listener).await;
+        let has_elections = !(server.jetstream && server.cluster.is_empty());
+        if matches!(&answer, Answer::Listing(it) if has_elections && it.may_lack(self.last.as_ref()))
+        {
+            sleep(LEADER_CATCHES_UP).await;
+            answer = self.all_pages(connection, server, || ()).await;
+        }
+        if let Answer::Listing(it) = &answer {
+            self.last = Some(it.clone());
+        }
+        answer
+    }
+
+    async fn all_pages(
+        &mut self,
+        connection: u64,
+        server: &Info,
+        has_listener: impl Fn(),
+    ) -> Answer {
         let (mut all, mut offset) = (Listing::default(), 0_u64);
         for _ in 0..MAX_PAGES {
             let page = match self.page(offset, connection, server, &has_listener).await {
