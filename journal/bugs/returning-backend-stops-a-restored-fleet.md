@@ -10,3 +10,5 @@ The independent test of the store's proof found it. It took a clock that had onc
 the acceptance, and a margin would excuse the next receipts. The test is `a_backend_that_was_away_during_a_restore_stops_nobody_though_steps_are_ahead_of_the_clock`.
 
 **Cost.** Such a restore puts step numbers up to two minutes further ahead. The times that are printed for steps stay ahead until the clock catches up, which the manual says.
+
+**Later.** The margin of two minutes [gave second receipts](acceptance-excuses-later-receipts.md), and is gone. Every step is now posted, so the test passes without it.

@@ -46,8 +46,6 @@ const POST_EVERY: Duration = Duration::from_secs(60);
 const BUSY_POST_EVERY: Duration = Duration::from_secs(2);
 /// A backend that may not found stands aside after this long, by when a starting one has heard the fleet.
 const BARRED: Duration = Duration::from_secs(3);
-/// How far a backend's steps can run ahead of the last one that it posted.
-const UNPOSTED: u64 = 2 * POST_EVERY.as_micros() as u64;
 /// A mark stays for this long after its note has given way to another.
 const MARK_LINGERS: Duration = Duration::from_secs(10);
 
@@ -405,12 +403,12 @@ impl Proof {
         }
     }
 
-    /// How far an acceptance must reach if the store lacks a step. A backend that is away may have
-    /// gone on from the latest that this one knows of.
+    /// How far an acceptance must reach if the store lacks a step: to the one that was taken beside
+    /// the latest post. Any more would excuse receipts that another store has yet to give.
     fn loss(&self, trail: &Trail, others: &Others) -> Loss {
         let known = self.steps(trail, others).map(|it| it.number).max();
         let lost = known.filter(|_| self.lacking.is_some());
-        Loss(lost.map_or(0, |it| it.saturating_add(UNPOSTED)))
+        Loss(lost.map_or(0, |it| it.saturating_add(1)))
     }
 
     async fn write_mark(&mut self, shelf: &Shelf, loss: Loss) -> io::Result<()> {

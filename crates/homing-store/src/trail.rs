@@ -36,6 +36,9 @@ use step::Step;
 /// Every answer waits for a step, so its request is made again this often, in case it was lost.
 /// The earlier ones go on, since the store may only be slow.
 const TRY_EVERY: Duration = Duration::from_secs(3);
+/// How far apart steps are while they are ahead of the clock. It leaves room for the step that is posted
+/// beside each, and for acceptances of other stores, which count on from the latest step by ones.
+const STRIDE: u64 = 100;
 
 #[derive(Debug)]
 pub(crate) struct Trail {
@@ -148,10 +151,9 @@ impl Trail {
         }
     }
 
-    /// Leaves room for the step that is posted beside it.
     fn next_number(&self) -> u64 {
         let mut state = self.state.lock();
-        state.floor = (self.clock)().max(state.floor.saturating_add(2));
+        state.floor = (self.clock)().max(state.floor.saturating_add(STRIDE));
         state.floor
     }
 

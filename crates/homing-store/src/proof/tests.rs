@@ -300,6 +300,48 @@ async fn steps_that_are_copied_in_after_an_acceptance_wait_for_the_next() {
     }
 }
 
+#[tokio::test]
+async fn an_acceptance_of_a_copy_excuses_no_receipt_that_the_fleets_store_gives_afterwards() {
+    for seed in 0..32 {
+        let [is_ahead, is_stopped, is_repeated, loses_disks] = [1, 2, 4, 8].map(|it| seed & it > 0);
+        let Story {
+            mut world, store, ..
+        } = Story::new(seed, 3).await;
+        if is_ahead {
+            world.set_clock_ahead(0, DAY);
+        }
+        world.upload(0).await;
+        world.run(5 * SECOND).await;
+        world.has_phones = false;
+        let copy = Bucket::default();
+        store.copy_into(&copy, |_| true).await;
+        world.start(2, HOME + 1, &copy).await;
+        world.run(20 * SECOND).await;
+        if is_stopped {
+            world.bury(2);
+        }
+        for _ in 0..if is_repeated { 5 } else { 1 } {
+            world.accept(&copy, now()).await;
+        }
+        let receipts = world.receipts.len();
+        world.upload(seed as usize / 16).await;
+        assert_eq!(world.receipts.len(), receipts + 1);
+
+        (0..3).for_each(|it| world.bury(it));
+        for index in 0..3 {
+            if loses_disks {
+                world.machines[index].disk = Disk::default();
+            }
+            world.start(index, HOME + 1, &copy).await;
+        }
+        world.run(20 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0; 0]);
+        world.accept(&copy, now()).await;
+        world.run(20 * SECOND).await;
+        assert_eq!(world.giving_receipts(), [0, 1, 2]);
+    }
+}
+
 /// `HOMING_SEEDS` sets how many stories are run.
 #[tokio::test]
 async fn no_receipt_is_false_and_the_right_store_is_always_taken_again() {

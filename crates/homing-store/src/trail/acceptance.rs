@@ -3,7 +3,8 @@
 //! It vouches only for what `homing photos create` saw: that store, the steps that it held, and the
 //! backends that waited there. Acceptances are copied with the rest of a store, so each part names
 //! what was seen, and says nothing anywhere else. Only that command writes one, so its reach is fixed
-//! before any receipt can follow it.
+//! before any receipt can follow it. It reaches no further than the steps that were known by then,
+//! because the backends of another store never read it.
 //!
 //! | Key under `v1/checks/` | Meaning |
 //! |---|---|
