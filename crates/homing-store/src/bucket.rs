@@ -12,6 +12,7 @@ use crate::StoreError;
 use crate::claims;
 use crate::client::Clients;
 use crate::layout::{self, CLAIMS, LABEL};
+use crate::listing::renewals::Written;
 use crate::shelf::{Confirm, Objects};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,7 +118,7 @@ impl Races {
         (driver, delivery): &(String, String),
         photo: PutPayload,
         confirm: Confirm<'_>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Written, StoreError> {
         let key = layout::key(driver, delivery);
         let claims = layout::under(CLAIMS, driver, delivery);
         claims::put(objects, self, &key, &claims, photo, confirm).await

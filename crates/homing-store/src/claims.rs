@@ -36,6 +36,7 @@ use futures_util::future::try_join_all;
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::listing::renewals::Written;
 use crate::shelf::Confirm;
 use crate::{Races, StoreError};
 pub(crate) use names::longest_name;
@@ -95,11 +96,14 @@ pub(crate) async fn put(
     claims: &str,
     photo: PutPayload,
     confirm: Confirm<'_>,
-) -> Result<(), StoreError> {
+) -> Result<Written, StoreError> {
     if races == Races::Claims {
-        return contend(storage, races, key, claims, photo, confirm).await;
+        contend(storage, races, key, claims, photo, confirm).await?;
+        return Ok(Written::Now);
     }
-    let is_same = match storage.holds(key, &photo).await? {
+    let held = storage.holds(key, &photo).await?;
+    let written = held.map_or(Written::Now, |_| Written::Earlier);
+    let is_same = match held {
         Some(is_same) => is_same,
         None => match contend(storage, races, key, claims, photo.clone(), confirm).await {
             Ok(()) => true,
@@ -113,7 +117,7 @@ pub(crate) async fn put(
     };
     let clearing = tokio::spawn(clear(storage.clone(), claims.to_owned()));
     _ = timeout(CLEARING, clearing).await;
-    is_same.then_some(()).ok_or(StoreError::Conflict)
+    is_same.then_some(written).ok_or(StoreError::Conflict)
 }
 
 /// Only for a delivery that has its photo. What a failure leaves goes at the next repeat.

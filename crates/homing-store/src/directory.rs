@@ -131,7 +131,7 @@ mod tests {
     fn store(root: &Path, delivery: &str, photo: &[u8]) -> Result<(), StoreError> {
         let mut draft = Folder::new(root)?.begin(crate::key("ann", delivery))?;
         draft.write(photo)?;
-        draft.commit()
+        draft.commit().map(drop)
     }
 
     #[test]

@@ -10,12 +10,14 @@ use std::os::unix::fs::{
 };
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use rustix::process::geteuid;
 use tempfile::NamedTempFile;
 
 use crate::StoreError;
 use crate::directory::{self, Directory, is_in_doubt};
 use crate::layout::{CHECKS, INCOMING, LABEL, PHOTOS};
+use crate::listing::renewals::Written;
 use crate::shelf::Identity;
 use crate::trail::acceptance::OPERATOR;
 use crate::trail::origin::Origin;
@@ -164,6 +166,21 @@ impl Folder {
         self.hand_over(&path)
     }
 
+    /// Durably sets a file's time from the file system's own clock, which needs no space.
+    pub fn renew(&self, key: &str) -> io::Result<()> {
+        let now = Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_NOW,
+        };
+        let times = Timestamps {
+            last_access: now,
+            last_modification: now,
+        };
+        let file = File::open(self.root.join(key))?;
+        futimens(&file, &times)?;
+        file.sync_all()
+    }
+
     /// Writes an empty file into the store `identity`, and into no folder that has taken its place.
     /// The file is made before the check, so it cannot be renamed in a folder that comes after it.
     pub fn sign(&self, identity: Identity, key: &str) -> io::Result<()> {
@@ -306,37 +323,42 @@ impl Draft {
     }
 
     /// Once this returns, the photo survives a power loss.
-    pub fn commit(self) -> Result<(), StoreError> {
+    pub fn commit(self) -> Result<Written, StoreError> {
         let (folder, key) = (&self.folder, &self.key);
         match self.target {
             Target::New(mut file) => {
                 file.as_file().sync_all()?;
-                let is_stored = folder.in_parent(key, |to, name| publish(&mut file, to, name))?;
-                is_stored.then_some(()).ok_or(StoreError::Conflict)
+                let written = folder.in_parent(key, |to, name| publish(&mut file, to, name))?;
+                written.ok_or(StoreError::Conflict)
             }
             Target::Stored(stored) => {
                 stored.expect_end()?;
-                Ok(folder.in_parent(key, |parent, _| parent.sync())?)
+                folder.in_parent(key, |parent, _| parent.sync())?;
+                Ok(Written::Earlier)
             }
         }
     }
 }
 
-/// Says whether `name` durably holds the file's bytes. If not, it holds others.
-fn publish(file: &mut NamedTempFile, directory: &Directory, name: &str) -> io::Result<bool> {
+/// Sees that `name` durably holds the file's bytes, and gives `None` if it holds others.
+fn publish(
+    file: &mut NamedTempFile,
+    directory: &Directory,
+    name: &str,
+) -> io::Result<Option<Written>> {
     // This fails if a copy has taken the store's place, even one that has a file of this name.
     let ours = file.reopen()?;
     if directory.add(file, name)? {
-        return Ok(true);
+        return Ok(Some(Written::Now));
     }
     let stored = directory.read(name)?;
     match Comparison(stored.try_clone()?).expect_file(ours) {
-        Err(StoreError::Conflict) => return Ok(false),
+        Err(StoreError::Conflict) => return Ok(None),
         Err(StoreError::Io(error)) => return Err(error),
         Ok(()) if is_in_doubt(&stored)? => directory.replace(file, name)?,
         Ok(()) => directory.sync()?,
     }
-    Ok(true)
+    Ok(Some(Written::Earlier))
 }
 
 #[derive(Debug)]

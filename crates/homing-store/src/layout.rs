@@ -17,6 +17,8 @@ pub(crate) const CONFLICTS: &str = "v1/conflicts";
 pub(crate) const HIDDEN: &str = "v1/hidden";
 /// Holds a second copy of each of those photos, since a tool that copies a bucket goes by its listing.
 pub(crate) const TWINS: &str = "v1/twins";
+/// Holds an empty object for each photo that was sent again, and whose own time cannot be renewed.
+pub(crate) const RENEWALS: &str = "v1/renewals";
 /// Holds what backends write to test the store and to prove that they share it.
 pub(crate) const CHECKS: &str = "v1/checks";
 /// Holds the application's empty markers.

@@ -1,6 +1,7 @@
 //! What a store holds. A listing is whole, or it says what it could not see.
 
 pub(crate) mod hidden;
+pub(crate) mod renewals;
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
@@ -27,7 +28,7 @@ pub struct Entry {
     pub driver: String,
     pub delivery: String,
     pub bytes: u64,
-    /// When it was written, by the store's clock.
+    /// When it was written, or last uploaded again, by the store's clock.
     pub stored: SystemTime,
 }
 
@@ -67,6 +68,7 @@ impl PhotoStore {
         let listing = async move {
             let objects = &store.0.shelf.objects;
             let doubtful = Arc::new(objects.doubtful_keys(driver.as_deref()).await?);
+            let renewals = objects.renewals(driver.as_deref()).await?;
             let parent = driver.as_deref().map(layout::escape).unwrap_or_default();
             let listed = objects.under(&format!("{PHOTOS}/{parent}")).try_filter({
                 let doubtful = doubtful.clone();
@@ -80,7 +82,8 @@ impl PhotoStore {
             // A folder that was unmounted meanwhile would look like one with no more photos.
             let end = stream::once(async move { store.0.shelf.identify().await.err() });
             let end = end.filter_map(|error| future::ready(error.map(Err)));
-            io::Result::Ok(listed.chain(asked).chain(end))
+            let photos = listed.chain(asked).map_ok(move |it| renewals.apply(it));
+            io::Result::Ok(photos.chain(end))
         };
         (listing.try_flatten_stream()).try_filter_map(|object| future::ok(object.photo()))
     }

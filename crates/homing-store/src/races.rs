@@ -8,7 +8,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::Races;
 use crate::claims::{self, Storage};
-use crate::layout::{self, CHECKS, CLAIMS, LABEL, MARKS, PHOTOS};
+use crate::layout::{self, CHECKS, CLAIMS, LABEL, MARKS, PHOTOS, RENEWALS};
 use crate::objects::Objects;
 
 const RACERS: usize = 8;
@@ -70,6 +70,7 @@ impl Races {
         expect_rights(objects, PHOTOS).await?;
         expect_rights(objects, CLAIMS).await?;
         expect_rights(objects, MARKS).await?;
+        expect_rights(objects, RENEWALS).await?;
         deletion.0?;
         let deleted = objects.delete(&format!("{CLAIMS}/{ABSENT}")).await;
         deleted.map_err(|error| lacks_right("delete", CLAIMS, error))

@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use crate::bucket::{Bucket, Races};
 use crate::claims::Storage;
 use crate::folder::{self, Folder, Lineage};
+use crate::listing::renewals::{self, Written};
 pub(crate) use crate::objects::Objects;
 use crate::registry::Registry;
 use crate::spool::Spool;
@@ -246,7 +247,7 @@ impl Shelf {
         draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
         confirm: Confirm<'_>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Written, StoreError> {
         let key = layout::key(&names.0, &names.1);
         let Identity::Bucket(races, _) = identity else {
             let draft = draft.map(Draft::InFolder);
@@ -267,6 +268,26 @@ impl Shelf {
         }
         let photo = pieces.into_iter().collect();
         races.put(&self.objects, names, photo, confirm).await
+    }
+
+    /// Makes listings give the present time for a photo that was written [earlier](Written::Earlier).
+    pub async fn renew(
+        &self,
+        identity: Identity,
+        names: &(String, String),
+    ) -> Result<(), StoreError> {
+        let (key, renewal) = (layout::key(&names.0, &names.1), renewals::key(names));
+        let Some(folder) = self.folder.clone() else {
+            return Ok(self.write(&renewal, Bytes::new()).await?);
+        };
+        let renew = move |_| match folder.renew(&key) {
+            // A restore can leave a photo that the backends may only read.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Ok(folder.sign(identity, &renewal)?)
+            }
+            outcome => Ok(outcome?),
+        };
+        self.on_disk(identity, renew).await
     }
 
     async fn expect_a_recent_refusal(&self) -> io::Result<()> {

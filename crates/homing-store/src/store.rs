@@ -14,6 +14,7 @@ use crate::claims::Storage;
 use crate::folder::{self, Folder, Lineage};
 use crate::health::{Health, Stats, Trouble};
 use crate::layout::{self, MARKS};
+use crate::listing::renewals::Written;
 use crate::proof::{self, Doubt};
 use crate::shelf::{Identity, Location, Shelf};
 use crate::threads::{blocking, detached};
@@ -43,10 +44,14 @@ impl Inner {
         names: &(String, String),
         draft: Option<folder::Draft>,
         pieces: Vec<Bytes>,
+        is_upload: bool,
     ) -> Result<Option<Sample>, StoreError> {
         let confirm = || self.trail.confirm(&self.shelf, identity).boxed();
         let commit = (self.shelf).commit(identity, names, draft, pieces.clone(), &confirm);
-        let outcome = commit.await;
+        let outcome = match commit.await {
+            Ok(Written::Earlier) if is_upload => self.shelf.renew(identity, names).await,
+            outcome => outcome.map(drop),
+        };
         if matches!(outcome, Err(StoreError::Io(_))) || self.shelf.folder.is_some() {
             return outcome.map(|()| None);
         }
@@ -141,7 +146,7 @@ impl PhotoStore {
         Ok(Self::new(Location::Folder(folder.root))?.trusting(identity))
     }
 
-    fn trusting(self, identity: Identity) -> Self {
+    pub(crate) fn trusting(self, identity: Identity) -> Self {
         self.0.health.proven.send_replace(Some(identity));
         self.0.health.trouble.send_replace(None);
         self
@@ -229,7 +234,7 @@ impl PhotoStore {
         let identity = { *self.0.health.proven.borrow() }.ok_or_else(unusable)?;
         let names = (driver.to_owned(), delivery.to_owned());
         self.run(async move |it| {
-            let commit = it.0.commit(identity, &names, None, vec![photo]);
+            let commit = it.0.commit(identity, &names, None, vec![photo], false);
             it.0.answer(commit).await
         })
         .await

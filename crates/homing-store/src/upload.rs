@@ -237,7 +237,7 @@ impl Job {
         let store @ Inner { shelf, health, .. } = &*self.store.0;
         let (mut draft, pieces) = shelf.unspool(draft, pieces).await?;
         loop {
-            let write = store.commit(identity, &self.names, draft.take(), pieces.clone());
+            let write = store.commit(identity, &self.names, draft.take(), pieces.clone(), true);
             if let Some(outcome) = health.time(write, shelf.folder.is_none(), place).await {
                 return outcome;
             }

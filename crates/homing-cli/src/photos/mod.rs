@@ -34,7 +34,7 @@ pub enum PhotosCommand {
         /// Only this driver's
         #[arg(long)]
         driver: Option<Name>,
-        /// Only those stored since a time, such as 2027-01-06T10:00:00Z, or in the last 2h
+        /// Only those stored or sent again since a time, such as 2027-01-06T10:00:00Z, or in the last 2h
         #[arg(long, value_name = "TIME", value_parser = parse_since)]
         since: Option<SystemTime>,
     },

@@ -17,15 +17,24 @@ use crate::shelf::{Identity, Shelf};
 const HIDING_SUFFIX: &str = "__XLDIR__";
 
 /// The key in `area`, which every listing shows, of a photo that needs one.
-fn listed_key(area: &str, (driver, delivery): &(String, String)) -> Option<String> {
+fn listed_key(area: &str, names @ (driver, delivery): &(String, String)) -> Option<String> {
     let may_hide = driver.ends_with(HIDING_SUFFIX) || delivery.ends_with(HIDING_SUFFIX);
-    may_hide.then(|| {
-        let (driver, delivery) = (layout::escape(driver), layout::escape(delivery));
-        format!("{area}/{driver}.d/{delivery}.p")
-    })
+    may_hide.then(|| shown_key(area, names))
 }
 
-fn photo_key(area: &str, listed: &str) -> Option<String> {
+/// A key in `area` that every listing shows.
+pub(super) fn shown_key(area: &str, (driver, delivery): &(String, String)) -> String {
+    let (driver, delivery) = (layout::escape(driver), layout::escape(delivery));
+    format!("{area}/{driver}.d/{delivery}.p")
+}
+
+/// What holds those keys, or one driver's.
+pub(super) fn shown_parent(area: &str, driver: Option<&str>) -> String {
+    let parent = driver.map(|driver| format!("{}.d", layout::escape(driver)));
+    format!("{area}/{}", parent.unwrap_or_default())
+}
+
+pub(super) fn photo_key(area: &str, listed: &str) -> Option<String> {
     let names = listed.strip_prefix(area)?.strip_suffix(".p")?;
     Some(format!("{PHOTOS}{}", names.replace(".d/", "/")))
 }
@@ -61,8 +70,7 @@ impl Objects {
     /// The photos' keys that must be asked for one by one: those with pointers, and those that
     /// they may be listed as.
     pub async fn doubtful_keys(&self, driver: Option<&str>) -> io::Result<HashSet<String>> {
-        let parent = driver.map(|driver| format!("{}.d", layout::escape(driver)));
-        let mut pointers = self.under(&format!("{HIDDEN}/{}", parent.unwrap_or_default()));
+        let mut pointers = self.under(&shown_parent(HIDDEN, driver));
         let mut keys = HashSet::new();
         while let Some(pointer) = pointers.try_next().await? {
             let Some(key) = photo_key(HIDDEN, &pointer.key) else {
@@ -168,7 +176,8 @@ mod tests {
         Races::settle(&inner.shelf.objects).await.unwrap();
         let identity = inner.shelf.identify().await.unwrap();
         let names = ("bob__XLDIR__".into(), "1".into());
-        let commit = |photo: &'static str| inner.commit(identity, &names, None, vec![photo.into()]);
+        let commit =
+            |photo: &'static str| inner.commit(identity, &names, None, vec![photo.into()], true);
         commit("a porch").await.unwrap();
         commit("a shed").await.unwrap_err();
         let twin = listed_key(TWINS, &names).unwrap();

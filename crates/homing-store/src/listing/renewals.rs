@@ -1,0 +1,101 @@
+//! A listing dates a photo by its last upload, so whoever missed the event of a receipt can find it by time.
+//!
+//! A repeat renews the photo's own time where it can. Elsewhere it leaves a *renewal*, which is an empty object.
+
+use std::collections::HashMap;
+use std::io;
+use std::time::SystemTime;
+
+use futures_util::{TryStreamExt, future};
+
+use crate::layout::RENEWALS;
+use crate::listing::Object;
+use crate::listing::hidden::{photo_key, shown_key, shown_parent};
+use crate::objects::Objects;
+
+/// When the object that holds a committed photo was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Written {
+    Now,
+    Earlier,
+}
+
+pub(crate) fn key(names: &(String, String)) -> String {
+    shown_key(RENEWALS, names)
+}
+
+/// The times of renewals, by their photos' keys.
+pub(super) struct Renewals(HashMap<String, SystemTime>);
+
+impl Renewals {
+    pub fn apply(&self, mut photo: Object) -> Object {
+        if let Some(&renewed) = self.0.get(&photo.key) {
+            photo.stored = photo.stored.max(renewed);
+        }
+        photo
+    }
+}
+
+impl Objects {
+    pub(super) async fn renewals(&self, driver: Option<&str>) -> io::Result<Renewals> {
+        let time = |it: Object| future::ok(photo_key(RENEWALS, &it.key).zip(Some(it.stored)));
+        let listing = self.under(&shown_parent(RENEWALS, driver));
+        Ok(Renewals(listing.try_filter_map(time).try_collect().await?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::service::Service;
+    use crate::{Entry, Location, PhotoStore, Progress, Races};
+
+    async fn bucket() -> PhotoStore {
+        let mut store = PhotoStore::new(Location::Folder("/bucket".into())).unwrap();
+        let inner = Arc::get_mut(&mut store.0).unwrap();
+        let service = Arc::new(Service::default());
+        (inner.shelf.folder, inner.shelf.objects) = (None, Objects(service.clone(), service, None));
+        Races::settle(&inner.shelf.objects).await.unwrap();
+        let identity = inner.shelf.identify().await.unwrap();
+        store.trusting(identity)
+    }
+
+    /// Says whether it got a receipt.
+    async fn upload(store: &PhotoStore, photo: &[u8]) -> bool {
+        let mut upload = store.upload("a.d", "1.p");
+        assert!(upload.room() > photo.len());
+        upload.push(photo);
+        upload.finish();
+        loop {
+            if let Progress::Done(outcome) = future::poll_fn(|cx| upload.poll(cx)).await {
+                return outcome.is_ok();
+            }
+        }
+    }
+
+    async fn time(store: &PhotoStore) -> SystemTime {
+        let all: Vec<Entry> = store.list(None).try_collect().await.unwrap();
+        let own: Vec<Entry> = store.list(Some("a.d")).try_collect().await.unwrap();
+        assert!(all == own && all.len() == 1 && all[0].bytes == 5);
+        all[0].stored
+    }
+
+    #[tokio::test]
+    async fn a_photo_is_listed_with_the_time_of_its_last_receipt() {
+        let root = tempfile::tempdir().unwrap();
+        for store in [bucket().await, PhotoStore::open(root.path()).unwrap()] {
+            assert!(upload(&store, b"porch").await);
+            let first = time(&store).await;
+            // Some file systems keep whole seconds.
+            tokio::time::sleep(Duration::from_millis(1100)).await;
+            assert!(!upload(&store, b"shed").await);
+            store.put("a.d", "1.p", "porch".into()).await.unwrap();
+            assert_eq!(time(&store).await, first);
+            assert!(upload(&store, b"porch").await);
+            assert!(time(&store).await > first);
+        }
+    }
+}
