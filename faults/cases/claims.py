@@ -8,7 +8,7 @@ import time
 from faults.cases.buckets import running_fleet
 from faults.cases.store import have_receipts, upload
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC
+from faults.rig.fleet import PUBLIC, Fleet
 from faults.rig.process import UPLOAD, Process
 from faults.rig.service import Answer, Objects, Request, Service
 
@@ -68,3 +68,27 @@ def resent_photo_duels_with_itself(control: bool) -> None:
     is_stored = have_receipts(apps, 60)
     expect(len(claims) <= len(apps), "a backend sends a photo's claim more than once")
     expect(is_stored, "there is no receipt")
+
+
+@case()
+def copied_bucket_skips_the_longest_key(control: bool) -> None:
+    """A store is copied, label and all, to where the longest claims do not fit. In the control they fit."""
+    longest = 1024 if control else 426
+
+    class Short(Request):
+        def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+            if len(key) > longest:
+                return 400, b"<Error><Code>KeyTooLongError</Code></Error>"
+            return super().act(objects, key, body)
+
+    service = Service(refuses_overwrites=False)
+    fleet = Fleet(on_service=True)
+    need("v1/label" in service.objects, "there is no store")
+    service.RequestHandlerClass = Short
+    created, checked = (
+        fleet.homing(*it.split(), check=False) for it in ("photos create", "check")
+    )
+    expect(created.returncode == 0, "the copy is not accepted")
+    told = ["shorter prefix" in it.stderr for it in (created, checked)]
+    expect(told == [not control] * 2, "the prefix is misjudged")
+    expect(checked.returncode == (0 if control else 1), "the check's status is wrong")

@@ -74,6 +74,9 @@ pub async fn run(args: CheckArgs) -> Result<String> {
                     store.check_memory(dir.clone()).await.context(by)?;
                 }
                 store.check_races().await.with_context(fault)?;
+                if let Err(error) = store.check_prefix().await {
+                    lack.get_or_insert(NotYet(format!("courier.photos: {error}")));
+                }
                 lines.push(format!("photos        {}", photos::describe(&store)));
                 lines.push(format!("state         {}", compared(&memories)));
             }

@@ -48,7 +48,7 @@ impl Races {
 
     /// A service limits a key's length, and the store's prefix uses some of that.
     /// No photo waits for a deletion, but the trial must leave nothing, so the longest key is only read.
-    async fn try_longest_key(objects: &Objects) -> io::Result<()> {
+    pub(crate) async fn try_longest_key(objects: &Objects) -> io::Result<()> {
         // No name has these bytes, since they are not UTF-8.
         let names = ["%FF".repeat(64), "%FF".repeat(64)].join("/");
         let key = format!("{CHECKS}/{names}/{}", claims::longest_name());

@@ -187,6 +187,16 @@ impl PhotoStore {
             .await
     }
 
+    /// Fails if a bucket's prefix leaves no room for the longest names. No such store is made,
+    /// but one can be copied there, and then works for all other names.
+    pub async fn check_prefix(&self) -> io::Result<()> {
+        if self.0.shelf.folder.is_some() {
+            return Ok(());
+        }
+        self.run(async |it| Races::try_longest_key(&it.0.shelf.objects).await)
+            .await
+    }
+
     /// Why the store cannot be relied on now, if that is so. One that is full still takes a photo that fits.
     pub fn trouble(&self) -> Option<Trouble> {
         self.0.health.trouble.borrow().clone()

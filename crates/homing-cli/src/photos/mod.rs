@@ -52,6 +52,10 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     match args.command {
         PhotosCommand::Create => {
             let (store, used) = settings::create_dated(&config).await?;
+            // A store that holds photos must be accepted all the same.
+            if let Err(error) = store.check_prefix().await {
+                report(format_args!("warning: {error}"));
+            }
             let unused = "\nNo backend has left a step in it. If you meant a store that was in use, check the path and its mount.";
             let since = used.map_or(unused.into(), |time| {
                 let time = humantime::format_rfc3339_seconds(time);
