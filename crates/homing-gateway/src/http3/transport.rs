@@ -24,6 +24,12 @@ pub(super) struct Sender {
     unsent: Option<WriteBuf<Bytes>>,
 }
 
+/// A control or QPACK stream of ours. Once the session has closed it discards what it is given, since
+/// `h3` must start before it reads a request, and whole ones may be waiting.
+///
+/// It holds `None` if the session closed before it was opened.
+pub(super) struct OneWay(Option<Sender>);
+
 pub(super) struct Receiver {
     stream: RecvStream,
     gate: FrameGate,
@@ -119,7 +125,7 @@ impl quic::Connection<Bytes> for Transport {
 
 impl quic::OpenStreams<Bytes> for Transport {
     type BidiStream = Bidi;
-    type SendStream = Sender;
+    type SendStream = OneWay;
 
     fn poll_open_bidi(&mut self, cx: &mut Context<'_>) -> Poll<Result<Bidi, StreamErrorIncoming>> {
         self.0
@@ -132,16 +138,14 @@ impl quic::OpenStreams<Bytes> for Transport {
     fn poll_open_send(
         &mut self,
         cx: &mut Context<'_>,
-    ) -> Poll<Result<Sender, StreamErrorIncoming>> {
-        self.0
-            .session()
-            .poll_open_uni(cx)
-            .map_err(stream_error)
-            .map_ok(|mut stream| {
-                // SETTINGS and GOAWAY must not wait behind responses.
-                stream.set_priority(i8::MAX);
-                Sender::new(stream)
-            })
+    ) -> Poll<Result<OneWay, StreamErrorIncoming>> {
+        let opened = ready!(self.0.session().poll_open_uni(cx));
+        let sender = opened.ok().map(|mut stream| {
+            // SETTINGS and GOAWAY must not wait behind responses.
+            stream.set_priority(i8::MAX);
+            Sender::new(stream)
+        });
+        Poll::Ready(Ok(OneWay(sender)))
     }
 
     fn close(&mut self, code: Code, reason: &[u8]) {
@@ -181,6 +185,46 @@ impl quic::SendStream<Bytes> for Sender {
 
     fn send_id(&self) -> quic::StreamId {
         h3_id(self.id())
+    }
+}
+
+impl OneWay {
+    /// `h3` learns of a close when it next looks for the client's streams.
+    fn unless_closed(
+        &mut self,
+        step: impl FnOnce(&mut Sender) -> Poll<Result<(), StreamErrorIncoming>>,
+    ) -> Poll<Result<(), StreamErrorIncoming>> {
+        match self.0.as_mut().map(step) {
+            None | Some(Poll::Ready(Err(StreamErrorIncoming::ConnectionErrorIncoming { .. }))) => {
+                self.0 = None;
+                Poll::Ready(Ok(()))
+            }
+            Some(polled) => polled,
+        }
+    }
+}
+
+impl quic::SendStream<Bytes> for OneWay {
+    fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), StreamErrorIncoming>> {
+        self.unless_closed(|sender| sender.poll_ready(cx))
+    }
+
+    fn send_data<T: Into<WriteBuf<Bytes>>>(&mut self, data: T) -> Result<(), StreamErrorIncoming> {
+        self.0.as_mut().map_or(Ok(()), |it| it.send_data(data))
+    }
+
+    fn poll_finish(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), StreamErrorIncoming>> {
+        self.unless_closed(|sender| sender.poll_finish(cx))
+    }
+
+    fn reset(&mut self, code: u64) {
+        if let Some(sender) = &mut self.0 {
+            sender.reset(code);
+        }
+    }
+
+    fn send_id(&self) -> quic::StreamId {
+        h3_id(self.0.as_ref().map_or(super::CONTROL_STREAM, Sender::id))
     }
 }
 

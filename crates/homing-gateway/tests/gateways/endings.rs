@@ -376,6 +376,33 @@ async fn a_request_that_arrived_whole_is_passed_on_after_its_session_has_closed(
 }
 
 #[tokio::test]
+async fn a_whole_request_is_passed_on_though_its_session_closed_before_it_was_served() {
+    /// In QPACK: POST https://a/. A DATA frame follows it.
+    const REQUEST: &[u8] = b"\x01\x08\0\0\xd4\xd7\xc1\x50\x01a\0\x03one";
+    // The gateway has either not begun, or is waiting for room to send its settings.
+    for has_begun in [false, true] {
+        let serve = move |service, session: homing::Session| async move {
+            if !has_begun {
+                session.closed().await;
+            }
+            HttpGateway::new(service).serve(session).await;
+        };
+        let rig = Rig::start(HTTP3_ALPN, serve).await;
+        let mut transport = quinn::TransportConfig::default();
+        transport.stream_receive_window(1_u32.into());
+        let connection = stock::connect(&rig, transport).await;
+        let (mut send, _recv) = connection.open_bi().await.unwrap();
+        send.write_all(REQUEST).await.unwrap();
+        send.finish().unwrap();
+        assert_eq!(soon(send.stopped()).await, Ok(None));
+        connection.close(0x100_u32.into(), b"");
+        let request = read_until(&mut rig.accept().await, "\r\n0\r\n\r\n").await;
+        assert!(request.ends_with("3\r\none\r\n0\r\n\r\n"), "{request}");
+        assert_nothing_is_left(&rig).await;
+    }
+}
+
+#[tokio::test]
 async fn a_session_with_a_hundred_cancelled_uploads_unread_waits_until_one_is_read() {
     let clock = StillClock::start();
     let (mut browser, mut services) = (Browser::start_on(&clock).await, Vec::new());
