@@ -115,8 +115,13 @@ async fn pass_on(
     mut charge: Charge,
     departed: &Departed,
 ) {
-    let Ok((request, stream)) = resolver.resolve_request().await else {
-        return;
+    let (request, stream) = match resolver.resolve_request().await {
+        Ok(resolved) => resolved,
+        Err(error) => {
+            let session = charge.tab().session().id();
+            tracing::debug!(?session, %error, "a request's head could not be read");
+            return;
+        }
     };
     let head_bytes = headers::footprint(request.headers()) + headers::target_bytes(&request);
     charge.add(HEAD_COPIES * head_bytes);
@@ -218,7 +223,7 @@ async fn answer(
     let is_success = head.status.is_success();
     let is_unframed =
         body.size_hint().exact().is_none() && !head.headers.contains_key(header::TRANSFER_ENCODING);
-    headers::remove_hop_by_hop(&mut head.headers);
+    let hop_by_hop = headers::remove_hop_by_hop(&mut head.headers);
     headers::remove_odd_length(head.status, &mut head.headers);
     // A service that is still owed the request's body may not read on until it has written.
     let unless_owed = |sent: Result<(), StreamError>| match sent {
@@ -256,6 +261,7 @@ async fn answer(
             Err(frame) => {
                 let mut trailers = frame.into_trailers().unwrap_or_default();
                 headers::remove_hop_by_hop(&mut trailers);
+                headers::remove_listed(&mut trailers, &hop_by_hop);
                 // RFC 9110 §6.5.1 allows no length here, and some clients end the session at a wrong one.
                 trailers.remove(header::CONTENT_LENGTH);
                 // Some clients end the whole session at a section with no fields.

@@ -57,10 +57,9 @@ pub(super) fn translate_request(
         );
     }
 
-    let path = head
-        .uri
-        .path_and_query()
-        .filter(|path| path.as_str().starts_with('/'));
+    let path = head.uri.path_and_query().filter(|path| {
+        path.as_str().starts_with('/') || (*path == "*" && head.method == Method::OPTIONS)
+    });
     let uri = Uri::builder()
         .scheme("http")
         .authority(service.0.clone())
@@ -85,18 +84,24 @@ pub(super) fn target_bytes(request: &Request<()>) -> usize {
         + uri.path_and_query().map_or(0, |it| it.as_str().len())
 }
 
-pub(super) fn remove_hop_by_hop(headers: &mut HeaderMap) {
-    let listed: Vec<_> = headers
-        .get_all(header::CONNECTION)
-        .iter()
-        .cloned()
-        .collect();
-    let listed = listed.iter().filter_map(|names| names.to_str().ok());
+/// Returns the names that `connection` listed, which are to be removed from trailers too.
+pub(super) fn remove_hop_by_hop(headers: &mut HeaderMap) -> String {
+    let listed = headers.get_all(header::CONNECTION).iter();
+    let listed: Vec<_> = listed.filter_map(|names| names.to_str().ok()).collect();
+    let listed = listed.join(",");
     if headers.contains_key(header::TRANSFER_ENCODING) {
         // RFC 9112 §6.3.
         headers.remove(header::CONTENT_LENGTH);
     }
-    for name in listed.flat_map(|names| names.split(',')).chain(HOP_BY_HOP) {
+    remove_listed(headers, &listed);
+    for name in HOP_BY_HOP {
+        headers.remove(name);
+    }
+    listed
+}
+
+pub(super) fn remove_listed(headers: &mut HeaderMap, listed: &str) {
+    for name in listed.split(',') {
         headers.remove(name.trim());
     }
 }

@@ -67,6 +67,30 @@ async fn trailers_that_are_all_removed_leave_no_empty_section() {
 }
 
 #[tokio::test]
+async fn a_trailer_that_the_head_calls_hop_by_hop_is_removed() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let answer = b"HTTP/1.1 200 OK\r\nConnection: X-Hop\r\nTransfer-Encoding: chunked\r\n\r\n\
+        0\r\nX-Hop: 1\r\nX-Sum: 7\r\n\r\n";
+    service.write_all(answer).await.unwrap();
+    response(&mut stream).await.unwrap();
+    let trailers = stream.recv_trailers().await.unwrap().unwrap();
+    assert_eq!(trailers.keys().collect::<Vec<_>>(), ["x-sum"]);
+}
+
+#[tokio::test]
+async fn a_request_for_the_options_of_the_whole_service_is_passed_on() {
+    /// In QPACK: OPTIONS, https, the path `*` and the authority `a`.
+    const REQUEST: &[u8] = b"\x01\x0a\0\0\xd3\xd7\x51\x01*\x50\x01a";
+    let browser = Browser::start().await;
+    let (mut send, _recv) = browser.connection.open_bi().await.unwrap();
+    send.write_all(REQUEST).await.unwrap();
+    send.finish().unwrap();
+    let line = read_until(&mut browser.rig.accept().await, "\r\n").await;
+    assert_eq!(line, "OPTIONS * HTTP/1.1\r\n");
+}
+
+#[tokio::test]
 async fn a_length_in_a_trailer_is_removed() {
     let mut browser = Browser::start().await;
     let (mut stream, mut service, _) = browser.get(&[]).await;
