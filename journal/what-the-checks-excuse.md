@@ -53,7 +53,7 @@ An independent reader, who wrote neither the checks nor these changes, judged ea
 | A handover while every balancer is dead counts as interrupted | Confirmed. P8 is absolute only where no failed node is met, and the excuse ends when any balancer runs. |
 | A drain's restarted photo counts only if [the photo had time](planned-stops.md), where a handshake's time had been enough | Confirmed. `short-drain-leaves-gaps` counts every restart, so this covers just that known issue. |
 | P2 and P3 were reworded after release 0.1 | They are weaker, as the changelog says. The brief asks for an explicit close and sets no times, and each exception still ends in a typed error. |
-| Simulator, P2: drained nodes count again once any balancer restarts | **Wider than its known issue,** now that a balancer keeps the drained ones in its state file. It should last only if no balancer remembers them. It is narrowed since, to a balancer that has lost its disk. |
+| Simulator, P2: drained nodes count again once any balancer restarts | **Wider than its known issue,** now that a balancer keeps the drained ones in its state file. It should last only if no balancer remembers them. It has [since been removed](bugs/scale-down-excuse-too-wide.md). |
 
 The same reader changed one check, which a second reader has since [confined to stores with slowed syncs](bugs/checks-with-holes.md). `nodes_stay_up` gave every node 3 s to be ready. A backend without dispatch now stays unready until it has tried its store,
 which takes 3 to 5 s when each sync is held back by 80 ms. Its workers must still be ready in 3 s. The backend then has half a second from finding its store, and never more than the manual's 5 s and that half.

@@ -27,7 +27,7 @@ Independent readers found five more that were looser than they had been, or than
 
 - `nodes_stay_up` gave a backend without dispatch 5.5 s even if its store was well. It has 3 s again, unless the story holds back each of its syncs, which is the manual's store in trouble. A plant shows it.
 - `rotates_by_itself` took any fault of a backend for silence. A drain or a failed service no longer counts, and a cut link counts only if it leads to a balancer that misses another. A plant shows it.
-- The simulator excused a scaled-down fleet once any balancer had restarted. On the virtual clock, only a lost or old disk excuses it now.
+- The simulator excused a scaled-down fleet once any balancer had restarted. [No restart excuses it now](scale-down-excuse-too-wide.md).
 - `replaying_the_ids_of_forgotten_workers_undoes_no_majority` first let ten votes lapse. It now also asks for the verdict with no such wait, when the ten were found dead or an operator has dismissed them.
   That showed [a bug](restart-just-after-forget-absent.md). Its first form asked 3 nodes of 15 for a verdict, which P3 forbids, since the twelve may serve that worker beyond a cut. A test now holds them to that.
 - `backend-outside-the-network` expected service only once the network was right. The demand that it dropped is the case `lone-narrow-balancer-drops-a-backend`, which fails as [a known issue](backend-outside-the-network.md).
@@ -37,6 +37,5 @@ These holes are left. **No case shows them,** since they are faults of the check
 - The simulator has no checker for P11.
 - Its P4 counts three unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
 - The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.
-- On real processes, the simulator asks for no verdict from a fleet that has scaled down once any balancer has restarted, whatever its disk.
 - `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.
 - `bounded_memory` samples once a second. A balancer that had grown by 2.7 MiB and then stayed level failed its 4 MiB in `keys`, by a peak of one sample just after a reload.

@@ -46,8 +46,6 @@ pub(super) struct FaultLog {
     backends: Vec<Vec<Span>>,
     /// The grace period of each stop that the scenario has for a node.
     pub graces: Vec<(Node, Range<Duration>)>,
-    /// The starts of nodes that kept their disks.
-    pub kept_disks: Vec<(Node, Duration)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
     /// The links between balancers and backends were made to lose packets.
@@ -265,29 +263,19 @@ impl FaultLog {
         })
     }
 
-    /// Whether a node was away for all of this time, after a goodbye that no fault kept from anyone.
-    /// A known issue: a balancer that has lost its disk since has forgotten it.
+    /// Whether a node was away for all of this time, after a goodbye. One that stopped while it was
+    /// silent has said none, and is lost like any other.
     fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
         let deaths = self.during(node, from, from);
         let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
         deaths.any(|death| {
             let at = death.from;
             let stopped = |it: &Span| it.fault == Fault::Stopping && it.until == at;
-            let is_stop = |it: &Span| {
-                it.fault == Fault::Stopping || it.fault == Fault::Dead && it.until >= until
+            let is_silence = |it: &Span| {
+                use Fault::*;
+                matches!(it.fault, Paused | Cut | Apart | CutFromConfig)
             };
-            let restarted = |node: Node| {
-                let mut spans = self.during(node, at, until);
-                let kept = |it: &Span| {
-                    let mut starts = self.kept_disks.iter();
-                    starts.any(|start| start.0 == node && (it.from..=it.until).contains(&start.1))
-                };
-                matches!(node, Node::Balancer(_))
-                    && spans.any(|it| it.fault == Fault::Dead && it.until < until && !kept(it))
-            };
-            self.during(node, at, at).any(stopped)
-                && !self.nodes().any(restarted)
-                && self.nodes().all(|it| self.during(it, at, at).all(is_stop))
+            self.during(node, at, at).any(stopped) && !self.during(node, at, at).any(is_silence)
         })
     }
 

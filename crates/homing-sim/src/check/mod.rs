@@ -389,11 +389,6 @@ impl Judge {
         self.faults.ended(at, node, fault);
     }
 
-    /// The node starts again with its disk as it left it.
-    pub fn kept_disk(&mut self, at: Duration, node: Node) {
-        self.faults.kept_disks.push((node, at));
-    }
-
     /// One scheduled action that fell `due` was carried out, or skipped as the scenario format says.
     pub fn offered(&mut self, at: Duration, load: Load, due: Duration) {
         let (in_time, missed) = self.results.offered.entry(load).or_default();

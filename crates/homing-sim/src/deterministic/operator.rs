@@ -197,7 +197,7 @@ impl Operator {
         match hit.kind {
             FaultKind::Kill { disk } | FaultKind::Stop { disk, .. } => {
                 match disk {
-                    Disk::Kept => judge.kept_disk(now, hit.node),
+                    Disk::Kept => {}
                     Disk::Empty => machine.disk = None,
                     Disk::Old => machine.disk = machine.disk_at_time_zero.clone(),
                 }

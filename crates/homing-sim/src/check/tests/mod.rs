@@ -794,23 +794,40 @@ fn p2_is_not_excused_by_nodes_that_drained_are_unwell_or_were_briefly_silent() {
 }
 
 #[test]
-fn p2_is_excused_after_a_scale_down_only_by_a_balancer_that_has_lost_its_disk() {
-    let unclosed = |keeps_its_disk: bool| {
-        let (mut run, last) = (Run::new(), Node::Balancer(0));
+fn p2_is_not_excused_after_a_scale_down_by_a_balancer_that_restarts() {
+    let (mut run, last) = (Run::new(), Node::Balancer(0));
+    run.judge.expect_fleet(4, 4);
+    for node in [1, 2, 3].map(Node::Balancer) {
+        run.begin(node, Fault::Stopping).begin(node, Fault::Dead);
+    }
+    run.wait(20_000).begin(last, Fault::Dead).wait(100);
+    run.judge.fault_ended(run.now, last, Fault::Dead);
+    run.wait(20_000).begin(OWNER, Fault::Cut).send(PING);
+    assert_eq!(run.wait(16_000).broken(), [Promise::P2]);
+}
+
+#[test]
+fn p2_counts_a_stopped_node_as_lost_only_if_it_was_silent_itself() {
+    let drained = [1, 2, 3].map(Node::Balancer);
+    let unclosed = |nodes: &[Node], fault| {
+        let mut run = Run::new();
         run.judge.expect_fleet(4, 4);
-        for node in [1, 2, 3].map(Node::Balancer) {
+        for &node in nodes {
+            run.begin(node, fault);
+        }
+        for node in drained {
             run.begin(node, Fault::Stopping).begin(node, Fault::Dead);
         }
-        run.wait(20_000).begin(last, Fault::Dead).wait(100);
-        if keeps_its_disk {
-            run.judge.kept_disk(run.now, last);
+        run.wait(100);
+        for &node in nodes {
+            run.judge.fault_ended(run.now, node, fault);
         }
-        run.judge.fault_ended(run.now, last, Fault::Dead);
         run.wait(20_000).begin(OWNER, Fault::Cut).send(PING);
         run.wait(16_000).broken()
     };
-    assert_eq!(unclosed(false), []);
-    assert_eq!(unclosed(true), [Promise::P2]);
+    assert_eq!(unclosed(&drained, Fault::Cut), []);
+    assert_eq!(unclosed(&drained, Fault::Degraded), [Promise::P2]);
+    assert_eq!(unclosed(&[Node::Backend(0)], Fault::Paused), [Promise::P2]);
 }
 
 #[test]
