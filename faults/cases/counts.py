@@ -94,6 +94,22 @@ def new_backend_hides_a_zone(control: bool) -> None:
     ask_after(fault, seeds=3, seconds=25)
 
 
+@case()
+def idle_listed_balancer_hides_a_zone(control: bool) -> None:
+    """A listed balancer never runs, and the near ones are down for a while in a cut. The control does not list it."""
+
+    def fault(zones: Zones) -> None:
+        zones.cut()
+        for balancer in zones.near[:2]:
+            balancer.process.kill()
+        for balancer in zones.near[:2]:
+            # No count is recent when the first starts, and the backend trusts it when the second does.
+            time.sleep(14)
+            balancer.start()
+
+    ask_after(fault, seeds=3 if control else 4, seconds=25)
+
+
 @case(tries=3)
 def drained_balancer_returns_beyond_a_cut(control: bool) -> None:
     """An unlisted balancer drains just before a cut, and starts again beyond it. The control has no cut."""
@@ -123,5 +139,24 @@ def wiped_balancers_forget_a_zone(control: bool) -> None:
             if loses_disk:
                 # By then each has a count of its own.
                 time.sleep(20)
+
+    ask_after(fault, seeds=3 if control else 2, seconds=40)
+
+
+@case(tries=3)
+def new_balancer_hides_an_unlisted_zone(control: bool) -> None:
+    """In a cut, the near balancers return late with empty disks, beside a new one. The control lists the far one."""
+
+    def fault(zones: Zones) -> None:
+        old, added = zones.near[:2], zones.fleet.balancer()
+        zones.near.append(added)
+        zones.cut()
+        for balancer in old:
+            balancer.process.kill()
+            balancer.lose_state()
+        # By then no count is recent.
+        time.sleep(14)
+        for balancer in *old, added:
+            balancer.start()
 
     ask_after(fault, seeds=3 if control else 2, seconds=40)

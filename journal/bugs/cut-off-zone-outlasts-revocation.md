@@ -23,4 +23,6 @@ reading of the store would tie its pings to the store, delay every `revoked`, an
 
 **Still open.** A backend that starts beside a balancer that was cut off alone is left out, as the case `newcomer-beyond-a-cut-is-left-out` shows. The larger side sees just what it sees
 when one balancer's machine is off, which must cost no answer. The backend sees just what it sees when the rest of the fleet is lost, and then it must serve.
-A side whose balancers have all lost their disks, and do not list the one beyond the cut, also forgets the cut after ten minutes, or when they restart again, as `wiped-balancers-forget-a-zone` shows.
+A side whose balancers have all lost their disks, and do not list the one beyond the cut, also forgets the cut after ten minutes. It can do so sooner, above all if a balancer is added there while no count is recent, as `new-balancer-hides-an-unlisted-zone` shows.
+That side sees just what it sees when a stopped fleet starts again with a balancer at another address and one backend fewer, which must end in true answers.
+Random restarts on a virtual clock also showed it where a lone balancer drained and came back with an empty disk.

@@ -13,6 +13,6 @@ And a balancer took the list of workers on its disk for that of a later count, w
 **Test.** `homing-fleet/tests/fleet/counts.rs`, and the case `rolling-restart-forgets-a-zone`.
 
 **Cost.** A crashed balancer stays in the size for as long as it is named, which is ten minutes if it is not listed. A balancer that starts meanwhile with an empty disk, and does not learn its address, counts it as lost.
-If no other balancer knows the fleet, answers are then `unknown` for up to ten minutes.
+That once [made answers `unknown`](crashed-balancer-leaves-answers-unknown.md).
 
 **What failed.** Having a restarted backend say that it is uncounted, until it has had two counts, changed nothing.

@@ -58,6 +58,11 @@ impl Names {
         Self(self.0 | other.0)
     }
 
+    /// What is left is enough for `covers`, though perhaps not for `contains`.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn covers(self, other: Self) -> bool {
         other.0 & !self.0 == 0
     }
@@ -150,10 +155,12 @@ impl Hearsay {
             last.nodes = last.nodes.saturating_sub(drained);
             (last.balancers, last.names) = (roll.balancers, roll.names);
         }
+        // The balancers of one count make up for no backend of the other.
+        let balancers = last.balancers.max(roll.balancers);
         let most = Roll {
-            nodes: last.nodes.max(roll.nodes),
+            nodes: balancers.saturating_add(last.backends().max(roll.backends())),
             newcomers: last.newcomers.max(roll.newcomers),
-            balancers: last.balancers.max(roll.balancers),
+            balancers,
             names: last.names.and(roll.names),
             restarting: last.restarting.and(roll.restarting),
             ended_backends: last.ended_backends.max(roll.ended_backends),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use homing_quic::Time;
 
-use self::absent::Absent;
+use self::absent::{Absent, Shortfall};
 use self::turnover::Turnover;
 use super::Balancer;
 use crate::node::Contact;
@@ -92,7 +92,7 @@ impl Footing {
     pub fn may_undercount(&self, now: Time) -> bool {
         // A verdict may have come since the last tick.
         self.fit_since.is_none()
-            || self.may_miss_a_balancer && self.absent.votes() > 0
+            || self.may_miss_a_balancer && self.absent.has_a_backend()
             || (self.may_have_been_split).is_some_and(|it| now - it < SILENT_VERDICT)
     }
 
@@ -120,8 +120,8 @@ impl Balancer {
             (self.footing.calm_since, self.footing.woke) = (None, now);
         }
         let hears_a_worker = self.members.any_reporting(now);
-        let (_, known) = self.votes(now, false, |_| true);
-        (self.footing.absent).tick(now, &self.members, &self.peers, known);
+        let known_backends = self.backend_votes();
+        (self.footing.absent).tick(now, &self.members, &self.peers, known_backends);
         let knew_fleet = self.footing.count.is_some();
         let (told, firsthand) = (self.node.told.roll, self.node.told.firsthand(now));
         let witnessed = self.node.told.witnessed;
@@ -154,6 +154,9 @@ impl Balancer {
         let floor = remembered.map_or(0, |it| {
             self.floor.votes(it, &self.node.told, joined, &self.members)
         });
+        let floor_balancers =
+            remembered.map_or(0, |it| VOTE * (u64::from(it.balancers) + u64::from(joined)));
+        let floor_backends = floor.saturating_sub(floor_balancers);
         let all = known.max(floor);
         let is_sure =
             knew_fleet || told.is_some() || self.config.new_fleet || self.footing.among_older;
@@ -207,28 +210,39 @@ impl Balancer {
                 && (footing.judging_since).is_some_and(|since| now - since >= SILENT_VERDICT);
         // Beside a balancer that knows the fleet, the same votes would be passed on for ever.
         let inherits = knows_fleet && !knew_fleet && !(whole && firsthand.is_some());
-        if inherits {
-            // With every balancer accounted for, new backends can be taken to replace the old.
-            let size = told.filter(|_| whole).map(|it| VOTE * u64::from(it.nodes));
-            let (_, known) = self.votes(now, false, |_| true);
-            // A balancer that is known to have left is not among the unseen.
-            let named = told.filter(|it| self.peers.all().covers(it.names));
-            let left = named.map_or(0, |it| {
-                (it.balancers + joined).saturating_sub(self.peers.votes(now))
-            });
-            let counted = floor.saturating_sub(VOTE * u64::from(left));
-            let counted = counted.min(size.unwrap_or(counted));
-            let nameless = told.filter(|it| !self.peers.make_up(now, *it, false));
-            let (workers, balancers) = (self.floor.unheard(), nameless.map(|it| it.names));
-            (self.footing.absent).inherit(now, known, counted, workers, balancers);
+        if let Some(roll) = told.filter(|_| inherits) {
+            let (mut backends, mut balancers) = (floor_backends, floor_balancers);
+            // With every balancer accounted for, new nodes can be taken to replace the old.
+            if whole {
+                backends = backends.min(VOTE * u64::from(roll.backends()));
+                balancers = VOTE * u64::from(roll.balancers);
+            }
+            // A balancer whose address is known has a vote of its own, or has left.
+            if self.peers.all().covers(roll.names) {
+                balancers = 0;
+            }
+            let known_balancers = VOTE * u64::from(self.peers.votes(now));
+            let is_one_unknown =
+                known_balancers < balancers || !self.peers.make_up(now, roll, false);
+            self.footing.absent.inherit(
+                now,
+                Shortfall::new(known_backends, backends),
+                Shortfall::new(known_balancers, balancers),
+                self.floor.unheard(),
+                is_one_unknown.then_some(roll.names.without(self.peers.all())),
+            );
         }
         let (_, known) = self.votes(now, false, |_| true);
         let count = knows_fleet.then(|| self.count(now, known));
         let footing = &mut self.footing;
-        let lacks_a_node = !is_sure || footing.absent.votes() > 0 || known + VOTE / 2 < floor;
+        let lacks_a_backend = !is_sure
+            || footing.absent.has_a_backend()
+            || known_backends + VOTE / 2 < floor_backends
+            // An old count does not tell what runs beside a balancer that is unknown here.
+            || footing.may_be_stale && known + VOTE / 2 < floor;
         footing.may_miss_a_balancer =
             misses_a_balancer || informed && !whole || footing.absent.has_a_balancer();
-        if lacks_a_node && footing.may_miss_a_balancer {
+        if lacks_a_backend && footing.may_miss_a_balancer {
             footing.may_have_been_split = Some(now);
         }
         footing.sees_workers_since =
@@ -372,9 +386,12 @@ impl Balancer {
     fn count(&self, now: Time, known: u64) -> Roll {
         // A successor at another address could never account for this one.
         let stays = !self.state().is_leaving();
-        let (balancers, names) = self.peers.count(stays);
+        let (mut balancers, mut names) = self.peers.count(stays);
+        if let Some((unseen, counted)) = self.footing.absent.balancers_to_pass_on() {
+            (balancers, names) = (balancers + nodes(unseen), names.and(counted));
+        }
         // A balancer that goes by this count gives a vote to those that it names, and to no others.
-        let backends = nodes(known).saturating_sub(self.peers.votes(now));
+        let backends = nodes(self.backend_votes() + self.footing.absent.backend_votes());
         Roll {
             nodes: backends + balancers,
             newcomers: nodes(known.saturating_sub(self.footing.agreed.unwrap_or(known))),
@@ -399,7 +416,7 @@ impl Balancer {
             .iter()
             .filter(|(_, it)| it.report.is_some());
         let workers = reporting.map(|(worker, _)| *worker).collect();
-        let is_complete = self.footing.absent.votes() == 0;
+        let is_complete = !self.footing.absent.has_a_backend();
         Counted {
             backends: roll.backends(),
             workers,
@@ -427,6 +444,12 @@ impl Balancer {
     fn drained_since(&self, roll: Roll) -> Names {
         let seen = self.peers.drained_since(roll, !self.state().is_leaving());
         seen.and(self.node.told.drained)
+    }
+
+    /// The votes of the workers that have reported, and have not been declared dead.
+    fn backend_votes(&self) -> u64 {
+        let members = self.members.by_address.values();
+        members.filter_map(|it| it.report).map(share).sum()
     }
 
     /// The votes of the nodes that it hears, itself included, and of all that it knows. Workers known
