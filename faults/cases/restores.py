@@ -7,12 +7,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from faults.cases.buckets import PHOTO, back_up, give_a_receipt, running_fleet
-from faults.cases.store import upload
+from faults.cases.store import upload, wait_for_store
 from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import Fleet
+from faults.rig.fleet import PUBLIC, Fleet, Node
 from faults.rig.network import drop
-from faults.rig.process import Process
-from faults.rig.service import Objects, Service
+from faults.rig.process import HOMING, Process
+from faults.rig.service import Answer, Objects, Request, Service
 
 CLAIMS = "v1/claims/ann/parcel/"
 
@@ -132,3 +132,81 @@ def unheard_receipt_lets_a_rival_in(control: bool) -> None:
     busy.signal(signal.SIGCONT)
     until(lambda: PHOTO in service.objects, 30)
     import_the_photo(fleet, first)
+
+
+def with_clock(ahead: float) -> type[Request]:
+    """A service that dates what it writes by a clock that is this many seconds ahead."""
+
+    class Skewed(Request):
+        def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+            answer = super().act(objects, key, body)
+            if self.command == "PUT" and answer[0] == 200:
+                objects[key] = objects[key][0], time.time() + ahead
+            return answer
+
+    return Skewed
+
+
+def is_refusing(backend: Node) -> bool:
+    return "it lacks photos" in backend.process.log()
+
+
+@case()
+def fast_copy_excuses_later_receipts(control: bool) -> None:
+    """A copy whose clock is an hour ahead is accepted, and the fleet moves there after one more receipt. In the control its clock is right."""
+    service = Service()
+    fleet = running_fleet()
+    [backend], old = fleet.backends, service.objects
+    backend.process.kill()
+    with service.lock:
+        new = service.objects = {key: (it[0], it[1] + 1) for key, it in old.items()}
+    service.RequestHandlerClass = with_clock(0 if control else 3600)
+    fleet.homing("photos", "create")
+    service.objects, service.RequestHandlerClass = old, Request
+    wait_for_store(backend.start())
+    give_a_receipt(fleet)
+    backend.process.kill()
+    service.objects = new
+    backend.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    until(lambda: is_refusing(backend) or rival.child.poll() is not None, 60)
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
+    expect(is_refusing(backend), "the copy is not refused")
+
+
+@case(tries=3)
+def unheard_step_stops_a_restored_fleet(control: bool) -> None:
+    """A backend dies before it announces a step, and returns after a restore. The store's clock is an hour behind, and in the control it is right."""
+    service, has_stepped = Service(), threading.Event()
+    service.RequestHandlerClass = with_clock(0 if control else -3600)
+    fleet = Fleet(on_service=True)
+    backup = dict(service.objects)
+    [away] = fleet.start(1, 1, PUBLIC, HOMING).backends
+    wait_for_store(away)
+    give_a_receipt(fleet)
+    with service.lock:
+        earlier = set(service.objects)
+
+    def hold(method: str, key: str) -> None:
+        if method == "PUT" and key.endswith("/mark") and key not in earlier:
+            has_stepped.set()
+            time.sleep(600)
+
+    service.hold = hold
+    app = upload(fleet, "bob", "parcel", 5000)
+    need(has_stepped.wait(30), "no step is taken")
+    app.kill()
+    away.process.kill()
+    service.objects, service.hold = backup, lambda *_: None
+    other = fleet.backend(program=HOMING).start()
+    need(until(lambda: is_refusing(other), 30), "the backup is not refused")
+
+    def has_noted_a_loss() -> bool:
+        with service.lock:
+            return any(key.endswith("/mark") and it[0] for key, it in backup.items())
+
+    need(until(has_noted_a_loss, 30), "no loss is noted")
+    fleet.homing("photos", "create")
+    wait_for_store(other)
+    away.start()
+    expect(not until(lambda: is_refusing(away), 20), "the accepted store is refused")

@@ -15,6 +15,7 @@ So the mark adds only 1, for the step that is taken beside a post. Steps that ar
 **Cost.** While steps are ahead of the store's clock, a backend that was down during a restore can return with a step that nobody had heard of, and the fleet then needs another `create`.
 Its number cannot be told from that of a later receipt elsewhere. In return, a restore no longer puts steps ahead of the clock.
 
-**What is left.** By reading, a copy whose service's clock is ahead still gets an acceptance that reaches that far ahead.
+**The same mistake elsewhere.** A copy whose service's clock was ahead got an acceptance that reached as far. It is now dated by the earlier of the store's clock and the command's, so only both together can do that.
+A command whose clock is behind may have to be run again while the backends wait.
 
-**Test.** `an_acceptance_of_a_copy_excuses_no_receipt_that_the_fleets_store_gives_afterwards`.
+**Tests.** `an_acceptance_of_a_copy_excuses_no_receipt_that_the_fleets_store_gives_afterwards` and `faults/run fast-copy-excuses-later-receipts`.

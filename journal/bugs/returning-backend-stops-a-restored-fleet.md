@@ -1,6 +1,6 @@
 # A backend that was down during a restore stopped the fleet when it returned
 
-Status: fixed
+Status: partly fixed
 
 The independent test of the store's proof found it. It took a clock that had once been an hour ahead, and lasted until another `homing photos create`.
 
@@ -12,3 +12,4 @@ the acceptance, and a margin would excuse the next receipts. The test is `a_back
 **Cost.** Such a restore puts step numbers up to two minutes further ahead. The times that are printed for steps stay ahead until the clock catches up, which the manual says.
 
 **Later.** The margin of two minutes [gave second receipts](acceptance-excuses-later-receipts.md), and is gone. Every step is now posted, so the test passes without it.
+The bug remains if the backend died between a step and its announcement, while steps were ahead of the acceptance's date. `faults/run unheard-step-stops-a-restored-fleet` shows that.

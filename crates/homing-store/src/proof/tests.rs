@@ -626,11 +626,11 @@ async fn what_dead_backends_left_is_aged_by_the_stores_clock_and_steps_outlast_m
 }
 
 #[tokio::test]
-async fn an_acceptance_is_dated_by_the_store_if_the_operators_clock_is_wrong() {
+async fn an_acceptance_is_dated_by_the_earlier_of_the_stores_clock_and_the_operators() {
     let shelf = Bucket::default().shelf();
     for clock in [now() - DAY, now() + DAY] {
         let dated = Acceptance::date(&shelf, clock).await.unwrap();
-        assert!(dated.abs_diff(now()) < DAY / 24);
+        assert!(dated.abs_diff(now().min(clock)) < DAY / 24);
     }
 }
 

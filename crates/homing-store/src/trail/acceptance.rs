@@ -114,14 +114,15 @@ impl Acceptance {
         self.names.iter().filter_map(number).max().unwrap_or(0)
     }
 
-    /// The time by the store's own clock, which gives whole seconds. `ours` only supplies the fraction.
+    /// The earlier of `ours` and the time by the store's clock, which gives whole seconds.
+    /// A date that is ahead would excuse receipts that another store has yet to give.
     pub async fn date(shelf: &Shelf, ours: u64) -> io::Result<u64> {
         let key = format!("{CHECKS}/{}", layout::fresh_name());
         shelf.write(&key, Bytes::new()).await?;
         let written = shelf.objects.head(&key).await?;
         shelf.objects.delete(&key).await?;
         let theirs = micros(written.ok_or(io::ErrorKind::NotFound)?.stored);
-        Ok(ours.clamp(theirs, theirs.saturating_add(1_000_000)))
+        Ok(ours.min(theirs.saturating_add(1_000_000)))
     }
 
     /// Tells every backend that this is the fleet's store as of `now`, whatever it remembers.
