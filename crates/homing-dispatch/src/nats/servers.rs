@@ -80,6 +80,8 @@ struct Known {
     target: Target,
     /// How often it has failed since it last worked.
     failures: u64,
+    /// The number of its latest try among all tries, or 0.
+    tried: u64,
     /// It is only announced, and has never answered. A cluster may announce addresses that its clients cannot reach.
     is_hearsay: bool,
 }
@@ -88,6 +90,7 @@ pub struct Servers {
     /// Those of the settings come first.
     known: Vec<Known>,
     listed: usize,
+    tries: u64,
 }
 
 impl Servers {
@@ -95,29 +98,36 @@ impl Servers {
         let known = |it: ServerAddr| Known {
             target: it.target,
             failures: 0,
+            tried: 0,
             is_hearsay: false,
         };
         Self {
             listed: listed.len(),
+            tries: 0,
             known: listed.into_iter().map(known).collect(),
         }
     }
 
     /// One round of tries. Backends spread over the servers that have failed least.
     /// Only one of them is hearsay, so that hidden addresses cannot keep a backend from a server that works.
+    /// That is the one tried longest ago, since a count of failures may date from an earlier outage.
     pub fn in_turn(&self) -> Vec<Target> {
         let mut known = self.known.clone();
         fastrand::shuffle(&mut known);
-        known.sort_by_key(|it| it.failures);
+        known.sort_by_key(|it| it.tried);
         let mut has_room = true;
         known.retain(|it| !it.is_hearsay || std::mem::take(&mut has_room));
+        fastrand::shuffle(&mut known);
+        known.sort_by_key(|it| it.failures);
         known.into_iter().map(|it| it.target).collect()
     }
 
     /// A server has been left, or could not be reached.
     pub fn note(&mut self, target: &Target, has_worked: bool) {
+        self.tries += 1;
         for it in self.known.iter_mut().filter(|it| it.target.is_at(target)) {
             it.failures = if has_worked { 1 } else { it.failures + 1 };
+            it.tried = self.tries;
             it.is_hearsay &= !has_worked;
         }
     }
@@ -148,6 +158,7 @@ impl Servers {
                 self.known.push(Known {
                     target,
                     failures: same.map_or(0, |it| it.failures),
+                    tried: same.map_or(0, |it| it.tried),
                     is_hearsay: same.is_none_or(|it| it.is_hearsay),
                 });
             }
@@ -178,6 +189,22 @@ mod tests {
             tried.extend(round.iter().map(Target::to_string));
         }
         assert!(urls.iter().all(|it| tried.contains(it)), "{tried:?}");
+    }
+
+    #[test]
+    fn failures_in_an_earlier_outage_cost_an_announced_server_no_turn() {
+        let own: ServerAddr = "own".parse().unwrap();
+        let mut servers = Servers::new(vec![own.clone()]);
+        servers.learn(&["old:1".into()], &own.target, false);
+        for _ in 0..20 {
+            fail_a_round(&mut servers);
+        }
+        servers.note(&own.target, true);
+        servers.learn(&["old:1".into(), "new:1".into()], &own.target, false);
+        for host in ["new", "old", "new", "old"] {
+            let round = fail_a_round(&mut servers);
+            assert!(round.iter().any(|it| it.host == host), "{round:?}");
+        }
     }
 
     #[test]
