@@ -20,6 +20,7 @@ The price is that [a stream in another account](bugs/lost-stream-starves-another
 **Only a whole listing says which streams there are, and only a stream's own answer settles its events.** Silence, errors and [refusals](bugs/brief-refusal-unguards-a-stream.md) never make a backend forget a stream.
 Until the first listing, every event may have one. So events [wait for their turn](bugs/new-backend-puts-pings-out-of-order.md), and a copy of each stays [whoever answers it](bugs/other-stream-answers-for-a-lost-one.md). They are sorted when the listing comes.
 If [a plain server has brought no word of JetStream](bugs/new-backend-on-a-plain-server-loses-pings.md), or NATS refuses the question, events go at once and only the copies stay.
+The same goes for [a server with JetStream that is silent](bugs/new-backend-starves-another-accounts-stream.md), except during a cluster's first question. Only [the kinds that a missing stream keeps](bugs/away-photo-stream-repeats-every-ping.md) wait for it.
 [Thirty seconds with no answer at all](bugs/unanswered-listing-keeps-every-event.md) mean that there is no stream. A server with neither JetStream nor a cluster shows that at once.
 
 **Phones keep the pings that a stream is owed,** so those outlive the backend. The price is that a phone whose session breaks during the outage repeats up to 1,024.

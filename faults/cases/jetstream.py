@@ -442,7 +442,8 @@ async def ping_before_a_listing(is_named: bool, is_missed: bool) -> None:
     async def list_streams(request: Msg) -> None:
         if listing:
             await request.respond(json.dumps(listing).encode())
-        asked.release()
+        if json.loads(request.data)["subject"] == "homing.*.*":
+            asked.release()
 
     pings = await client.subscribe(PINGS)
     await client.subscribe("$JS.API.STREAM.LIST", cb=list_streams)

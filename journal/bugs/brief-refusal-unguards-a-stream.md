@@ -7,7 +7,7 @@ The independent test of the clients and connectors found it. NATS refused `$JS.A
 **Cause.** A refusal was taken for a listing with no streams.
 
 **Fix.** Only a listing changes which streams there are. After a refusal the backend asks again in 3 s, and then less often, up to every 30 s. One that has never had a listing keeps copies for 30 s.
-While there is no listing, one event tests a lost stream every few seconds, since nothing else would show that it is back.
+While there is no listing, one event tests a lost stream [at growing intervals](gone-stream-repeats-a-stale-ping.md), since nothing else would show that it is back.
 
 The first page of a listing was taken for the whole in the same way, so streams after the 256th were not guarded. The backend now reads every page.
 

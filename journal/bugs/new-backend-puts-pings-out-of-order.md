@@ -12,7 +12,7 @@ The independent test of the clients and connectors found it. The stream was back
 
 **Cost.** If a backend's first listing is late by over half a second, events that prove to have no stream are shown early, and come again with the listing.
 
-**What is left.** A stream that returns before a backend's first listing can still get its events out of order in two ways. Another stream may have answered for them meanwhile, or the backend may have had no sign of JetStream, because its server is a plain one or refuses the question. It loses none.
-`faults/run unheard-stream-gets-pings-out-of-order` shows the second, and [closing it](new-backend-on-a-plain-server-loses-pings.md) would cost every fleet without JetStream.
+**What is left.** A stream that returns before a backend's first listing can still get its events out of order in two ways. Another stream may have answered for them meanwhile, or the backend may have had no sign of JetStream, because its server is a plain one, refuses the question or leaves the first one unanswered. It loses none.
+`faults/run other-streams-answer-reorders-pings` shows the first. `faults/run unheard-stream-gets-pings-out-of-order` shows the second, and [closing it](new-backend-on-a-plain-server-loses-pings.md) would cost every fleet without JetStream.
 
 **Rejected.** Holding everything until the listing would close the first gap. But it would starve streams that are well while JetStream has no leader, and they would lose photos' events with each backend that stops.

@@ -23,6 +23,8 @@ use crate::events::{Class, Record};
 use crate::outbox::Weigh;
 use crate::subject::{Prefix, matches};
 
+const CLASSES: [Class; 3] = [Class::Ping, Class::Photo, Class::Visit];
+
 /// A stream, as JetStream lists it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Listed {
@@ -62,6 +64,19 @@ pub enum Ticket {
     Early(u64),
 }
 
+/// What speaks for there being streams. Until JetStream is heard, a copy of every event stays.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sign {
+    /// Nothing does. No event waits for its turn, and a drain does not wait for the copies.
+    Absent,
+    /// The server has JetStream, but perhaps not for this account. Only a drain waits.
+    Faint,
+    /// The first answer is not overdue yet, so events wait for their turn.
+    Presumed,
+    /// JetStream has answered, if only with an error.
+    Heard,
+}
+
 pub struct Debts {
     prefix: Prefix,
     /// If there may be others, the last few have no name and stand for them.
@@ -69,8 +84,8 @@ pub struct Debts {
     /// The names of those others, if JetStream has given them.
     missing: Vec<String>,
     copies: Copies,
-    /// There is no sign of a stream, so nothing waits for one, but copies are kept.
-    is_in_doubt: bool,
+    sign: Sign,
+    is_ending: bool,
     /// What a stream that is gone had held up, and so many of those are on their way.
     /// Subscribers, or a stream in another account, may still lack them.
     orphans: (VecDeque<Debt>, usize),
@@ -84,6 +99,8 @@ struct Stream {
     domain: Option<String>,
     subjects: Vec<String>,
     state: State,
+    /// How often it has been tested since it last answered.
+    tests: u32,
     /// By [`Class`], so that pings never push a photo out.
     queues: [Queue; 3],
 }
@@ -101,11 +118,14 @@ impl Debts {
     /// Until it learns otherwise, any event may have a stream.
     pub fn new(prefix: Prefix) -> Self {
         Self {
-            streams: Stream::unlisted(&prefix, State::Led).into(),
+            streams: CLASSES
+                .map(|it| Stream::unlisted(&prefix, it, State::Led))
+                .into(),
             prefix,
             missing: Vec::new(),
             copies: Copies::default(),
-            is_in_doubt: false,
+            sign: Sign::Presumed,
+            is_ending: false,
             orphans: Default::default(),
             next_number: 0,
             unkept: 0,
@@ -113,9 +133,15 @@ impl Debts {
     }
 
     /// Takes JetStream's answer to a question that was put at `asked`. Of the `missing` streams it
-    /// gave only the names.
-    pub fn learn(&mut self, mut listed: Vec<Listed>, missing: &[String], asked: Instant) {
-        (self.missing, self.is_in_doubt) = (Vec::new(), false);
+    /// gave only the names, and they keep no events of the `spared` kinds.
+    pub fn learn(
+        &mut self,
+        mut listed: Vec<Listed>,
+        missing: &[String],
+        spared: &[Class],
+        asked: Instant,
+    ) {
+        (self.missing, self.sign) = (Vec::new(), Sign::Heard);
         for name in missing {
             match (self.streams.iter()).find(|it| it.name.as_ref() == Some(name)) {
                 Some(known) => listed.push(Listed {
@@ -138,6 +164,7 @@ impl Debts {
                 domain: None,
                 subjects: it.subjects,
                 state: State::Lost(asked),
+                tests: 0,
                 queues: Default::default(),
             });
             stream.domain = it.domain;
@@ -147,32 +174,70 @@ impl Debts {
             self.streams.push(stream);
         }
         if !self.missing.is_empty() {
-            (self.streams).extend(Stream::unlisted(&self.prefix, State::Lost(asked)));
+            let classes = CLASSES.into_iter().filter(|it| !spared.contains(it));
+            let unlisted = |it| Stream::unlisted(&self.prefix, it, State::Lost(asked));
+            self.streams.extend(classes.map(unlisted));
         }
         self.sort_out(before, asked);
     }
 
-    /// Says, before any listing, whether there is a sign of JetStream. Either way no event is forgotten.
-    pub fn expect_streams(&mut self, is_likely: bool, now: Instant) {
-        let was_likely = !self.streams.is_empty();
-        self.is_in_doubt = !is_likely;
-        if is_likely != was_likely {
-            let before = std::mem::take(&mut self.streams);
-            if is_likely {
-                self.streams = Stream::unlisted(&self.prefix, State::Lost(now)).into();
+    /// Whether a listing has given this stream's subjects.
+    pub fn knows(&self, name: &str) -> bool {
+        (self.streams.iter()).any(|it| it.name.as_deref() == Some(name))
+    }
+
+    /// Says, before any listing, what sign of JetStream there is. No event is forgotten.
+    pub fn expect_streams(&mut self, sign: Sign, now: Instant) {
+        self.sign = sign;
+        for class in CLASSES {
+            self.hold(class, matches!(sign, Sign::Presumed | Sign::Heard), now);
+        }
+    }
+
+    /// The same, but only in place of the sign `old`.
+    pub fn replace_sign(&mut self, old: Sign, new: Sign, now: Instant) {
+        if self.sign == old {
+            self.expect_streams(new, now);
+        }
+    }
+
+    /// Stops presuming that this kind of event has a stream. Its copies stay.
+    pub fn doubt(&mut self, class: Class, now: Instant) {
+        if self.sign == Sign::Presumed {
+            self.hold(class, false, now);
+        }
+    }
+
+    /// The backend is stopping, so a mere presumption must keep nothing from another account's stream.
+    pub fn end(&mut self, now: Instant) {
+        self.is_ending = true;
+        self.replace_sign(Sign::Presumed, Sign::Faint, now);
+    }
+
+    /// Sets, before any listing, whether this kind of event waits for its turn.
+    fn hold(&mut self, class: Class, waits: bool, now: Instant) {
+        let stream = Stream::unlisted(&self.prefix, class, State::Lost(now));
+        match (self.streams.iter()).position(|it| it.subjects == stream.subjects) {
+            None if waits => {
+                self.streams.push(stream);
+                self.sort_out(Vec::new(), now);
             }
-            self.sort_out(before, now);
+            Some(index) if !waits => {
+                let before = self.streams.remove(index);
+                self.sort_out(vec![before], now);
+            }
+            _ => {}
         }
     }
 
     /// Gives the copies, and what was owed to streams that are unlisted, changed or gone, to their
     /// present streams.
     fn sort_out(&mut self, before: Vec<Stream>, now: Instant) {
-        let mut debts = Vec::new();
+        let (mut debts, is_in_doubt) = (Vec::new(), self.sign != Sign::Heard);
         for mut copy in std::mem::take(&mut self.copies).drain() {
             let subject = copy.debt.record.subject(&self.prefix);
             let stays = match self.streams.iter().find(|it| it.keeps(&subject)) {
-                None => self.is_in_doubt,
+                None => is_in_doubt,
                 Some(stream)
                     if (copy.signers.iter()).any(|it| stream.may_be(it, &self.missing)) =>
                 {
@@ -201,7 +266,7 @@ impl Debts {
                 if debt.shown.replace(debt.first) != Some(debt.first) {
                     self.orphans.0.push_back(debt.clone());
                 }
-                if self.is_in_doubt {
+                if is_in_doubt {
                     self.copies.keep(debt.first, debt);
                 }
                 continue;
@@ -219,10 +284,15 @@ impl Debts {
 
     /// Has one event test each listed stream that has been lost for a while. Without a
     /// listing, only a new event would show that it is back.
+    ///
+    /// Subscribers see each test, and the stream may be gone for good, so the pause doubles.
     pub fn test_lost(&mut self, now: Instant) {
         for stream in self.streams.iter_mut().filter(|it| it.name.is_some()) {
-            if matches!(stream.state, State::Lost(since) if since + TEST_AFTER <= now) {
+            let doublings = if self.is_ending { 0 } else { stream.tests };
+            let pause = TEST_AFTER * 2_u32.saturating_pow(doublings);
+            if matches!(stream.state, State::Lost(since) if now.duration_since(since) >= pause) {
                 stream.state = State::Led;
+                stream.tests += 1;
             }
         }
     }
@@ -270,10 +340,10 @@ impl Debts {
         after: u64,
         now: Instant,
     ) -> Option<Ticket> {
-        let number = self.next_number;
+        let (number, is_in_doubt) = (self.next_number, self.sign != Sign::Heard);
         let is_held = !self.orphans.0.is_empty() && record.class() != Class::Visit;
         let keeper = self.streams.iter_mut().find(|it| it.keeps(subject));
-        if keeper.is_none() && !is_held && !self.is_in_doubt {
+        if keeper.is_none() && !is_held && !is_in_doubt {
             return Some(Ticket::Plain);
         }
         let mut debt = Debt {
@@ -286,7 +356,7 @@ impl Debts {
         self.next_number += 1;
         let Some(stream) = keeper else {
             self.orphans.0.extend(is_held.then(|| debt.clone()));
-            if self.is_in_doubt {
+            if is_in_doubt {
                 self.copies.keep(number, debt);
             }
             return (!is_held).then_some(Ticket::Awaited(number));
@@ -388,19 +458,20 @@ impl Debts {
     }
 
     pub fn hear(&mut self, number: u64, signer: &Signer, ack: Ack, now: Instant) {
+        let mut is_ours = self.sign == Sign::Faint;
         for stream in (self.streams.iter_mut()).filter(|it| it.may_be(signer, &self.missing)) {
             if ack == Ack::Skipped {
                 if matches!(stream.state, State::Lost(_)) {
                     stream.state = State::Led;
                 }
             } else if let Some(debt) = stream.queues.iter_mut().find_map(|it| it.settle(number)) {
-                stream.state = State::Answered(now);
-                self.unkept += u64::from(ack == Ack::Refused);
+                (stream.state, stream.tests, is_ours) = (State::Answered(now), 0, true);
                 if stream.name.is_none() {
                     self.copies.keep(number, debt);
                 }
             }
         }
+        self.unkept += u64::from(is_ours && ack == Ack::Refused);
         if ack != Ack::Skipped {
             self.copies.sign(number, signer);
         }
@@ -443,7 +514,7 @@ impl Debts {
 
     /// Copies count only if there is a sign of JetStream.
     pub fn len(&self) -> usize {
-        let copies = if self.is_in_doubt {
+        let copies = if self.sign == Sign::Absent {
             0
         } else {
             self.copies.len()
@@ -468,14 +539,20 @@ impl Debts {
 
 impl Stream {
     /// Pings may have a stream that is well while photos have none, so each kind waits by itself.
-    fn unlisted(prefix: &Prefix, state: State) -> [Self; 3] {
-        ["ping.*", "photo.*", ">"].map(|subject| Self {
+    fn unlisted(prefix: &Prefix, class: Class, state: State) -> Self {
+        let subjects: &[&str] = match class {
+            Class::Ping => &["ping.*"],
+            Class::Photo => &["photo.*"],
+            Class::Visit => &["arrived.*", "departed.*"],
+        };
+        Self {
             name: None,
             domain: None,
-            subjects: vec![prefix.join(subject)],
+            subjects: subjects.iter().map(|it| prefix.join(it)).collect(),
             state,
+            tests: 0,
             queues: Default::default(),
-        })
+        }
     }
 
     fn keeps(&self, subject: &str) -> bool {

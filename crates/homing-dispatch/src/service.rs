@@ -234,6 +234,7 @@ impl Dispatch {
 
 impl Shared {
     async fn published(&self) {
+        self.debts.lock().end(Instant::now());
         let is_kept = || self.events.kept.lock().len() > 0;
         while is_kept() || self.debts.lock().len() > 0 || self.outbox.bytes() > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;

@@ -9,7 +9,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::debts::{Ack, Listed, Signer};
+use crate::debts::{Ack, Listed, Sign, Signer};
+use crate::events::Class;
 use crate::nats::{Info, Outgoing, Subscriber};
 use crate::service::Shared;
 
@@ -21,6 +22,8 @@ const ASK_SOON: Duration = Duration::from_millis(500);
 const FORBIDDEN_FOR: Duration = Duration::from_secs(30);
 /// JetStream itself waits 4 s for a stream that has no leader.
 const LIST_LIMIT: Duration = Duration::from_secs(5);
+/// It answers sooner than this if the question concerns no such stream.
+const GLANCE: Duration = Duration::from_millis(250);
 /// JetStream answers, if only with an error, even while it has no leader. So if it has never listed
 /// its streams, and has not been heard for this long, it is taken to be off for this account.
 const MAX_UNHEARD: Duration = Duration::from_secs(30);
@@ -125,8 +128,8 @@ impl Listing {
 async fn keep_asking(shared: Arc<Shared>) {
     let mut asker = Asker::new(&shared);
     let (mut has_listing, mut unheard, mut refusals) = (false, Duration::ZERO, 0_u32);
-    let expect_streams =
-        |is_likely| (shared.debts.lock()).expect_streams(is_likely, Instant::now());
+    let expect_streams = |sign| (shared.debts.lock()).expect_streams(sign, Instant::now());
+    let replace_sign = |old, new| (shared.debts.lock()).replace_sign(old, new, Instant::now());
     for round in 0_u64.. {
         while !shared.client.is_connected() {
             sleep(LOOK).await;
@@ -135,14 +138,23 @@ async fn keep_asking(shared: Arc<Shared>) {
         let server = shared.client.server();
         // In a cluster, other servers may have JetStream, and may all be away.
         let is_bare = !server.jetstream && server.cluster.is_empty();
-        // A plain server of a cluster is just as silent if no other has JetStream.
-        if !server.jetstream && round == 0 {
-            expect_streams(false);
+        if round == 0 {
+            if !server.jetstream {
+                // A plain server of a cluster is just as silent if no other has JetStream.
+                expect_streams(Sign::Absent);
+            } else if server.cluster.is_empty() {
+                // A lone server's streams are never away.
+                expect_streams(Sign::Faint);
+            } else {
+                for class in asker.spared(connection, &server, |_| true).await {
+                    shared.debts.lock().doubt(class, Instant::now());
+                }
+            }
         }
         let is_seeking = !has_listing && unheard < MAX_UNHEARD;
         let has_listener = || {
             if is_seeking && server.jetstream {
-                expect_streams(true);
+                replace_sign(Sign::Absent, Sign::Faint);
             }
         };
         let answer = asker.list(connection, &server, has_listener).await;
@@ -155,28 +167,38 @@ async fn keep_asking(shared: Arc<Shared>) {
                 "JetStream can miss events while a stream has no leader: let this NATS user publish to {LIST}"
             );
         }
-        if !matches!(answer, Answer::Listing(_)) {
+        let is_off = is_bare && matches!(answer, Answer::NoResponders);
+        if !is_off && !matches!(answer, Answer::Listing(_)) {
             shared.debts.lock().test_lost(Instant::now());
         }
         let mut is_unheard = false;
         match answer {
             Answer::Listing(it) => {
                 has_listing = true;
-                shared.debts.lock().learn(it.streams, &it.missing, began);
+                let mut unknown = it.missing.clone();
+                unknown.retain(|it| !shared.debts.lock().knows(it));
+                let spared = match unknown.is_empty() {
+                    true => Vec::new(),
+                    false => (asker.spared(connection, &server, |it| unknown.contains(it))).await,
+                };
+                (shared.debts.lock()).learn(it.streams, &it.missing, &spared, began);
             }
             Answer::Error if !has_listing => {
                 unheard = Duration::ZERO;
-                expect_streams(true);
+                expect_streams(Sign::Heard);
             }
             Answer::NoResponders | Answer::Forbidden if is_seeking && is_bare => {
                 unheard = MAX_UNHEARD;
-                shared.debts.lock().learn(Vec::new(), &[], began);
+                shared.debts.lock().learn(Vec::new(), &[], &[], began);
             }
             Answer::NoResponders | Answer::Forbidden if is_seeking => {
                 is_unheard = true;
-                expect_streams(false);
+                expect_streams(Sign::Absent);
             }
-            Answer::Silence => is_unheard = is_seeking,
+            Answer::Silence => {
+                is_unheard = is_seeking;
+                replace_sign(Sign::Presumed, Sign::Faint);
+            }
             _ => {}
         }
         let pause = || match shared.debts.lock().awaits_news() {
@@ -196,7 +218,7 @@ async fn keep_asking(shared: Arc<Shared>) {
                         "JetStream does not answer {LIST}: keeping no events for streams until it does"
                     );
                 }
-                shared.debts.lock().learn(Vec::new(), &[], began);
+                shared.debts.lock().learn(Vec::new(), &[], &[], began);
             }
         }
     }
@@ -207,6 +229,8 @@ struct Asker<'a> {
     inbox: String,
     answers: Subscriber,
     asked: u64,
+    /// What [`Self::spared`] last found.
+    spared: Vec<Class>,
     last: Option<Listing>,
 }
 
@@ -219,6 +243,7 @@ impl<'a> Asker<'a> {
             shared,
             inbox,
             asked: 0,
+            spared: Vec::new(),
             last: None,
         }
     }
@@ -247,7 +272,8 @@ impl<'a> Asker<'a> {
     ) -> Answer {
         let (mut all, mut offset) = (Listing::default(), 0_u64);
         for _ in 0..MAX_PAGES {
-            let page = match self.page(offset, connection, server, &has_listener).await {
+            let page = self.page("*.*", offset, LIST_LIMIT, connection, server, &has_listener);
+            let page = match page.await {
                 // A stream that came or went between two pages has shifted the others.
                 Answer::Listing(page) if offset > 0 && page.total != all.total => break,
                 Answer::Listing(page) => page,
@@ -263,9 +289,38 @@ impl<'a> Asker<'a> {
         Answer::Error
     }
 
+    /// The kinds of event that JetStream says are kept by none of these streams. It gives only the
+    /// name of a stream that is away, but still picks it by its subjects.
+    async fn spared(
+        &mut self,
+        connection: u64,
+        server: &Info,
+        is_meant: impl Fn(&String) -> bool,
+    ) -> Vec<Class> {
+        let before = std::mem::take(&mut self.spared);
+        for (class, subject) in [(Class::Ping, "ping.*"), (Class::Photo, "photo.*")] {
+            let limit = if before.contains(&class) {
+                LIST_LIMIT
+            } else {
+                GLANCE
+            };
+            let page = self.page(subject, 0, limit, connection, server, || ());
+            if let Answer::Listing(page) = page.await
+                && page.total <= page.limit
+                && !page.missing.iter().any(&is_meant)
+                && !page.streams.iter().any(|it| is_meant(&it.name))
+            {
+                self.spared.push(class);
+            }
+        }
+        self.spared.clone()
+    }
+
     async fn page(
         &mut self,
+        subject: &str,
         offset: u64,
+        limit: Duration,
         connection: u64,
         server: &Info,
         has_listener: impl Fn(),
@@ -273,7 +328,7 @@ impl<'a> Asker<'a> {
         let (shared, client, began) = (self.shared, &self.shared.client, Instant::now());
         self.asked += 1;
         let reply = format!("{}.{}", self.inbox, self.asked);
-        let question = json!({"subject": shared.events.prefix.join("*.*"), "offset": offset});
+        let question = json!({"subject": shared.events.prefix.join(subject), "offset": offset});
         let question = question.to_string();
         let mut request = Outgoing::new(LIST, question.as_bytes());
         request.reply = Some(&reply);
@@ -283,7 +338,7 @@ impl<'a> Asker<'a> {
         let echo = format!("{reply}-echo");
         client.publish(Outgoing::new(&echo, &[])).await;
         let mut otherwise = Answer::Void;
-        while began.elapsed() < LIST_LIMIT {
+        while began.elapsed() < limit {
             let heard = timeout(LOOK, self.answers.next()).await.ok().flatten();
             match heard {
                 _ if client.connections() != connection => return Answer::Void,

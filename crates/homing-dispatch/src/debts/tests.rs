@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::queue::{ACK_LIMIT, PATIENCE};
@@ -82,7 +83,7 @@ fn each_stream_gets_every_event_once_and_in_order_whatever_befalls_another() {
                 // JetStream's word on a leader can be stale.
                 let is_led = is_up.map(|it| it || rng.bool());
                 let streams = vec![listed("ping", is_led[0]), listed("photo", is_led[1])];
-                debts.learn(streams, &[], now);
+                debts.learn(streams, &[], &[], now);
             }
             let records = [ping, photo].into_iter().filter(|_| step < 1800);
             let records = records.map(|make| make(&step.to_be_bytes())).collect();
@@ -120,7 +121,7 @@ fn each_stream_gets_every_event_once_and_in_order_whatever_befalls_another() {
 #[test]
 fn a_stream_catches_up_over_a_link_that_is_nearly_full() {
     let (mut debts, start) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", true)], &[], start);
+    debts.learn(vec![listed("ping", true)], &[], &[], start);
     let (mut kept, mut queued) = (Vec::new(), 0_usize);
     let mut records = (0_u32..).map(|it| ping(&it.to_be_bytes()));
     let (bytes, mut waiting) = (9 * ping(&[0; 4]).weight(), Vec::new());
@@ -144,7 +145,7 @@ fn a_stream_catches_up_over_a_link_that_is_nearly_full() {
 #[test]
 fn a_driver_is_sent_twice_in_a_batch_only_to_a_stream_that_has_just_answered() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", true)], &[], now);
+    debts.learn(vec![listed("ping", true)], &[], &[], now);
     let first = batch(&mut debts, vec![ping(&[0; 4]); 3], 1000, now);
     assert_eq!(first.len(), 1);
     answer(&mut debts, first[0].0, "ping", now);
@@ -153,6 +154,34 @@ fn a_driver_is_sent_twice_in_a_batch_only_to_a_stream_that_has_just_answered() {
 
 #[test]
 fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    debts.expect_streams(Sign::Faint, now);
+    for record in [ping(b"1"), photo(b"2"), arrival(), photo(b"3")] {
+        let ticket = add(&mut debts, &record, now);
+        assert!(matches!(ticket, Some(Ticket::Awaited(_))));
+        miss(&mut debts, now);
+    }
+    assert_eq!(debts.len(), 4);
+    assert!(debts.due(usize::MAX, now).is_empty());
+    // Answers may be on their way when the first listing comes.
+    debts.learn(vec![listed("photo", true)], &[], &[], now);
+    assert!(debts.due(usize::MAX, now).is_empty());
+    miss(&mut debts, now);
+    let now = now + ACK_LIMIT;
+    debts.learn(vec![listed("photo", true)], &[], &[], now);
+    for body in [b"2", b"3"] {
+        let [(ticket, record)] = &debts.due(usize::MAX, now)[..] else {
+            panic!("one is due");
+        };
+        assert_eq!(record.body(), body);
+        assert!(answer(&mut debts, *ticket, "photo", now));
+    }
+    debts.review(now);
+    assert_eq!((debts.len(), debts.unkept), (0, 0));
+}
+
+#[test]
+fn what_waited_for_a_presumed_stream_goes_to_the_one_that_keeps_it() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     for record in [ping(b"1"), photo(b"2"), arrival()] {
         let ticket = add(&mut debts, &record, now);
@@ -163,7 +192,7 @@ fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
     let due = debts.due(usize::MAX, now);
     assert!(matches!(&due[..], [(Ticket::Early(_), it)] if it.body() == b"3"));
     assert!(debts.due(usize::MAX, now).is_empty());
-    debts.learn(vec![listed("photo", true)], &[], now);
+    debts.learn(vec![listed("photo", true)], &[], &[], now);
     for body in [b"2", b"3"] {
         let [(ticket, record)] = &debts.due(usize::MAX, now)[..] else {
             panic!("one is due");
@@ -178,7 +207,7 @@ fn what_came_before_the_streams_were_known_goes_to_those_that_keep_it() {
 #[test]
 fn a_missed_arrival_is_counted_and_never_repeated() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("arrived", true)], &[], now);
+    debts.learn(vec![listed("arrived", true)], &[], &[], now);
     assert_eq!(add(&mut debts, &ping(b""), now), Some(Ticket::Plain));
     add(&mut debts, &arrival(), now);
     miss(&mut debts, now);
@@ -189,7 +218,7 @@ fn a_missed_arrival_is_counted_and_never_repeated() {
 #[test]
 fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted_and_others_get_them_all() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", false)], &[], now);
+    debts.learn(vec![listed("ping", false)], &[], &[], now);
     let mut other = Vec::new();
     let mut publish = |debts: &mut Debts, records| {
         let batch = batch(debts, records, usize::MAX, now).into_iter();
@@ -202,10 +231,10 @@ fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted_and_others_get_th
         assert!(debts.bytes() <= 17 << 20);
     }
     assert_eq!(debts.len() as u64 + debts.unkept, 1000);
-    debts.learn(Vec::new(), &["ping".into()], now);
+    debts.learn(Vec::new(), &["ping".into()], &[], now);
     assert_eq!(add(&mut debts, &photo(b""), now), Some(Ticket::Plain));
     assert!(debts.len() > 200);
-    debts.learn(Vec::new(), &[], now);
+    debts.learn(Vec::new(), &[], &[], now);
     publish(&mut debts, Vec::new());
     assert_eq!(debts.len(), 0);
     other.dedup();
@@ -215,7 +244,12 @@ fn a_lost_streams_debts_are_bounded_and_end_when_it_is_deleted_and_others_get_th
 #[test]
 fn a_batch_that_nats_missed_is_owed_only_once() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", true), listed("photo", true)], &[], now);
+    debts.learn(
+        vec![listed("ping", true), listed("photo", true)],
+        &[],
+        &[],
+        now,
+    );
     add(&mut debts, &ping(b"1"), now);
     add(&mut debts, &ping(b"2"), now);
     miss(&mut debts, now);
@@ -241,7 +275,7 @@ fn a_batch_that_nats_missed_is_owed_only_once() {
 #[test]
 fn events_that_nats_refuses_hold_up_none_in_a_stream() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.learn(vec![listed("ping", true)], &[], now);
+    debts.learn(vec![listed("ping", true)], &[], &[], now);
     for body in [b"1", b"1", b"1", b"2"] {
         add(&mut debts, &ping(body), now);
     }
@@ -266,16 +300,19 @@ fn a_new_backends_stream_gets_every_ping_whoever_else_answers() {
             rng.u32(..100),
             rng.u32(..100),
         );
-        let (mut kept, mut shown) = (Vec::new(), 0);
+        let (mut kept, mut shown) = (BTreeSet::new(), 0);
+        let (mut is_in_doubt, mut answered_by_other) = (false, Vec::new());
         for step in 0..400_u32 {
             let (now, is_up) = (start + STEP * step, !away.contains(&step));
             if step >= listed_at && (step - listed_at) % 5 == 0 {
-                debts.learn(vec![listed("ping", is_up)], &[], now);
+                debts.learn(vec![listed("ping", is_up)], &[], &[], now);
             } else if step >= named_at && (step - named_at) % 40 == 0 {
-                debts.learn(Vec::new(), &["ping".into()], now);
+                debts.learn(Vec::new(), &["ping".into()], &[], now);
             } else if has_doubts && step < named_at.min(listed_at) && step % 5 == 0 {
-                debts.expect_streams(rng.bool(), now);
+                is_in_doubt = !rng.bool();
+                debts.expect_streams([Sign::Heard, Sign::Absent][usize::from(is_in_doubt)], now);
             }
+            is_in_doubt &= step < named_at.min(listed_at);
             let records = Vec::from_iter((step < 200).then(|| ping(&step.to_be_bytes())));
             for (ticket, record) in batch(&mut debts, records, rng.usize(100..4000), now) {
                 let number = step_of(&record);
@@ -283,9 +320,22 @@ fn a_new_backends_stream_gets_every_ping_whoever_else_answers() {
                 shown += u32::from(number == shown);
                 if let (Some(other), Ticket::Awaited(ticket)) = (&other, ticket) {
                     debts.hear(ticket, other, Ack::Kept, now);
+                    answered_by_other.push(number);
                 }
                 if is_up && answer(&mut debts, ticket, "ping", now) && !kept.contains(&number) {
-                    kept.push(number);
+                    // The two open bugs: `unheard-stream-gets-pings-out-of-order`, for what goes in
+                    // doubt, and `other-streams-answer-reorders-pings`, while it can pass for this one.
+                    let is_unguarded = is_in_doubt || (has_doubts && ticket == Ticket::Plain);
+                    let is_namesake = other.as_ref().is_some_and(|it| it.name == "ping");
+                    let can_pass = step < listed_at && (step < named_at || is_namesake);
+                    for overtaken in (0..number).filter(|it| !kept.contains(it)) {
+                        let seems_kept = can_pass && answered_by_other.contains(&overtaken);
+                        assert!(
+                            is_unguarded || seems_kept,
+                            "{seed}: {number} before {overtaken}"
+                        );
+                    }
+                    kept.insert(number);
                 }
             }
             debts.review(now);
@@ -294,11 +344,7 @@ fn a_new_backends_stream_gets_every_ping_whoever_else_answers() {
                 assert!(before.is_some_and(|it| it <= lacked.into()), "{seed}");
             }
         }
-        // A stream that returns unseen before its listing can keep new pings ahead of the missed ones.
-        if has_doubts || (other.is_some() && listed_at >= away.end) {
-            kept.sort();
-        }
-        assert_eq!(kept, Vec::from_iter(0..200), "{seed}");
+        assert!(kept.into_iter().eq(0..200), "{seed}");
         assert_eq!((debts.len(), debts.bytes(), debts.unkept), (0, 0, 0));
     }
 }
@@ -313,19 +359,63 @@ fn a_stream_that_is_well_does_not_wait_for_its_listing_and_gets_no_repeat() {
         let ticket = add(&mut debts, &ping(b""), now).unwrap();
         assert!(answer(&mut debts, ticket, "ping", now));
     }
-    debts.learn(vec![listed("ping", true)], &[], now);
+    debts.learn(vec![listed("ping", true)], &[], &[], now);
     assert_eq!(debts.pings_before(), None);
+}
+
+#[test]
+fn a_backend_that_stops_lets_go_of_what_waits_for_a_presumed_stream_and_keeps_copies() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    add(&mut debts, &photo(b"1"), now);
+    assert_eq!(add(&mut debts, &photo(b"2"), now), None);
+    debts.end(now);
+    let due = debts.due(usize::MAX, now);
+    assert!(matches!(&due[..], [(Ticket::Plain, it)] if it.body() == b"2"));
+    debts.review(now);
+    assert_eq!(debts.len(), 2);
+}
+
+#[test]
+fn pings_neither_wait_nor_repeat_for_a_missing_stream_of_photos() {
+    let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+    debts.doubt(Class::Ping, now);
+    add(&mut debts, &photo(b""), now);
+    for _ in 0..3 {
+        assert!((0..3).all(|_| add(&mut debts, &ping(b""), now).is_some()));
+        assert_eq!(add(&mut debts, &photo(b""), now), None);
+        debts.learn(Vec::new(), &["photo".into()], &[Class::Ping], now);
+    }
+    debts.learn(vec![listed("photo", true)], &[], &[], now);
+    assert_eq!((debts.len(), debts.pings_before()), (4, None));
+}
+
+#[test]
+fn a_stream_that_stays_lost_is_tested_ever_less_often_until_the_backend_stops() {
+    let (mut debts, start) = (Debts::new(Prefix::default()), Instant::now());
+    debts.learn(vec![listed("ping", true)], &[], &[], start);
+    add(&mut debts, &ping(b""), start);
+    let tests_at = |debts: &mut Debts, second| {
+        let now = start + Duration::from_secs(second);
+        debts.test_lost(now);
+        let is_tested = !debts.due(usize::MAX, now).is_empty();
+        debts.review(now);
+        is_tested
+    };
+    let times = Vec::from_iter((0..300).filter(|&it| tests_at(&mut debts, it)));
+    assert_eq!(times, [7, 19, 41, 83, 165]);
+    debts.end(start);
+    assert!(tests_at(&mut debts, 300));
 }
 
 #[test]
 fn with_no_sign_of_jetstream_nothing_waits_and_copies_are_bounded() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
-    debts.expect_streams(false, now);
+    debts.expect_streams(Sign::Absent, now);
     for _ in 0..1000 {
         assert!(add(&mut debts, &ping(&[0; 65_536]), now).is_some());
         assert!(debts.bytes() <= 16 << 20);
     }
     assert_eq!((debts.len(), debts.unkept), (0, 0));
-    debts.learn(vec![listed("ping", true)], &[], now);
+    debts.learn(vec![listed("ping", true)], &[], &[], now);
     assert_eq!(debts.len() as u64 + debts.unkept, 1000);
 }
