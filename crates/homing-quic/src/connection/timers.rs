@@ -158,6 +158,7 @@ impl Connection {
     }
 
     /// The timeouts in a row, if a probe is owed and the peer has been silent since an earlier one.
+    #[cfg(feature = "server")]
     pub(crate) fn timeouts_before_owed_probe(&self) -> u8 {
         match self.data.sent.probes_owed {
             0 => 0,

@@ -434,6 +434,7 @@ impl Recovery {
     }
 
     /// The timeouts in a row, or 0 if the peer has been heard since the last but one.
+    #[cfg(feature = "server")]
     pub fn timeouts_in_silence(&self) -> u8 {
         if self.backoff > 1 { self.timeouts } else { 0 }
     }
