@@ -84,6 +84,43 @@ fn random_loss_does_not_cut_the_rate() {
     }
 }
 
+/// The bytes that the phone sends for one photo, in percent of it.
+fn percent_sent(world: &mut World) -> u64 {
+    let before = world.phone.session.stats().bytes_sent;
+    send(world, PHOTO);
+    (world.phone.session.stats().bytes_sent - before) * 100 / PHOTO as u64
+}
+
+/// An open bug: `journal/bugs/lone-upload-competes-with-itself.md`.
+#[test]
+#[should_panic(expected = "the queue overflowed")]
+fn a_lone_upload_does_not_overflow_the_queue_of_a_narrow_link() {
+    assert!(percent_sent(&mut connect(1, 30, 1000, 0.0)) <= 110);
+    for rtt_ms in [30, 60, 2] {
+        for kbit in [64, 100, 110, 128, 150, 200, 256] {
+            let sent = percent_sent(&mut connect(1, rtt_ms, kbit, 0.0));
+            assert!(
+                sent <= 110,
+                "the queue overflowed: {sent}% was sent at {kbit} kbit/s and {rtt_ms} ms"
+            );
+        }
+    }
+}
+
+/// An open bug: `journal/bugs/policed-upload-wastes-most-bytes.md`.
+#[test]
+#[should_panic(expected = "most bytes were wasted")]
+fn an_upload_slows_to_the_rate_of_a_narrow_policer() {
+    let sent = |kbit| {
+        let mut world = connect(1, 30, kbit, 0.0);
+        world.link().policed = Some(8000);
+        percent_sent(&mut world)
+    };
+    assert!(sent(1000) < 200);
+    let narrow = sent(64);
+    assert!(narrow < 200, "most bytes were wasted: {narrow}% was sent");
+}
+
 #[test]
 fn the_next_photo_starts_at_the_links_rate() {
     let mut world = connect(1, 350, 5000, 0.0);

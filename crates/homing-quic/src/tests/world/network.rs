@@ -14,6 +14,8 @@ pub struct Link {
     pub loss: f64,
     pub mtu: usize,
     pub kbit: Option<u64>,
+    /// What exceeds `kbit` by a burst of this many bytes is dropped, and nothing is queued.
+    pub policed: Option<u64>,
     /// Extra delay of up to this much, which reorders packets.
     pub reorder_ms: u64,
     pub up: bool,
@@ -72,6 +74,7 @@ impl Network {
             loss: 0.0,
             mtu: 1472,
             kbit: None,
+            policed: None,
             reorder_ms: 0,
             up: true,
             busy_until: [Time::ZERO; 2],
@@ -146,14 +149,17 @@ impl Network {
         self.carried += 1;
         let link = &mut self.links[link];
         let busy = &mut link.busy_until[usize::from(to_server)];
-        if !link.up || bytes.len() > link.mtu || *busy > now.after(QUEUE) {
+        let policer = link.policed.zip(link.kbit);
+        let room = policer.map_or(QUEUE, |(burst, kbit)| burst * 8000 / kbit);
+        if !link.up || bytes.len() > link.mtu || *busy > now.after(room) {
             return;
         }
         *busy = now.max(*busy).after(
             link.kbit
                 .map_or(0, |kbit| (bytes.len() as u64 + 28) * 8000 / kbit),
         );
-        let at = busy.after(link.rtt_ms * 500 + self.rng.random_range(0..=link.reorder_ms * 1000));
+        let left = if policer.is_some() { now } else { *busy };
+        let at = left.after(link.rtt_ms * 500 + self.rng.random_range(0..=link.reorder_ms * 1000));
         let address = link.address;
         if !self.rng.random_bool(link.loss) {
             self.inject(at, to_server, address, bytes);
