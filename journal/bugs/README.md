@@ -23,6 +23,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
+- [Draining a backend in its first 30 s can repeat all its pings](young-backend-drain-repeats-pings.md)
 
 ## Partly fixed
 
@@ -40,6 +41,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
+- [The HTTP/3 gateway refused some requests and responses that its manual did not list](http3-resets-ordinary-urls.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
@@ -58,6 +60,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
+- [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
 - [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
@@ -89,12 +92,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
+- [`create` on a copy excused receipts that the fleet's store gave for two minutes afterwards](acceptance-excuses-later-receipts.md)
 - [After `create` on a backup, its copy gave receipts while half copied](accepted-backup-serves-half-copied.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
 - [Announced NATS servers delayed a redial, or were not used](announced-servers-delay-a-redial.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
+- [A backend that started while the photos' stream was away repeated every ping](away-photo-stream-repeats-every-ping.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
 - [`retire-secret` never succeeded while balancers kept failing](balancer-restarts-hold-the-old-secret.md)
@@ -140,6 +145,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
+- [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
+- [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
@@ -174,6 +181,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
+- [The HTTP/3 gateway dropped whole requests of a session that closed before it was first served](first-request-lost-at-close.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
 - [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
 - [An honest phone can be shed as a flooder, and no metric shows that a flooder is shed](flooders-twin-is-shed.md)
@@ -187,6 +195,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [On Garage, a prefix that the manual allows made `photos create` fail](garage-prefix-of-the-manual-fails.md)
 - [A gateway closes sessions when uploads or many clients' requests fill its memory](gateway-closes-sessions-for-memory.md)
 - [A drain closed an HTTP/3 session a second after a GOAWAY that had not arrived](goaway-lost-in-a-short-outage.md)
+- [After JetStream was switched off, one old ping was published every few seconds](gone-stream-repeats-a-stale-ping.md)
 - [Over HTTP/3, a service that wrote while it read lost the end of an acknowledged upload](h3-close-drops-acknowledged-upload.md)
 - [A service that answered 202 and half-closed got only the start of the upload](half-close-after-202-cuts-upload.md)
 - [A half-closed upload ignored its hold, and stopped its whole session](half-closed-upload-ignores-its-hold.md)
@@ -200,6 +209,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
 - [Idle event streams were closed while memory was free](idle-event-streams-evicted.md)
 - [A worker closed idle HTTP/3 sessions past about 11,000](idle-h3-sessions-are-evicted.md)
+- [A listed balancer that did not run stood in for a backend beyond a cut](idle-listed-balancer-hides-a-backend.md)
 - [A balancer takes the IDs of a backend beyond a cut for junk](ids-from-beyond-a-cut-are-dropped.md)
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
@@ -247,11 +257,15 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
+- [A backend did not dial a living NATS server that had failed in an earlier outage](nats-redial-starves-a-living-server.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
 - [A backend with direct return that had served only a near client missed the loss of its default route](near-client-hides-a-backends-lost-route.md)
+- [A new backend kept events from a stream in another account](new-backend-starves-another-accounts-stream.md)
 - [Balancers that returned at new addresses gave no verdict and rotated no key](new-balancer-addresses-never-whole.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
+- [Behind a newer balancer, a backend of the build before gave no receipt](new-field-voids-a-heartbeats-tail.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
+- [A stream missed events when NATS's new leader listed no streams](new-leader-lists-no-stream.md)
 - [A restarted balancer found a majority by an old count of the fleet, and ended living sessions](newcomer-counts-new-backends.md)
 - [While the store was down, a new backend on an old copy gave receipts](newcomer-on-copy-while-others-ail.md)
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
@@ -331,13 +345,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [Each retry at a nearly full bucket left a copy of the photo](retries-fill-a-bucket-with-claims.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
-- [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
 - [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
 - [After one of two machines was lost, a restarted backend never gave a receipt](right-store-doubted-for-good.md)
 - [A second photo took a delivery in a bucket that was being restored](rival-slips-into-restored-bucket.md)
 - [Balancers that were replaced in quick turn left the fleet with no majority](rolling-replacement-inflates-the-count.md)
+- [The simulator excused a missing close after a scale-down more widely than the promises do](scale-down-excuse-too-wide.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
 - [With two sessions, updates went to the old phone for good, or were refused](second-session.md)
 - [One backend's restart between the last two steps of a change of secret made every balancer unready](secret-change-outage.md)
@@ -354,6 +368,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer whose packets reach no worker stays ready on their signs of life](signs-of-life-hide-a-one-way-cut.md)
 - [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)
+- [`photos list --since` missed a photo whose receipt came late](since-misses-a-late-receipt.md)
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
 - [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
 - [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)

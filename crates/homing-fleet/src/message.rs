@@ -222,7 +222,8 @@ impl Message {
         }
         if let Body::Beat(beat) = &mut message.body {
             beat.extras = extras;
-            beat.tail = postcard::from_bytes(rest).unwrap_or_default();
+            // Fields that an older sender lacks read as zeros, which are empty, false or absent.
+            beat.tail = postcard::from_bytes(&[rest, &[0; 16]].concat()).unwrap_or_default();
         }
         Some(message)
     }

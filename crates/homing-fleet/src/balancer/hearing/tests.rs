@@ -110,7 +110,11 @@ fn between_balancers() -> (Extras, Tail) {
     )
 }
 
-fn size(balancers: usize, (extras, tail): (Extras, Tail)) -> usize {
+fn size(balancers: usize, parts: (Extras, Tail)) -> usize {
+    sealed(balancers, parts).len()
+}
+
+fn sealed(balancers: usize, (extras, tail): (Extras, Tail)) -> Vec<u8> {
     let secret = Fingerprint([0; 4]);
     let report = Report {
         role: Role::Worker {
@@ -150,7 +154,21 @@ fn size(balancers: usize, (extras, tail): (Extras, Tail)) -> usize {
         body: Body::Beat(beat.into()),
     };
     let keys = Keys::new(Secrets::new([7; 32]), false, 0);
-    message.seal(&keys.tunnel, 0).next().unwrap().len()
+    message.seal(&keys.tunnel, 0).next().unwrap()
+}
+
+#[test]
+fn a_heartbeat_that_lacks_the_newest_field_keeps_its_others() {
+    let tail = Tail {
+        may_undercount: true,
+        ..Tail::default()
+    };
+    let datagram = sealed(1, (Extras::default(), tail));
+    let older = &datagram[homing_route::tunnel::HEADER_LEN..datagram.len() - 1];
+    let Body::Beat(beat) = Message::parse(older).unwrap().body else {
+        panic!("not a heartbeat");
+    };
+    assert!(beat.tail.is_some_and(|it| it.may_undercount));
 }
 
 #[test]
