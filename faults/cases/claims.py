@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 
-from faults.cases.buckets import running_fleet
+from faults.cases.buckets import PHOTO, give_a_receipt, running_fleet
 from faults.cases.store import have_receipts, upload
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet
@@ -92,3 +92,25 @@ def copied_bucket_skips_the_longest_key(control: bool) -> None:
     told = ["shorter prefix" in it.stderr for it in (created, checked)]
     expect(told == [not control] * 2, "the prefix is misjudged")
     expect(checked.returncode == (0 if control else 1), "the check's status is wrong")
+
+
+@case()
+def stray_read_overwrites_a_photo(control: bool) -> None:
+    """A delivery's claims are deleted, and a rival's first read of its photo reaches an empty bucket. In the control it reaches the store."""
+    service, fleet = Service(refuses_overwrites=False), running_fleet()
+    give_a_receipt(fleet)
+    first = service.objects[PHOTO][0]
+    with service.lock:
+        for key in [it for it in service.objects if it.startswith("v1/claims/")]:
+            del service.objects[key]
+    others = [service.objects if control else {}]
+
+    def route(key: str) -> Objects:
+        return others.pop() if others and key == PHOTO else service.objects
+
+    service.route = route
+    rival = upload(fleet, "ann", "parcel", 5000)
+    need(until(lambda: rival.child.poll() is not None, 90), "there is no answer")
+    need(not others, "the photo is not read")
+    expect(service.objects[PHOTO][0] == first, "a stored photo is replaced")
+    expect("different photo" in rival.log(), "the rival is not told of the conflict")

@@ -23,6 +23,11 @@
 //! is a copy of that ballot, which no other store has. It has the store confirmed again after its last
 //! read. The photo is then the delivery's only one, and does no harm wherever it lands.
 //!
+//! A single request can also stray to another store between two that reach the proven one. So a list counts
+//! only if it shows what the writer has just written, and a vote only if its claim is listed with it.
+//! A read that finds no photo names no store. So before a copy that could overwrite, the writer copies its
+//! ballot to a *bookend*, whose key follows the photo's, and one list must show the bookend and no photo.
+//!
 //! In a store that is labelled for create-if-absent, release 0.2 makes no claims. So the chosen photo
 //! is put in place on that condition, which only that release depends on, and the claims are then deleted.
 
@@ -36,6 +41,7 @@ use futures_util::future::try_join_all;
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::layout;
 use crate::listing::renewals::Written;
 use crate::shelf::Confirm;
 use crate::{Races, StoreError};
@@ -86,6 +92,12 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
     /// The last parts of the keys under `parent`.
     fn names(&self, parent: &str) -> impl Future<Output = io::Result<Vec<String>>> + Send;
+    /// Whether a list that shows `bookend` also shows the photo at `key`. It gives `None` if the bookend is missing.
+    fn lists_beside(
+        &self,
+        key: &str,
+        bookend: &str,
+    ) -> impl Future<Output = io::Result<Option<bool>>> + Send;
 }
 
 /// Stores `photo` at `key`, unless the delivery has another. Its claims go under `claims`.
@@ -177,7 +189,7 @@ struct Writer<'a, 'c, S> {
     digest: Digest,
     /// The latest list of the delivery's ballots, votes and claims.
     seen: Listing,
-    /// A claim of its own photo that this writer has stored.
+    /// The name of a claim of its own photo that this writer has stored.
     own_claim: Option<String>,
     /// About how long a rival needs to finish a ballot.
     pace: Duration,
@@ -193,9 +205,11 @@ impl<S: Storage> Writer<'_, '_, S> {
         if !(self.write(storage.put_once(&opening, PutPayload::new()))).await? {
             return Ok(false);
         }
-        let (confirmed, looked) = tokio::join!(confirm(), self.look());
+        let (confirmed, looked) = tokio::join!(confirm(), self.look(ballot.to_string()));
         confirmed.and(looked)?;
-        if self.seen.has_photos() && self.is_stored().await? {
+        // It went to another store, or was deleted because the delivery has its photo.
+        let lost_claim = self.own_claim.take_if(|claim| !self.seen.shows(claim));
+        if (self.seen.has_photos() || lost_claim.is_some()) && self.is_stored().await? {
             return self.repeat().await;
         }
         let digest = match self.seen.choice() {
@@ -209,8 +223,8 @@ impl<S: Storage> Writer<'_, '_, S> {
         if !self.write(storage.copy_once(&opening, &vote)).await? {
             return Ok(false);
         }
-        self.look().await?;
-        if !self.seen.allows(ballot, digest) {
+        self.look(digest.voted_in(ballot)).await?;
+        if !self.seen.allows(ballot, digest) || !self.seen.shows(&claim) {
             // A vote that stays only makes the next writer carry its photo on.
             _ = self.storage.put(&(vote + VOID), PutPayload::new()).await;
             return Ok(false);
@@ -219,26 +233,33 @@ impl<S: Storage> Writer<'_, '_, S> {
         if self.is_stored().await? {
             return self.repeat().await;
         }
+        if self.races == Races::Claims && !self.is_shown_absent(ballot).await? {
+            return Ok(false);
+        }
         self.settle_on(&claim, digest).await?;
         (digest == self.digest)
             .then_some(true)
             .ok_or(StoreError::Conflict)
     }
 
-    /// The key of a confirmed claim of this photo. One is stored only if none is known.
+    /// The name of a confirmed claim of this photo. One is stored only if none is known.
     async fn claim(&mut self, digest: Digest, ballot: Ballot) -> io::Result<Option<String>> {
         // A service that can refuse a create shows no write that it may yet undo.
         let is_atomic = self.races == Races::CreateIfAbsent;
         let is_confirmed = |claim: &&Claim| is_atomic || self.seen.confirms(claim);
         if let Some(known) = self.seen.claims_of(digest).find(is_confirmed) {
-            return Ok(Some(self.place(&known.name)));
+            return Ok(Some(known.name.clone()));
         }
         if digest == self.digest {
             return self.claim_own(ballot).await;
         }
-        let claim = self.place(self.seen.name_claim(digest, ballot));
+        let claim = self.seen.name_claim(digest, ballot);
         for theirs in self.seen.claims_of(digest) {
-            if (self.storage.relay(&self.place(&theirs.name), &claim)).await? {
+            if (self
+                .storage
+                .relay(&self.place(&theirs.name), &self.place(&claim)))
+            .await?
+            {
                 return Ok(Some(claim));
             }
         }
@@ -246,15 +267,15 @@ impl<S: Storage> Writer<'_, '_, S> {
     }
 
     async fn claim_own(&mut self, ballot: Ballot) -> io::Result<Option<String>> {
-        let claim = self.place(self.seen.name_claim(self.digest, ballot));
-        let (storage, photo) = (self.storage, self.photo.clone());
-        if self.own_claim.is_none() && self.write(storage.put_once(&claim, photo)).await? {
+        let claim = self.seen.name_claim(self.digest, ballot);
+        let (storage, key, photo) = (self.storage, self.place(&claim), self.photo.clone());
+        if self.own_claim.is_none() && self.write(storage.put_once(&key, photo)).await? {
             self.own_claim = Some(claim);
         }
         Ok(self.own_claim.clone())
     }
 
-    /// Writes a ballot, a vote or a claim, and says whether it did. Its key is never written again, so
+    /// Writes a ballot, vote, claim or bookend, and says whether it did. Its key is never written again, so
     /// a write that fails at once is made good by another ballot, as if its writer had died.
     async fn write(&mut self, request: impl Future<Output = io::Result<()>>) -> io::Result<bool> {
         let began = Instant::now();
@@ -275,6 +296,19 @@ impl<S: Storage> Writer<'_, '_, S> {
         }
     }
 
+    /// Whether the very store that has this ballot lacks the photo.
+    async fn is_shown_absent(&mut self, ballot: Ballot) -> io::Result<bool> {
+        let (storage, opening) = (self.storage.clone(), self.place(ballot));
+        let bookend = format!("{}{}{ballot}", self.key, layout::BOOKEND);
+        let is_absent = match self.write(storage.copy_once(&opening, &bookend)).await {
+            Ok(true) => (storage.lists_beside(self.key, &bookend).await)
+                .and_then(|is_listed| Ok(!is_listed.ok_or_else(astray)?)),
+            unwritten => unwritten,
+        };
+        tokio::spawn(async move { storage.delete(&bookend).await });
+        is_absent
+    }
+
     /// A photo can be read before the service has all its copies, if its writer died meanwhile.
     /// Writing the same bytes again is the only way to have the service confirm them.
     async fn repeat(&mut self) -> Result<bool, StoreError> {
@@ -293,6 +327,7 @@ impl<S: Storage> Writer<'_, '_, S> {
     /// Puts the photo of a claim in place.
     async fn settle_on(&self, claim: &str, digest: Digest) -> io::Result<()> {
         (self.confirm)().await?;
+        let claim = &self.place(claim);
         if self.races == Races::Claims {
             return self.storage.copy(claim, self.key).await;
         }
@@ -306,9 +341,13 @@ impl<S: Storage> Writer<'_, '_, S> {
         }
     }
 
-    async fn look(&mut self) -> io::Result<()> {
+    /// Lists the claims in the store that has the name which was just `written`.
+    async fn look(&mut self, written: String) -> io::Result<()> {
         let began = Instant::now();
         self.seen = Listing::of(&self.storage.names(self.claims).await?);
+        if !self.seen.shows(&written) {
+            return Err(astray());
+        }
         self.pace = (began.elapsed() * REQUESTS_IN_A_BALLOT).clamp(LEAST_PACE, MOST_PACE);
         Ok(())
     }
@@ -316,6 +355,12 @@ impl<S: Storage> Writer<'_, '_, S> {
     fn place(&self, name: impl std::fmt::Display) -> String {
         format!("{}/{name}", self.claims)
     }
+}
+
+pub(crate) fn astray() -> io::Error {
+    io::Error::other(
+        "the store lacks what was just written: see that its address leads to one store",
+    )
 }
 
 #[cfg(test)]

@@ -45,9 +45,11 @@ impl PhotoStore {
             folder.make_incoming()?;
         }
         let objects = stream::iter(KEPT).flat_map(|area| source.0.shelf.objects.under(area));
-        // Dots in names are escaped, so these are a file manager's or NFS's.
-        let is_litter =
-            |object: &Object| object.key.rsplit('/').take(1).any(|it| it.starts_with('.'));
+        // Dots in names are escaped, so a name that begins with one is a file manager's or NFS's.
+        let is_litter = |object: &Object| {
+            object.key.rsplit('/').take(1).any(|it| it.starts_with('.'))
+                || (object.bytes == 0 && layout::is_bookend(&object.key))
+        };
         let objects =
             objects.filter(move |it| std::future::ready(!it.as_ref().is_ok_and(is_litter)));
         let copies = objects.map(async |object| match object {

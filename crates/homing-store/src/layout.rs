@@ -25,6 +25,8 @@ pub(crate) const CHECKS: &str = "v1/checks";
 pub(crate) const MARKS: &str = "v1/marks";
 /// Says how a bucket settles races, or which inode a folder's photos were created under.
 pub(crate) const LABEL: &str = "v1/label";
+/// Joins a photo's key to a ballot in the key of a bookend. It sorts before all that a name can hold.
+pub(crate) const BOOKEND: char = '!';
 
 /// With dots and slashes escaped, a name cannot leave its directory.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -48,6 +50,19 @@ pub(crate) fn names(photo: &str) -> Option<(String, String)> {
     let mut parts = photo.rsplit('/');
     let (delivery, driver) = (unescape(parts.next()?)?, unescape(parts.next()?)?);
     (key(&driver, &delivery) == photo).then_some((driver, delivery))
+}
+
+pub(crate) fn is_bookend(key: &str) -> bool {
+    (key.split_once(BOOKEND)).is_some_and(|(photo, _)| names(photo).is_some())
+}
+
+/// A key that sorts before this photo's, and after that of every earlier photo.
+pub(crate) fn just_before(photo: &str) -> String {
+    let mut stem = photo.to_owned();
+    let last = stem.pop().unwrap_or_default();
+    let is_plain = |it: &char| it.is_ascii_alphanumeric() || "*-_".contains(*it);
+    stem.extend(('*'..last).rfind(is_plain));
+    stem + "~"
 }
 
 /// A key as `object_store` takes it, with no further escaping.

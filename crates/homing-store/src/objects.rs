@@ -185,6 +185,21 @@ impl Storage for Objects {
         let name = |object: Object| object.key.rsplit('/').take(1).collect();
         self.under(parent).map_ok(name).try_collect().await
     }
+
+    /// The list begins at the photo, so both keys are on its first page, which is one request.
+    async fn lists_beside(&self, key: &str, bookend: &str) -> io::Result<Option<bool>> {
+        let parent = layout::path(key.rsplit_once('/').map_or("", |it| it.0))?;
+        let before = layout::path(&layout::just_before(key))?;
+        let mut listing = self.0.list_with_offset(Some(&parent), &before);
+        let mut is_listed = false;
+        while let Some(object) = listing.try_next().await? {
+            if object.location.as_ref() == bookend {
+                return Ok(Some(is_listed));
+            }
+            is_listed |= object.location.as_ref() == key;
+        }
+        Ok(None)
+    }
 }
 
 #[cfg(test)]

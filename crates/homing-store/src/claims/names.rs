@@ -50,6 +50,7 @@ struct Vote {
 
 #[derive(Debug, Default)]
 pub(super) struct Listing {
+    names: Vec<String>,
     highest: Option<Ballot>,
     /// Those that are not void.
     claims: Vec<Claim>,
@@ -128,10 +129,15 @@ impl Listing {
             })
         };
         Self {
+            names: names.to_vec(),
             highest: names.iter().filter_map(|name| Ballot::parse(name)).max(),
             claims: names.iter().filter(stands).filter_map(claim).collect(),
             votes: names.iter().filter_map(vote).collect(),
         }
+    }
+
+    pub fn shows(&self, name: &str) -> bool {
+        self.names.iter().any(|it| it == name)
     }
 
     pub fn has_photos(&self) -> bool {

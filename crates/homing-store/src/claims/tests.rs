@@ -8,7 +8,6 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::*;
-use crate::layout;
 use crate::shelf::trust;
 
 const PHOTO: &str = "photo";
@@ -21,7 +20,7 @@ struct Model {
     photos: BTreeSet<Bytes>,
     receipts: usize,
     is_stormy: bool,
-    /// A planted fault: lists miss confirmed writes too.
+    /// A planted fault: lists miss other writers' confirmed writes too.
     lists_lag: bool,
     /// A write that arrives shows in every read, as it does where creates are refused.
     is_atomic: bool,
@@ -37,6 +36,23 @@ struct Model {
     replaced_in: Option<u32>,
     /// The photo that the first store then had.
     winner: Option<Bytes>,
+    /// From the lowest bit, whether each request reaches the `other` store.
+    strays: u64,
+    other: BTreeMap<String, (Bytes, bool)>,
+}
+
+impl Model {
+    fn route<T>(&mut self, act: impl FnOnce(&mut Self) -> T) -> T {
+        let strays = self.strays & 1 == 1;
+        self.strays >>= 1;
+        if !strays {
+            return act(self);
+        }
+        std::mem::swap(&mut self.objects, &mut self.other);
+        let answer = act(self);
+        std::mem::swap(&mut self.objects, &mut self.other);
+        answer
+    }
 }
 
 /// One writer's view. Its requests still arrive after it has died.
@@ -44,6 +60,7 @@ struct Model {
 struct Client {
     model: Arc<Mutex<Model>>,
     is_dead: Arc<AtomicBool>,
+    written: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Client {
@@ -51,6 +68,7 @@ impl Client {
         Self {
             model: model.clone(),
             is_dead: Arc::default(),
+            written: Arc::default(),
         }
     }
 
@@ -81,7 +99,7 @@ impl Client {
         let arrival = tokio::spawn(async move {
             client.travel().await;
             let mut model = client.model.lock();
-            let answer = act(&mut model, !fails);
+            let answer = model.route(|model| act(model, !fails));
             if model.replaced_in == Some(1) {
                 model.winner = model.objects.remove(PHOTO).map(|it| it.0);
                 model.objects.clear();
@@ -99,6 +117,7 @@ impl Client {
 
     /// A write that `may_erase` can, if it fails, take the key's older object with it.
     async fn write(&self, key: &str, bytes: Bytes, may_erase: bool) -> io::Result<()> {
+        self.written.lock().insert(key.to_owned());
         let key = key.to_owned();
         self.request(move |model, confirmed| {
             let confirmed = confirmed || model.is_atomic;
@@ -149,6 +168,7 @@ impl Storage for Client {
 
     async fn copy_once(&self, from: &str, to: &str) -> io::Result<()> {
         self.connect()?;
+        self.written.lock().insert(to.to_owned());
         let (from, to) = (from.to_owned(), to.to_owned());
         let copied = self.request(move |model, confirmed| {
             let object = (
@@ -205,11 +225,23 @@ impl Storage for Client {
     }
 
     async fn names(&self, _: &str) -> io::Result<Vec<String>> {
-        self.request(|model, _| {
-            let shows = |confirmed| (confirmed && !model.lists_lag) || fastrand::bool();
-            let shown = model.objects.iter().filter(|(_, object)| shows(object.1));
+        let own = self.written.clone();
+        self.request(move |model, _| {
+            let lags = |key: &str| model.lists_lag && !own.lock().contains(key);
+            let shows = |key, confirmed| (confirmed && !lags(key)) || fastrand::bool();
+            let shown = model.objects.iter().filter(|(key, it)| shows(key, it.1));
             let names = shown.filter_map(|(key, _)| key.strip_prefix("claims/"));
             names.map(String::from).collect()
+        })
+        .await
+    }
+
+    async fn lists_beside(&self, key: &str, bookend: &str) -> io::Result<Option<bool>> {
+        let (key, bookend) = (key.to_owned(), bookend.to_owned());
+        self.request(move |model, _| {
+            let shows = |confirmed| confirmed || fastrand::bool();
+            let lists = |key| model.objects.get(key).is_some_and(|it| shows(it.1));
+            lists(&bookend).then(|| lists(&key))
         })
         .await
     }
@@ -451,6 +483,74 @@ fn a_photo_whose_claims_were_deleted_is_not_overwritten() {
         assert!(matches!(second, Err(StoreError::Conflict)));
         store(Client::new(&model), "a").await.unwrap();
     });
+}
+
+/// Any four of a rival's first 16 requests, or fewer, reach an empty store.
+fn expect_strays_to_overwrite_nothing(keeps_claims: bool) {
+    for strays in (0..1 << 16).filter(|it: &u64| it.count_ones() <= 4) {
+        seeded(strays, async {
+            let model = Arc::<Mutex<Model>>::default();
+            store(Client::new(&model), "a").await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            (model.lock().objects).retain(|key, _| keeps_claims || key == PHOTO);
+            model.lock().strays = strays;
+            let client = Client::new(&model);
+            let second = put(&client, Races::Claims, PHOTO, "claims", "b".into(), &trust).await;
+            assert_eq!(model.lock().objects[PHOTO].0, "a", "{strays:b}");
+            assert!(second.is_err(), "{strays:b}");
+        });
+    }
+}
+
+#[test]
+fn stray_requests_overwrite_no_photo_that_has_its_claims() {
+    expect_strays_to_overwrite_nothing(true);
+}
+
+#[test]
+fn stray_requests_overwrite_no_photo_whose_claims_were_deleted() {
+    expect_strays_to_overwrite_nothing(false);
+}
+
+#[test]
+fn a_stray_list_hides_no_vote_for_a_chosen_photo() {
+    for seed in 0..200 {
+        seeded(seed, async {
+            let model = Arc::<Mutex<Model>>::default();
+            store(Client::new(&model), "a").await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            model.lock().objects.remove(PHOTO);
+            model.lock().strays = 1 << (seed % 10);
+            _ = store(Client::new(&model), "b").await;
+            assert_eq!(model.lock().photos.len(), 1, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_claim_that_strays_is_sent_again() {
+    seeded(0, async {
+        let model = Arc::new(Mutex::new(Model {
+            strays: 0b100,
+            ..Model::default()
+        }));
+        store(Client::new(&model), "a").await.unwrap();
+        assert!(model.lock().other.values().any(|it| it.0 == "a"));
+    });
+}
+
+#[test]
+fn no_other_photo_lies_between_a_marker_and_the_start_of_its_list() {
+    let ends = ["", ".", "-", "0", "1", "9", "A", "Z", "_", "a", "z"];
+    let names = ends.iter().flat_map(|a| ends.map(|b| format!("{a}{b}")));
+    let keys = Vec::from_iter(names.skip(1).map(|it| layout::key("ann", &it)));
+    for key in &keys {
+        let listed = layout::just_before(key)..format!("{key}{}z", layout::BOOKEND);
+        layout::path(&listed.start).unwrap();
+        for other in &keys {
+            assert_eq!(listed.contains(other), other == key, "{key} {other}");
+        }
+    }
 }
 
 #[test]

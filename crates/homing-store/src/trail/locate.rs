@@ -22,7 +22,7 @@ use super::acceptance::Acceptance;
 use super::step::Step;
 use super::{Trail, insist};
 use crate::StoreError;
-use crate::claims::Storage;
+use crate::claims::{Storage, astray};
 use crate::layout::{self, CHECKS};
 use crate::objects::Objects;
 use crate::shelf::Shelf;
@@ -154,12 +154,6 @@ async fn copy_once(objects: &Objects, from: &str, stem: &str) -> io::Result<Opti
             Err(error) => return Err(error.into()),
         }
     }
-}
-
-fn astray() -> io::Error {
-    io::Error::other(
-        "the store lacks what was just written: see that its address leads to one store",
-    )
 }
 
 /// Deletes an object in the background. What a failure leaves goes with the marks of dead backends.

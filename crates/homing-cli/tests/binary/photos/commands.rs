@@ -43,6 +43,7 @@ async fn an_import_names_a_misnamed_photo_and_passes_over_a_file_managers_litter
     let dir = beside_an_old_store().await;
     let dir = dir.path();
     write(dir, "old/v1/photos/ann/.DS_Store", "");
+    write(dir, "old/v1/photos/ann/parcel-1!0-0123456789abcdef", "");
     output(dir, &["photos", "import", "old"], 0).await;
     write(dir, "old/v1/photos/ann/2027%2f01", "a lower-case escape");
     let report = output(dir, &["photos", "import", "old"], 2).await;
