@@ -1,5 +1,6 @@
 """What a bucket's claims cost when a photo is tried again."""
 
+import os
 import re
 import signal
 import threading
@@ -9,7 +10,7 @@ from faults.cases.buckets import PHOTO, give_a_receipt, running_fleet
 from faults.cases.store import have_receipts, upload
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import UPLOAD, Process
+from faults.rig.process import HOMING, UPLOAD, Process
 from faults.rig.service import Answer, Objects, Request, Service
 
 
@@ -114,3 +115,14 @@ def stray_read_overwrites_a_photo(control: bool) -> None:
     need(not others, "the photo is not read")
     expect(service.objects[PHOTO][0] == first, "a stored photo is replaced")
     expect("different photo" in rival.log(), "the rival is not told of the conflict")
+
+
+@case()
+def encrypted_minio_sticks_xldir_delivery(control: bool) -> None:
+    """MinIO encrypts, and a delivery's ID ends in `__XLDIR__`. In the control the ID is an ordinary one."""
+    os.environ["MINIO_KMS_SECRET_KEY"] = f"key:{'A' * 43}="
+    os.environ["MINIO_KMS_AUTO_ENCRYPTION"] = "on"
+    fleet = Fleet(on_minio=True).start(1, 1, PUBLIC, HOMING)
+    need(have_receipts([upload(fleet, "ann", "first", 5000)], 60), "no receipt")
+    app = upload(fleet, "ann", "parcel" if control else "parcel__XLDIR__", 5000)
+    expect(have_receipts([app], 20), "the delivery gets no receipt in 20 s")
