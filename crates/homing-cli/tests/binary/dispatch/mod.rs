@@ -125,12 +125,26 @@ async fn a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid() {
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 2).await;
     let dispatcher = Dispatcher::connect(&nats).await;
-    let phone = Phone::of(&fleet, "ann").await;
-    phone.upload("1").await.unwrap();
-    let answers =
-        join_all((1..1200).map(|sequence| dispatcher.push_once("ann", sequence, 10))).await;
-    let kinds = BTreeSet::from_iter(answers.iter().map(String::as_str));
-    assert_eq!(kinds, ["backed-up", "unknown"].into());
+    // A backend that is short of a core drops part of a burst, which then fills no phone.
+    let mut dropped = 0.0;
+    until("a burst that fills a phone", async || {
+        let driver = format!("ann{dropped}");
+        let phone = Phone::of(&fleet, &driver).await;
+        phone.upload("1").await.unwrap();
+        let answers =
+            join_all((1..1200).map(|sequence| dispatcher.push_once(&driver, sequence, 10))).await;
+        let kinds = BTreeSet::from_iter(answers.iter().map(String::as_str));
+        let before = std::mem::take(&mut dropped);
+        for backend in fleet.nodes(Role::Backend) {
+            dropped += (backend.metric("homing_dispatch_dropped_total{kind=\"incoming\"}")).await;
+        }
+        if dropped > before && kinds == ["unknown"].into() {
+            return false;
+        }
+        assert_eq!(kinds, ["backed-up", "unknown"].into());
+        true
+    })
+    .await;
 
     let mut headers = async_nats::HeaderMap::new();
     headers.insert("homing-sequence", "-1");
