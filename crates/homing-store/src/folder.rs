@@ -167,7 +167,8 @@ impl Folder {
     }
 
     /// Durably sets a file's time from the file system's own clock, which needs no space.
-    pub fn renew(&self, key: &str) -> io::Result<()> {
+    /// Gives `false` if the time cannot be set, as on another user's file or a read-only mount.
+    pub fn renew(&self, key: &str) -> io::Result<bool> {
         let now = Timespec {
             tv_sec: 0,
             tv_nsec: UTIME_NOW,
@@ -177,8 +178,10 @@ impl Folder {
             last_modification: now,
         };
         let file = File::open(self.root.join(key))?;
-        futimens(&file, &times)?;
-        file.sync_all()
+        if futimens(&file, &times).is_err() {
+            return Ok(false);
+        }
+        file.sync_all().map(|()| true)
     }
 
     /// Writes an empty file into the store `identity`, and into no folder that has taken its place.

@@ -62,13 +62,17 @@ impl Object {
 
 impl PhotoStore {
     /// Every photo, or one driver's, in no set order. Poll it inside a tokio runtime.
-    /// An error stands for photos that may be missing, and a folder's listing goes on after it.
+    /// An error stands for photos that may be missing or dated too early, and a folder's listing goes on after it.
     pub fn list(&self, driver: Option<&str>) -> impl Stream<Item = io::Result<Entry>> + use<> {
         let (store, driver) = (self.clone(), driver.map(str::to_owned));
         let listing = async move {
             let objects = &store.0.shelf.objects;
-            let doubtful = Arc::new(objects.doubtful_keys(driver.as_deref()).await?);
-            let renewals = objects.renewals(driver.as_deref()).await?;
+            let doubtful = Arc::new(match store.0.shelf.folder {
+                // A folder hides no name.
+                Some(_) => HashSet::new(),
+                None => objects.doubtful_keys(driver.as_deref()).await?,
+            });
+            let (renewals, unread) = objects.renewals(driver.as_deref()).await;
             let parent = driver.as_deref().map(layout::escape).unwrap_or_default();
             let listed = objects.under(&format!("{PHOTOS}/{parent}")).try_filter({
                 let doubtful = doubtful.clone();
@@ -83,7 +87,7 @@ impl PhotoStore {
             let end = stream::once(async move { store.0.shelf.identify().await.err() });
             let end = end.filter_map(|error| future::ready(error.map(Err)));
             let photos = listed.chain(asked).map_ok(move |it| renewals.apply(it));
-            io::Result::Ok(photos.chain(end))
+            io::Result::Ok(stream::iter(unread).map(Err).chain(photos).chain(end))
         };
         (listing.try_flatten_stream()).try_filter_map(|object| future::ok(object.photo()))
     }

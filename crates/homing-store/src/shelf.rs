@@ -280,12 +280,9 @@ impl Shelf {
         let Some(folder) = self.folder.clone() else {
             return Ok(self.write(&renewal, Bytes::new()).await?);
         };
-        let renew = move |_| match folder.renew(&key) {
-            // A restore can leave a photo that the backends may only read.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                Ok(folder.sign(identity, &renewal)?)
-            }
-            outcome => Ok(outcome?),
+        let renew = move |_| match folder.renew(&key)? {
+            true => Ok(()),
+            false => Ok(folder.sign(identity, &renewal)?),
         };
         self.on_disk(identity, renew).await
     }

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::io;
 use std::time::SystemTime;
 
-use futures_util::{TryStreamExt, future};
+use futures_util::StreamExt;
 
 use crate::layout::RENEWALS;
 use crate::listing::Object;
@@ -37,17 +37,28 @@ impl Renewals {
 }
 
 impl Objects {
-    pub(super) async fn renewals(&self, driver: Option<&str>) -> io::Result<Renewals> {
-        let time = |it: Object| future::ok(photo_key(RENEWALS, &it.key).zip(Some(it.stored)));
-        let listing = self.under(&shown_parent(RENEWALS, driver));
-        Ok(Renewals(listing.try_filter_map(time).try_collect().await?))
+    /// The renewals that could be read, and errors that stand for the rest.
+    pub(super) async fn renewals(&self, driver: Option<&str>) -> (Renewals, Vec<io::Error>) {
+        let (mut times, mut errors) = (HashMap::new(), Vec::new());
+        let mut listing = self.under(&shown_parent(RENEWALS, driver));
+        while let Some(renewal) = listing.next().await {
+            match renewal {
+                Ok(it) => times.extend(photo_key(RENEWALS, &it.key).zip(Some(it.stored))),
+                Err(error) => errors.push(error),
+            }
+        }
+        (Renewals(times), errors)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
     use std::sync::Arc;
     use std::time::Duration;
+
+    use futures_util::{TryStreamExt, future};
 
     use super::*;
     use crate::service::Service;
@@ -97,5 +108,28 @@ mod tests {
             assert!(upload(&store, b"porch").await);
             assert!(time(&store).await > first);
         }
+    }
+
+    #[tokio::test]
+    async fn a_folder_lists_its_photos_whatever_else_cannot_be_read() {
+        let root = tempfile::tempdir().unwrap();
+        let store = PhotoStore::open(root.path()).unwrap();
+        assert!(upload(&store, b"porch").await);
+        let renewed = time(&store).await + Duration::from_secs(60);
+        let renewal = root.path().join(key(&("a.d".into(), "1.p".into())));
+        fs::create_dir_all(renewal.parent().unwrap()).unwrap();
+        let renewal = fs::File::create(renewal).unwrap();
+        renewal.set_modified(renewed).unwrap();
+        fs::create_dir(root.path().join("v1/hidden")).unwrap();
+        // Not even root can read a link that leads nowhere.
+        for broken in ["v1/renewals/bob.d", "v1/renewals/cat.d", "v1/hidden/bob.d"] {
+            symlink("unmounted", root.path().join(broken)).unwrap();
+        }
+        let listed: Vec<_> = store.list(None).collect().await;
+        let times = Vec::from_iter(listed.iter().flatten().map(|it| it.stored));
+        assert_eq!(times, [renewed]);
+        let errors = Vec::from_iter(listed.into_iter().filter_map(Result::err));
+        assert_eq!(errors.len(), 2, "{errors:?}");
+        assert!(errors.iter().all(|it| it.to_string().contains(RENEWALS)));
     }
 }

@@ -1,0 +1,22 @@
+"""A repeat gets its receipt, and is dated, even where the time of its photo cannot be set."""
+
+from faults.cases.store import have_receipts, upload, wait_for_store
+from faults.rig.case import case, expect, need
+from faults.rig.fleet import PUBLIC, Fleet
+from faults.rig.process import HOMING, UPLOAD, Process, sh
+
+
+@case()
+def read_only_photo_gets_no_second_receipt(control: bool) -> None:
+    """A stored photo on a read-only mount is sent again. In the control the mount can be written."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    wait_for_store(*fleet.backends)
+    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 60), "no first receipt")
+    v1 = fleet.home / "photos/v1"
+    own, mode = v1 / "photos/ann", "rw" if control else "ro"
+    sh(f"mount --bind {own} {own}; mount -o remount,bind,{mode} {own}")
+    login = PUBLIC, "localhost", fleet.ca, fleet.token("ann")
+    repeat = Process("ann", UPLOAD, *login, "parcel", "ann-parcel.jpg")
+    expect(have_receipts([repeat], 60), "the repeat has no receipt in 60 s")
+    is_dated = control or (v1 / "renewals/ann.d/parcel.p").exists()
+    expect(is_dated, "nothing gives the time of the second receipt")
