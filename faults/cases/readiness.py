@@ -11,6 +11,7 @@ from faults.rig.case import case, expect, need, say, until
 from faults.rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
 from faults.rig.network import Device, cut, drop
 from faults.rig.process import run, sh
+from faults.rig.site import FAR, FAR6, Machine, two_machines
 from faults.rig.stock import (
     SOURCE,
     Stock,
@@ -175,6 +176,81 @@ def path_filter_hides_a_lost_route(control: bool) -> None:
     sh(mend)
     expect(until(victim.is_ready, 10), "not ready with its route back")
     wait_served(dial_from(world, fleet, ("192.0.2.2", 4433), source))
+
+
+def goes_unready(machine: Machine, within: int) -> bool:
+    return until(lambda: not machine.node.is_ready(), within)
+
+
+def expect_to_hand_over(victim: Machine, other: Machine, table: str = "main") -> None:
+    """The victim loses its IPv4 default route while it serves a phone."""
+    phone = victim.dial()
+    victim.sh(f"ip route del default table {table}")
+    expect(goes_unready(victim, 20), "ready while only the other can reply")
+    began = time.monotonic()
+    expect(until(lambda: served_since(began, [phone]), 20), "its phone gets no reply")
+    expect(other.node.is_ready(), "no balancer is left")
+
+
+@case()
+def unused_ipv6_route_isolates_a_balancer(control: bool) -> None:
+    """A balancer loses its IPv6 default route while idle, and again after an IPv6 phone has been. In the control it keeps it."""
+    victim, _ = two_machines()
+    lose = "true" if control else "ip -6 route del default"
+    victim.sh(lose)
+    expect(not goes_unready(victim, 6), "an idle balancer stands aside")
+    victim.sh("ip route replace default via fd00:1::1")
+    victim.serve_once(FAR6)
+    victim.dial()
+    victim.sh(lose)
+    expect(not goes_unready(victim, 6), "it stands aside, and reaches every phone")
+
+
+@case()
+def old_ipv6_loss_hides_a_lost_route(control: bool) -> None:
+    """Both balancers lose their IPv6 default routes, and then one its IPv4 one. In the control IPv6 stays."""
+    victim, other = machines = two_machines()
+    for machine in machines:
+        machine.serve_once(FAR6)
+    for machine in machines:
+        machine.sh("true" if control else "ip -6 route del default")
+    time.sleep(3)
+    expect_to_hand_over(victim, other)
+
+
+@case()
+def refused_ipv6_hides_a_lost_route(control: bool) -> None:
+    """Both balancers lose their IPv6 default routes while a phone uses them, and then one its IPv4 one. In the control IPv6 stays."""
+    victim, other = machines = two_machines()
+    other.dial(FAR6)
+    for machine in machines:
+        machine.sh("true" if control else "ip -6 route del default")
+    log = other.node.process.log
+    need(control or until(lambda: "a route to them" in log(), 20), "it saw no loss")
+    expect_to_hand_over(victim, other)
+
+
+@case()
+def source_routed_balancer_seems_no_better(control: bool) -> None:
+    """Balancers route by source, and one loses its route while the other has served nobody. The control uses the main table."""
+    table = "main" if control else "7"
+    expect_to_hand_over(*two_machines(table), table)
+
+
+@case()
+def link_flap_clears_a_lost_route(control: bool) -> None:
+    """A link with the reverse-path filter flaps, which drops the default route. One client was nearby. In the control none was."""
+    victim, _ = two_machines()
+    victim.sh("sysctl -qw net.ipv4.conf.pub.rp_filter=2")
+    victim.serve_once(FAR if control else "10.1.0.1")
+    victim.serve_once()
+    victim.sh("ip link set pub down")
+    need(goes_unready(victim, 20), "it never stood aside")
+    victim.sh("ip link set pub up")
+    expect(not until(victim.node.is_ready, 5), "ready with no default route")
+    victim.sh("ip route add default via 10.1.0.1")
+    expect(until(victim.node.is_ready, 20), "not ready with its route back")
+    victim.dial()
 
 
 class Downloader(Stock):

@@ -27,6 +27,7 @@ class Node:
     """It has files of its own, as on its own machine. Only the store is shared."""
 
     process: Process
+    admin_ip = "127.0.0.1"
 
     def __init__(self, home: Path, name: str, tunnel: str, *argv: Word) -> None:
         self.name, self.ip, self.admin = name, tunnel.split(":")[0], next(ADMIN_PORTS)
@@ -50,7 +51,7 @@ class Node:
         shutil.rmtree(self.folder / "state")
 
     def get(self, path: str) -> tuple[int, str]:
-        link = http.client.HTTPConnection("127.0.0.1", self.admin, timeout=10)
+        link = http.client.HTTPConnection(self.admin_ip, self.admin, timeout=10)
         try:
             link.request("GET", path)
             answer = link.getresponse()

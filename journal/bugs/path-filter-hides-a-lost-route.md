@@ -14,3 +14,5 @@ An assertion in `routes.rs` had demanded the bug, that a lost route with no refu
 
 **Cost.** A balancer makes up to nine look-ups for each address family twice a second, and about three times as many while a route is lost.
 If its default route is removed on purpose while it has served nobody, or one of its last eight clients is left without a route, it stands aside for a balancer that still has the route. A restart ends that, as its log says.
+
+Later fixes narrowed [when such a loss counts](unused-ipv6-route-isolates-a-balancer.md), and [what ends it](link-flap-clears-a-lost-route.md).

@@ -1,5 +1,6 @@
 //! The control thread: heartbeats, timers, and publishing what the packet threads route by.
 
+use std::cell::LazyCell;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -108,13 +109,21 @@ impl Control {
                 }
             }
             self.review_routes();
-            (self.core).compare_routes(self.shared.now(), |it| self.routes.lacks(it));
+            self.compare_routes();
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
             self.flush();
             self.review_pinning();
         }
+    }
+
+    fn compare_routes(&mut self) {
+        let own = LazyCell::new(|| {
+            let listen = self.shared.sockets.lock().public_addr().ip();
+            homing_host::public_ips(listen).unwrap_or_default()
+        });
+        (self.core).compare_routes(self.shared.now(), |it| self.routes.lacks(it, &own));
     }
 
     fn review_routes(&mut self) {

@@ -5,16 +5,20 @@
 //! default route, the last refused phone still has none, and a witness shows that a route has gone.
 //! The witness is an address that was served, or the default route itself until one has been.
 //!
-//! No send need be refused, since a reverse-path filter drops the packets of phones that have no
-//! route. So on a machine that phones write to, a witness that loses its route is enough.
+//! Phones may not need a route that has gone, so its loss counts only for a while after a sign that
+//! they do. A refusal is such a sign. Where none may come, the loss itself is one: IPv4's
+//! reverse-path filter drops the packets of phones that have no route, and a machine that reaches
+//! nobody may get no packets at all. That sign repeats only while the machine reaches nothing beyond
+//! its own subnets, in either family.
 
 use std::collections::VecDeque;
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::AddAssign;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use crate::Envelope;
+use crate::sys::set_option;
 
 /// One for IPv4 and one for IPv6.
 type ByFamily<T> = [T; 2];
@@ -26,6 +30,8 @@ const NOWHERE: ByFamily<IpAddr> = [
 ];
 /// How many of the addresses that it has served are remembered, so that a nearby monitor is not the only one.
 const SERVED_KEPT: usize = 8;
+/// How many of the machine's addresses a route is looked up from.
+const SOURCES_TRIED: usize = 32;
 
 /// What the kernel chooses a route by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +86,7 @@ struct Family {
     refused: Option<(Way, Instant)>,
     /// The witnesses that had no route at the last look, with no default route either.
     cut: Vec<Way>,
-    /// When the latest of them lost its route, for as long as that counts.
+    /// When their loss began to count with no refusal, for as long as it does.
     went: Option<Instant>,
 }
 
@@ -88,6 +94,14 @@ impl Family {
     fn is_lost(&self) -> bool {
         self.refused.is_some() || self.went.is_some()
     }
+}
+
+/// How far the default routes and the routes to served addresses still lead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Nobody,
+    OwnSubnets,
+    Beyond,
 }
 
 impl Routes {
@@ -122,7 +136,7 @@ impl Routes {
 
     /// Takes the ways since the last look. It asks the kernel, in a few system calls.
     pub fn look(&mut self, ways: Ways) {
-        self.judge(Instant::now(), ways, look_up);
+        self.judge(Instant::now(), ways, &Linux);
     }
 
     pub fn is_lost(&self) -> bool {
@@ -135,18 +149,47 @@ impl Routes {
         lost.flat_map(|it| it.cut.iter().take(2).map(|way| way.to))
     }
 
-    /// Whether the kernel says that it has no route to an address.
-    pub fn lacks(&self, to: IpAddr) -> bool {
-        let source = self.sources[usize::from(to.is_ipv6())];
-        matches!(source.and_then(|from| look_up(from, to)), Some(Err(_)))
+    /// Whether the kernel has no route to an address from any source that a reply may have. Rules
+    /// may choose a route by its source, so this takes the machine's `own` addresses.
+    pub fn lacks(&self, to: IpAddr, own: &[IpAddr]) -> bool {
+        self.lacks_by(&Linux, to, own)
     }
 
-    fn judge(
-        &mut self,
-        now: Instant,
-        ways: Ways,
-        look_up: impl Fn(IpAddr, IpAddr) -> Option<Result<(), NoRoute>>,
-    ) {
+    fn lacks_by(&self, kernel: &impl Kernel, to: IpAddr, own: &[IpAddr]) -> bool {
+        let index = usize::from(to.is_ipv6());
+        let used = self.families[index].served.iter().filter_map(|it| it.from);
+        let own = own.iter().filter(|it| it.is_ipv6() == to.is_ipv6());
+        let sources =
+            (self.sources[index].into_iter().chain(used)).chain(own.copied().take(SOURCES_TRIED));
+        let mut routes = sources.filter_map(|it| kernel.look_up(it, to)).peekable();
+        routes.peek().is_some() && routes.all(|it| it.is_err())
+    }
+
+    /// Also notes which families have a default route.
+    fn survey(&mut self, kernel: &impl Kernel) -> Reach {
+        let mut reach = Reach::Nobody;
+        for (index, family) in self.families.iter_mut().enumerate() {
+            let Some(source) = self.sources[index] else {
+                continue;
+            };
+            let is_routed = |&(from, to): &_| kernel.look_up(from, to) == Some(Ok(()));
+            let served = (family.served.iter()).map(|it| (it.from.unwrap_or(source), it.to));
+            let mut sources = served.clone().map(|(from, _)| from).chain([source]);
+            if sources.any(|from| is_routed(&(from, NOWHERE[index]))) {
+                (family.had_default_route, reach) = (true, Reach::Beyond);
+                continue;
+            }
+            for (from, to) in served.filter(is_routed) {
+                reach = match kernel.is_nearby(from, to) {
+                    true => reach.max(Reach::OwnSubnets),
+                    false => Reach::Beyond,
+                };
+            }
+        }
+        reach
+    }
+
+    fn judge(&mut self, now: Instant, ways: Ways, kernel: &impl Kernel) {
         for (family, way) in self.families.iter_mut().zip(ways.served) {
             if let Some(way) = way {
                 family.served.retain(|it| *it != way);
@@ -155,6 +198,7 @@ impl Routes {
             }
         }
         let is_idle = self.families.iter().all(|it| it.served.is_empty());
+        let reach = (self.needs_witness && !is_idle).then(|| self.survey(kernel));
         for (index, family) in self.families.iter_mut().enumerate() {
             let Some(source) = self.sources[index] else {
                 continue;
@@ -164,7 +208,7 @@ impl Routes {
                 continue;
             }
             let to = NOWHERE[index];
-            let route = |way: &Way| look_up(way.from.unwrap_or(source), way.to);
+            let route = |way: &Way| kernel.look_up(way.from.unwrap_or(source), way.to);
             let default_fault = |way: &Way| route(&Way { to, ..*way })?.err();
             let is_cut = |way: &Way| matches!(route(way), Some(Err(_)));
             let is_routed = |way: &Way| route(way) == Some(Ok(()));
@@ -182,12 +226,11 @@ impl Routes {
                 cut.extend([anywhere].into_iter().chain(refused).find(default_went));
             }
 
+            // A subnet's route returns with its link, and says nothing of the others.
+            let is_restored =
+                |way: &Way| is_routed(way) && !kernel.is_nearby(way.from.unwrap_or(source), way.to);
             let mut missed = (family.cut.iter()).chain(family.refused.iter().map(|(way, _)| way));
-            if self.needs_witness && cut.iter().any(|it| !family.cut.contains(it)) {
-                family.went = Some(now);
-            } else if cut.is_empty() || missed.any(is_routed) {
-                family.went = None;
-            }
+            let is_back = missed.any(is_restored);
             family.refused = latest.filter(|&(way, at)| {
                 let is_lost = default_fault(&way).is_some_and(|fault| {
                     !cut.is_empty() || fault == NoRoute::Missing && !self.needs_witness
@@ -195,13 +238,20 @@ impl Routes {
                 is_lost && is_cut(&way) && now - at < self.patience
             });
 
-            // One of several private networks may be gone for good. Any wider loss counts anew at
-            // the next look, since no refusal may come to renew it.
-            let is_over = |at: &mut Instant| now - *at >= self.patience;
-            let has_lapsed = family.refused.is_none() && family.went.take_if(is_over).is_some();
-            if has_lapsed && (default_went(&anywhere) || cut.len() == family.served.len()) {
-                cut.clear();
-            }
+            let is_stranded = reach == Some(Reach::Nobody);
+            let needs_no_refusal = self.needs_witness
+                && !cut.is_empty()
+                && (is_stranded || source.is_ipv4() && kernel.filters_ipv4());
+            let repeats =
+                is_stranded || reach == Some(Reach::OwnSubnets) && family.had_default_route;
+            family.went = match family.went {
+                _ if !needs_no_refusal => None,
+                _ if cut.iter().any(|it| !family.cut.contains(it)) => Some(now),
+                Some(at) if is_back || family.refused.is_none() && now - at >= self.patience => {
+                    None
+                }
+                went => went.or(repeats.then_some(now)),
+            };
             family.cut = cut;
         }
     }
@@ -225,13 +275,44 @@ impl NoRoute {
     }
 }
 
-/// Connecting a UDP socket looks its route up, and sends nothing. There is no answer while the
-/// machine lacks `from`: a floating address may be given back only to a node that is ready.
-fn look_up(from: IpAddr, to: IpAddr) -> Option<Result<(), NoRoute>> {
-    let socket = UdpSocket::bind((from, 0)).ok()?;
-    match socket.connect(SocketAddr::new(to, 9)) {
-        Ok(()) => Some(Ok(())),
-        Err(error) => NoRoute::of(&error).map(Err),
+trait Kernel {
+    /// There is no answer while the machine lacks `from`: a floating address may be given back only
+    /// to a node that is ready.
+    fn look_up(&self, from: IpAddr, to: IpAddr) -> Option<Result<(), NoRoute>>;
+    /// Whether an address is known to need no gateway.
+    fn is_nearby(&self, from: IpAddr, to: IpAddr) -> bool;
+    /// Whether any link may have the reverse-path filter on.
+    fn filters_ipv4(&self) -> bool;
+}
+
+/// Connecting a UDP socket looks its route up, and sends nothing.
+struct Linux;
+
+impl Kernel for Linux {
+    fn look_up(&self, from: IpAddr, to: IpAddr) -> Option<Result<(), NoRoute>> {
+        let socket = UdpSocket::bind((from, 0)).ok()?;
+        match socket.connect(SocketAddr::new(to, 9)) {
+            Ok(()) => Some(Ok(())),
+            Err(error) => NoRoute::of(&error).map(Err),
+        }
+    }
+
+    fn is_nearby(&self, from: IpAddr, to: IpAddr) -> bool {
+        let connect = || {
+            let socket = UdpSocket::bind((from, 0))?;
+            set_option(&socket, libc::SOL_SOCKET, libc::SO_DONTROUTE, 1)?;
+            socket.connect(SocketAddr::new(to, 9))
+        };
+        // IPv6 ignores the option.
+        to.is_ipv4() && connect().is_ok()
+    }
+
+    fn filters_ipv4(&self) -> bool {
+        let Ok(links) = fs::read_dir("/proc/sys/net/ipv4/conf") else {
+            return true;
+        };
+        let mut links = links.flatten().filter(|it| it.file_name() != "default");
+        links.any(|it| fs::read(it.path().join("rp_filter")).is_ok_and(|mode| mode != b"0\n"))
     }
 }
 
@@ -251,6 +332,10 @@ mod tests {
     const DEFAULT6: u8 = 104;
     /// Among the routed, it says that the machine lacks its public address.
     const MOVED: u8 = 200;
+    const PUBLIC: ByFamily<IpAddr> = [
+        IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)),
+        IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 1, 0, 0, 0, 0, 1)),
+    ];
     const ALL: &[u8] = &[PHONE, STRAY, MONITOR, DEFAULT];
     const ALL6: &[u8] = &[PHONE6, STRAY6, DEFAULT6];
 
@@ -268,32 +353,173 @@ mod tests {
         }
     }
 
+    #[derive(Clone, Copy)]
+    struct Machine<'a> {
+        routed: &'a [u8],
+        fault: NoRoute,
+        filters: bool,
+        /// Only packets from `PUBLIC` have routes.
+        by_source: bool,
+    }
+
+    impl Kernel for Machine<'_> {
+        fn look_up(&self, from: IpAddr, to: IpAddr) -> Option<Result<(), NoRoute>> {
+            let is_routed = self.routed.iter().any(|it| address(*it) == to)
+                && (!self.by_source || PUBLIC.contains(&from));
+            (!self.routed.contains(&MOVED)).then_some(is_routed.then_some(()).ok_or(self.fault))
+        }
+
+        fn is_nearby(&self, _: IpAddr, to: IpAddr) -> bool {
+            to == address(MONITOR)
+        }
+
+        fn filters_ipv4(&self) -> bool {
+            self.filters
+        }
+    }
+
+    impl Machine<'_> {
+        fn look(&self, routes: &mut Routes, now: Instant, sent: &[u8]) {
+            let mut ways = Ways::default();
+            for host in sent {
+                let has_route = self.routed.contains(host) || *host == LINK_LOCAL;
+                let mut envelope = Envelope::to((address(*host), 1).into());
+                envelope.from = Some(PUBLIC[usize::from(envelope.to.is_ipv6())]);
+                ways.note(envelope, has_route);
+            }
+            routes.judge(now, ways, self);
+            let is_named = routes.lost().next().is_some();
+            assert!(is_named == routes.is_lost() || !routes.needs_witness);
+        }
+    }
+
+    fn balancer() -> Routes {
+        Routes::new(Ipv6Addr::UNSPECIFIED.into(), Duration::from_secs(3))
+    }
+
     fn lost_after(looks: Looks) -> bool {
         lost_by(NoRoute::Missing, looks)
     }
 
     fn lost_by(fault: NoRoute, looks: Looks) -> bool {
-        let routes = Routes::new(Ipv6Addr::UNSPECIFIED.into(), Duration::from_secs(3));
-        judge(routes, fault, looks)
+        judge(balancer(), fault, looks)
     }
 
     fn judge(mut routes: Routes, fault: NoRoute, looks: Looks) -> bool {
         let mut now = Instant::now();
         for (routed, sent) in looks {
-            let mut ways = Ways::default();
-            for host in *sent {
-                let has_route = routed.contains(host) || *host == LINK_LOCAL;
-                ways.note(Envelope::to((address(*host), 1).into()), has_route);
-            }
             now += Duration::from_secs(1);
-            routes.judge(now, ways, |_, to| {
-                let is_routed = routed.iter().any(|it| address(*it) == to);
-                (!routed.contains(&MOVED)).then_some(is_routed.then_some(()).ok_or(fault))
-            });
-            let is_named = routes.lost().next().is_some();
-            assert!(is_named == routes.is_lost() || !routes.needs_witness);
+            let machine = Machine {
+                routed,
+                fault,
+                filters: true,
+                by_source: false,
+            };
+            machine.look(&mut routes, now, sent);
         }
         routes.is_lost()
+    }
+
+    /// A balancer has every route and serves some hosts. Then come `changes`, the last of which stays.
+    /// Each look from that one on gives an `x` if the way is lost.
+    fn verdicts<'a>(mut machine: Machine<'a>, served: &'a [u8], changes: Looks<'a>) -> String {
+        let (mut routes, start) = (balancer(), Instant::now());
+        let before = [&[][..]].into_iter().chain(served.chunks(1));
+        let mut looks: Vec<Look> = before.map(|it| (machine.routed, it)).collect();
+        looks.extend(changes);
+        let last = looks.len() - 1;
+        looks.resize(last + 9, (looks[last].0, &[]));
+        let verdicts = (0..).zip(looks).map(|(second, (routed, sent))| {
+            machine.routed = routed;
+            machine.look(&mut routes, start + Duration::from_secs(second), sent);
+            if routes.is_lost() { 'x' } else { '.' }
+        });
+        verdicts.collect::<String>().split_off(last)
+    }
+
+    #[test]
+    fn a_loss_counts_only_after_a_sign_that_phones_need_the_route() {
+        const NEVER: &str = ".........";
+        const ONCE: &str = "xxx......";
+        const REPEATS: &str = "xxx.xxx.x";
+        const DOWN: Look = (&[], &[]);
+        // Who was served, what changes, and the verdicts without the filter and with it.
+        let table: &[(&[u8], Looks, [&str; 2])] = &[
+            // One family goes.
+            (&[], &[(ALL, &[])], [NEVER, NEVER]),
+            (&[PHONE], &[(ALL, &[])], [NEVER, NEVER]),
+            (&[PHONE6], &[(ALL, &[])], [NEVER, NEVER]),
+            (&[PHONE6, PHONE], &[(ALL, &[])], [NEVER, NEVER]),
+            (&[PHONE6, PHONE], &[(&[PHONE], &[])], [NEVER, NEVER]),
+            (&[PHONE6, MONITOR], &[(&[MONITOR], &[])], [NEVER, NEVER]),
+            (&[], &[(ALL6, &[])], [NEVER, ONCE]),
+            (&[PHONE], &[(ALL6, &[])], [NEVER, ONCE]),
+            (&[PHONE6], &[(ALL6, &[])], [NEVER, NEVER]),
+            (&[PHONE6, PHONE], &[(ALL6, &[])], [NEVER, ONCE]),
+            // A reply is refused in it.
+            (&[PHONE6, PHONE], &[(ALL, &[PHONE6])], [ONCE, ONCE]),
+            (&[PHONE6, PHONE], &[(ALL6, &[PHONE])], [ONCE, ONCE]),
+            // Both go.
+            (&[], &[DOWN], [NEVER, ONCE]),
+            (&[PHONE], &[DOWN], [REPEATS, REPEATS]),
+            (&[PHONE6], &[DOWN], [REPEATS, REPEATS]),
+            (&[PHONE6], &[(ALL, &[]), DOWN], [REPEATS, REPEATS]),
+            (&[PHONE6, PHONE], &[(ALL, &[]), DOWN], [REPEATS, REPEATS]),
+            // A link flaps, and some routes return.
+            (&[PHONE6, PHONE], &[DOWN, (ALL, &[])], [NEVER, NEVER]),
+            (&[PHONE6, PHONE], &[DOWN, (ALL6, &[])], [NEVER, "xx......."]),
+            (
+                &[MONITOR, PHONE],
+                &[DOWN, (&[MONITOR], &[])],
+                [NEVER, "xx.xxx.xx"],
+            ),
+            (&[STRAY, PHONE], &[DOWN, (&[PHONE], &[])], [NEVER, NEVER]),
+            // Narrower routes replace the default one.
+            (&[PHONE], &[(&[PHONE], &[])], [NEVER, NEVER]),
+            (&[STRAY, PHONE], &[(&[PHONE], &[])], [NEVER, ONCE]),
+        ];
+        let all = [ALL, ALL6].concat();
+        for row @ &(served, changes, expected) in table {
+            for (filters, expected) in [false, true].into_iter().zip(expected) {
+                // A route that is chosen by source is seen only in a family that has served somebody.
+                let is_seen = |host: &u8| {
+                    (served.iter()).any(|it| address(*it).is_ipv6() == address(*host).is_ipv6())
+                };
+                let sees_all =
+                    !served.is_empty() && changes.iter().flat_map(|it| it.0).all(is_seen);
+                for by_source in [false, sees_all] {
+                    let machine = Machine {
+                        routed: &all,
+                        fault: NoRoute::Missing,
+                        filters,
+                        by_source,
+                    };
+                    let seen = verdicts(machine, served, changes);
+                    assert_eq!(seen, expected, "{row:?}, {filters}, {by_source}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_route_is_lacking_only_if_no_source_has_it() {
+        for (phone, own_family, other_family) in [(PHONE, ALL, ALL6), (PHONE6, ALL6, ALL)] {
+            for by_source in [false, true] {
+                let with = |routed| Machine {
+                    routed,
+                    fault: NoRoute::Missing,
+                    filters: false,
+                    by_source,
+                };
+                let (mut veteran, restarted) = (balancer(), balancer());
+                with(own_family).look(&mut veteran, Instant::now(), &[phone]);
+                for (routes, own) in [(veteran, &[][..]), (restarted, &PUBLIC)] {
+                    let lacks = |routed| routes.lacks_by(&with(routed), address(phone), own);
+                    let seen = [own_family, other_family, &[MOVED]].map(lacks);
+                    assert_eq!(seen, [false, true, false], "{phone}, {by_source}, {own:?}");
+                }
+            }
+        }
     }
 
     #[test]
@@ -369,7 +595,7 @@ mod tests {
         let (elsewhere, phone) = (IpAddr::from([192, 0, 2, 77]), address(PHONE));
         // A machine may be set to bind any address.
         let can_bind = UdpSocket::bind((elsewhere, 0)).is_ok();
-        assert!(can_bind || look_up(elsewhere, phone).is_none());
+        assert!(can_bind || Linux.look_up(elsewhere, phone).is_none());
     }
 
     #[test]
