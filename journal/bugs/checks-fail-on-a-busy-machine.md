@@ -6,7 +6,7 @@ Repeating the checks of CI on a few busy cores found these. In each the check wa
 
 | Check | How it showed | Cause | Fix |
 |---|---|---|---|
-| `interop::quinn_server::migration` | The NAT saw 14 addresses and not 13, in 4 runs of 24. | A dial tries another port when its answer is overdue. | The test counts from the end of the dial, and allows only the further ports that the session reports. It now also waits for a packet from each of its twelve sockets. |
+| `interop::quinn_server::migration` | The NAT saw 14 addresses and not 13, in 4 runs of 24. | A dial tries another port when its answer is overdue. | The test counts from the end of the dial. It holds the dial's ports, and those that a silence brings, to what the client's constants allow in the time taken. It now also waits for a packet from each of its twelve sockets. |
 | The gateways' `paths.py` | A case passed, and then ended with "Directory not empty", in 1 run of 12. | It removed its folder while the fleet was still writing there. `roaming.py` and `stalled.py` did the same. | A folder that cannot be removed fails no check. |
 | The phone's `job.py` | It found no `connected` line, in 1 run of 20. | The app told of its first update before it told of its session. | It waits for that line. |
 | `a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid` | No answer was `backed-up`, in 2 runs of 5 on two cores. | A backend drops updates that have queued for 200 ms, so too few of the burst reached the phone. | If the backends report such drops and every answer is `unknown`, the test sends the same burst to a new phone. |

@@ -2,6 +2,7 @@
 
 use std::net::UdpSocket;
 use std::sync::Arc;
+use std::time::Instant;
 
 use homing::{Client, CloseReason, Session};
 use quinn::crypto::rustls::QuicServerConfig;
@@ -76,7 +77,7 @@ async fn serve(incoming: Incoming, habit: Habit) -> anyhow::Result<()> {
     }
 }
 
-async fn connect(habit: Habit, conditions: Conditions) -> (Server, Nat, Client, Session) {
+async fn dial(habit: Habit, conditions: Conditions) -> (Server, Nat, Client, Session) {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let chain = vec![identity.cert.der().clone()];
     let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
@@ -100,6 +101,11 @@ async fn connect(habit: Habit, conditions: Conditions) -> (Server, Nat, Client, 
         Client::new(homing::tls::client_config(nat.address, "localhost", chain, ALPN).unwrap())
             .unwrap();
     let session = client.session().await.unwrap();
+    (server, nat, client, session)
+}
+
+async fn connect(habit: Habit, conditions: Conditions) -> (Server, Nat, Client, Session) {
+    let (server, nat, client, session) = dial(habit, conditions).await;
     echo(&session, 1000, || {}).await;
     (server, nat, client, session)
 }
@@ -161,9 +167,20 @@ async fn rebinding() {
 
 #[tokio::test]
 async fn migration() {
-    let (_server, nat, client, session) = connect(Habit::Plain, CLEAN).await;
-    // On a busy machine an answer may be overdue. A dial then tries further ports, as a session does.
-    let dialled = nat.seen().client_addresses.len();
+    // The client's own limits, from `dialer` and `paths/client/search.rs` in `homing-quic`.
+    // A first race has time for nine ports. Two more races, of one each, begin before a dial times out.
+    const DIAL_PORTS: usize = 9 + 2;
+    // quinn gives too few IDs for a search, so only a silence of this long brings further ports.
+    const SILENCE_MS: u128 = 900;
+    // In that time a session tries a race's winner, another after a move, and its successor's port.
+    const TRIED_PER_SILENCE: usize = 3;
+    // Beside it go three racers, and a scout every 110 ms.
+    const DIALLED_PER_SILENCE: usize = 3 + 9;
+
+    let (_server, nat, client, session) = dial(Habit::Plain, CLEAN).await;
+    let (start, dialled) = (Instant::now(), nat.seen().client_addresses.len());
+    assert!(dialled <= DIAL_PORTS, "the dial took {dialled} ports");
+    echo(&session, 1000, || {}).await;
     for (moves, socket) in (1..).zip(distinct_sockets(12)) {
         let address = socket.local_addr().unwrap();
         echo(&session, 300_000, || _ = client.migrate(socket).unwrap()).await;
@@ -174,10 +191,12 @@ async fn migration() {
     }
     let addresses = nat.seen().client_addresses.len() - dialled;
     let further = session.stats().ports_tried as usize;
-    assert!(
-        (12..=12 + further).contains(&addresses),
-        "{addresses} addresses, with {further} further ports"
-    );
+    let silences = (start.elapsed().as_millis() / SILENCE_MS) as usize;
+    let seen =
+        format!("{addresses} addresses, {further} further ports, time for {silences} silences");
+    assert!(further <= TRIED_PER_SILENCE * silences, "{seen}");
+    let most = 12 + further + DIALLED_PER_SILENCE * silences;
+    assert!((12..=most).contains(&addresses), "{seen}");
 }
 
 #[tokio::test]
