@@ -11,7 +11,7 @@ import nats
 from faults.cases.dispatch import BACKENDS_WAY, start_nats
 from faults.rig.case import case, expect, need, until
 from faults.rig.fleet import PUBLIC, Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut
+from faults.rig.network import cut, drop
 from faults.rig.process import HOMING, Probe
 
 DISPATCH = setting(f'dispatch.nats="nats://{BACKENDS_WAY}:4222"')
@@ -160,3 +160,46 @@ def new_balancer_hides_an_unlisted_zone(control: bool) -> None:
             balancer.start()
 
     ask_after(fault, seeds=3 if control else 2, seconds=40)
+
+
+async def is_offline_within(seconds: int) -> bool:
+    """Whether dispatch comes to say so of Ann, who has no session."""
+    dispatcher, end = await nats.connect(SERVER), time.monotonic() + seconds
+    while time.monotonic() < end:
+        answer = await dispatcher.request("homing.update.ann", b"", 30)
+        if json.loads(answer.data)["result"] == "offline":
+            return True
+        await asyncio.sleep(0.5)
+    return False
+
+
+@case(tries=3)
+def crashed_balancer_is_passed_on(control: bool) -> None:
+    """A balancer crashes. The other's successor loses a backend, and restarts. In the control the first one drains."""
+    start_nats()
+    fleet = Fleet()
+    old, crashed, successor = (fleet.balancer(*SHORT_DRAIN) for _ in range(3))
+    kept, lost = (fleet.backend(*DISPATCH, program=HOMING) for _ in range(2))
+    wait_ready(old.start(), crashed.start(), kept.start(), lost.start())
+    is_joined = until(lambda: kept.metric("homing_dispatch_connected "), 30)
+    need(is_joined, "the backend did not join NATS")
+    need(asyncio.run(is_offline_within(60)), "the whole fleet gives no answer")
+    time.sleep(3)
+    if control:
+        drain(crashed)
+    else:
+        crashed.process.kill()
+    # By then no node tells a new balancer of its address.
+    time.sleep(15)
+    wait_ready(successor.start())
+    drain(old)
+    # By then the successor has a count of its own.
+    time.sleep(20)
+    drop(f"ip daddr {lost.ip}")
+    lost.process.kill()
+    # By then the backend has been declared dead.
+    time.sleep(17)
+    drain(successor)
+    successor.start()
+    is_answered = asyncio.run(is_offline_within(30))
+    expect(is_answered, "answers stay unknown with nothing cut")

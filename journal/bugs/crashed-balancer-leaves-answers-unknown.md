@@ -1,6 +1,6 @@
 # After a balancer's crash, replacing the survivor left dispatch `unknown`
 
-Status: fixed
+Status: partly fixed
 
 The independent test of the core found this regression of [an earlier fix](draining-balancer-stands-in-for-a-backend.md), in four runs of four. No backend was lost, and nothing was cut.
 
@@ -13,6 +13,7 @@ So balancers that have lost their disks no longer [forget a zone](cut-off-zone-o
 **Test.** `a_crashed_balancer_is_no_lost_backend_to_a_successor`, `a_successor_does_not_pass_a_crashed_balancer_on_as_a_backend`, `new_balancers_stand_in_for_none_beyond_a_cut`,
 `balancers_that_lost_their_disks_miss_a_zone_until_it_is_back_or_long_gone`, and the case `wiped-balancers-forget-a-zone`.
 
-**Cost.** The successor cannot tell the crashed balancer from one beyond a cut. If a backend falls silent in its first ten minutes, answers are `unknown` for the rest of them, and replacing every balancer meanwhile starts them again. `homing forget-absent` ends that.
+**Cost.** The successor cannot tell the crashed balancer from one beyond a cut. If a backend falls silent in its first ten minutes, answers are `unknown` for the rest of them.
+If every balancer is restarted or replaced meanwhile, [verdicts can stop too, and `unknown` need never lapse](crashed-balancer-is-passed-on.md). `homing forget-absent` ends that.
 
 **What failed.** Passing the vote on as a backend's while a backend is absent. Random restarts during a cut then gave false counts in some runs that had had none.

@@ -220,3 +220,18 @@ fn new_balancers_stand_in_for_none_beyond_a_cut() {
     rig.heal();
     rig.until(secs(16), "a count", |rig| count(rig) == Some(5));
 }
+
+/// Balancer 2 sees just what it sees when balancer 1 has crashed and the backend's machine is off.
+#[test]
+fn successors_miss_a_backend_that_follows_an_unknown_balancer_beyond_a_cut() {
+    let mut rig = settled(2, 3);
+    rig.cut_off([balancer(1)]);
+    rig.run(secs(20));
+    replace(&mut rig, 0);
+    rig.run(secs(16));
+    rig.cut_off([balancer(1), worker(2)]);
+    rig.run(secs(17));
+    assert_eq!(rig.deaths(), [worker(2)].into());
+    replace(&mut rig, 2);
+    assert_counts(&mut rig, 45, &[0, 1], &[None, Some(3)]);
+}
