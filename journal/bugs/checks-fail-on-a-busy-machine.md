@@ -9,10 +9,13 @@ Repeating the checks of CI on a few busy cores found these. In each the check wa
 | `interop::quinn_server::migration` | The NAT saw 14 addresses and not 13, in 4 runs of 24. | A dial tries another port when its answer is overdue. | The test counts from the end of the dial. It holds the dial's ports, and those that a silence brings, to what the client's constants allow in the time taken. It now also waits for a packet from each of its twelve sockets. |
 | The gateways' `paths.py` | A case passed, and then ended with "Directory not empty", in 1 run of 12. | It removed its folder while the fleet was still writing there. `roaming.py` and `stalled.py` did the same. | A folder that cannot be removed fails no check. |
 | The phone's `job.py` | It found no `connected` line, in 1 run of 20. | The app told of its first update before it told of its session. | It waits for that line. |
-| `a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid` | No answer was `backed-up`, in 2 runs of 5 on two cores. | A backend drops updates that have queued for 200 ms, so too few of the burst reached the phone. | If the backends report such drops and every answer is `unknown`, the test sends the same burst to a new phone. |
+| `a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid` | No answer was `backed-up`, in 3 runs of 5 on two cores. | A backend drops updates that have queued for 200 ms, so too few of the burst reached the phone. | If the backends report such drops and every answer is `unknown`, the test sends the same burst to a new phone. |
 
 Three more races were found by reading, and were not seen to fail.
 
 - The test of a draining balancer bound a port and closed it, to give it to the balancer. [Another test's child may still hold it](xdp-test-meets-its-own-port.md). It now uses a fixed port at its fleet's own address.
 - The store's fault test started a backend 0.2 s after killing the one on its ports. It now waits for that one to end.
 - It could also give two Garage nodes one port.
+
+**What is left.** `dial-behind-failed-balancer` times whole apps, and needs the machine to itself. With a load of about 90 on 32 cores it failed in 4 runs of 15.
+Three tests of dispatch can still fail if all 48 share one busy core.
