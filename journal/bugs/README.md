@@ -6,16 +6,20 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
+- [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
+- [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
+- [Behind a narrow policer, a sender never slows to the link's rate](policed-upload-wastes-most-bytes.md)
 - [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
 - [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
@@ -30,9 +34,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
+- [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
+- [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
@@ -128,7 +134,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [`homing check` and SIGHUP refused a chain that phones accept](check-refuses-a-working-chain.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
-- [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
@@ -146,7 +151,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
-- [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
@@ -237,6 +241,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A service's `Content-Length` trailer ended an HTTP/3 client's session](length-in-a-trailer-ends-a-session.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
+- [With the reverse-path filter on, a link's flap left a balancer ready with no default route](link-flap-clears-a-lost-route.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
 - [`retire-secret` waited for a lost balancer, and did not name the remedy](lost-balancer-holds-the-old-secret.md)
@@ -280,6 +285,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Behind balancers of release 0.2, backends moved to a new secret too early](old-balancer-moves-new-workers.md)
 - [Behind balancers of 0.1, `offline` and `revoked` were false](old-balancers-false-offline.md)
 - [With one listed balancer down, returning phones' old IDs cost every balancer its majority](old-ids-cost-the-majority.md)
+- [After a site lost IPv6, a balancer that lost IPv4 too kept its phones](old-ipv6-loss-hides-a-lost-route.md)
 - [An update showed twice when the app replaced its client](old-reader-shows-update-twice.md)
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
 - [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
@@ -304,6 +310,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
+- [A stored photo on a read-only mount got no second receipt](read-only-photo-gets-no-second-receipt.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
@@ -377,6 +384,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
+- [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
@@ -394,6 +402,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [One IPv6 datagram takes a healthy IPv4 balancer out of service](stray-ipv6-packet-isolates-a-balancer.md)
+- [On Garage, one read that reached another bucket overwrote a confirmed photo](stray-read-overwrites-a-photo.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
 - [A planned change of a stream's leader put old pings after newer ones](stream-gets-pings-out-of-order.md)
 - [After one short outage, a stream went on losing pings for as long as the load lasted](stream-never-catches-up.md)
@@ -422,8 +431,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A NATS server that sent pings and never read filled a backend's memory](unread-pongs-fill-memory.md)
 - [A session whose certificate could not be read would never have expired](unreadable-certificate-never-expires.md)
 - [One unreadable file held up every other photo's outcome](unreadable-photo-stalls-queue.md)
+- [One unreadable directory of renewals made `photos list` print no photo](unreadable-renewal-empties-the-list.md)
 - [One backend that could not read its state file stopped every backend's receipts](unreadable-state-stops-the-fleet.md)
 - [`check` and `status` passed over a balancer whose name did not resolve](unresolved-balancer-is-not-missed.md)
+- [A healthy balancer stood aside when an IPv6 route that no phone used went](unused-ipv6-route-isolates-a-balancer.md)
 - [`homing up` accepted a missing store that `homing check` refused](up-accepts-a-missing-store.md)
 - [`homing up` made a new store where its volume was not mounted](up-creates-an-unmounted-store.md)
 - [`homing up` said that it served from a copy of its folder, and gave no receipts](up-serves-a-copied-folder.md)

@@ -1,6 +1,6 @@
 # Some checks failed now and then on a busy machine
 
-Status: fixed
+Status: partly fixed
 
 Repeating the checks of CI on a few busy cores found these. In each the check was wrong, and the product did not change.
 
