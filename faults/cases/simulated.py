@@ -278,3 +278,11 @@ def missed_secret_is_held_but_unused(control: bool) -> None:
     expect_promises_at_any_seed(
         "missed-secret-is-held-but-unused", *["cut"] * control, seeds=40
     )
+
+
+@case()
+def cut_off_balancer_supersedes_a_session(control: bool) -> None:
+    """A balancer is cut off with a backend while the other is paused. The control has no cut."""
+    expect_promises_at_any_seed(
+        "cut-off-balancer-supersedes-a-session", *["cut"] * control, seeds=2
+    )

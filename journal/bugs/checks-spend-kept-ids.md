@@ -19,3 +19,5 @@ To refuse such ports an ID would bring back the stranded sessions, which are far
 `several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths` shows it, and is marked as expected to fail.
 
 **Seen again.** At dense seed 990327674 the backend was cut off, and three ports that answered handshakes took an ID each. The session had none for its 17th path.
+At plain seed 1101003339 two such ports were enough for that. At plain seed 16414 the second session fell silent too, and the first went on challenging by that one's port between its moves.
+It had no ID for its 16th path, which the checker reports as a late move (P8).

@@ -12,3 +12,5 @@ That happens just after the last rebinding. The old network then goes away, and 
 **Test.** The case `fallback-dies-during-rebinds` times the rebindings for 400 phones. From 9 to 17 were late on four seeds, and none if the old network stays.
 
 **Seen again.** Dense seed 990353087 has two rebindings on a path of 647 ms. The phone falls back 0.2 s after it first sends from the last address, and the old network goes 0.1 s later.
+At dense seed 1100081103, one rebinding loses the answers to a hard move onto a path of 660 ms. The phone falls back on its standby 90 ms before the new address is answered, so the backend's data goes there.
+That counts as late although the standby stays.

@@ -17,3 +17,7 @@ So it sends none in the first. It is `isolated` 3 s later, and gives its verdict
 
 **Seen again.** At dense seeds 990161461 and 990280392, one of two balancers drains, starts again, and is paused before it is ready. The only backend is then killed, and its phones get no reset until another node answers.
 The checker flags these because it takes a balancer for drained until it is ready.
+
+At dense seed 1100098761 the only other balancer starts again beyond a cut, and the only backend is killed. The reset takes 1.2 s, since it waits until that balancer is written off.
+At plain seed 1101045787 a balancer is deaf while the other drains, so it misses the goodbye. One backend is then cut off and the other is killed, and the reset waits 8 s for its restart.
+At dense seed 1100050418 both other balancers are dead, and the only other backend is 400 ms slow and loses 30% of its packets. The wait for its answer makes the reset take 1.1 s. With that backend well, the verdict takes 0.4 s.

@@ -14,3 +14,6 @@ The verdict on a killed process takes 300 to 650 ms, where it took 300 to 400. T
 **What is left cannot be fixed.** If the machine rejects and the process is also paused, or its heartbeats are blocked, the balancers receive exactly what a dead process's machine would send. A dead
 process must be reported within a second, and a cut one spared for eight, so one promise must give. Deaths are routine and this firewall is a mistake, so the quick verdict stays. The random scenarios
 do not draw that combination. A rejection from any other machine on the way is ignored.
+
+**Seen again.** Plain seed 1101056400 comes to the same by another way. A balancer is added after the firewall has begun to reject, so the backend cannot learn of it. The only other balancer is then killed.
+The backend's heartbeats now reach no balancer, and the new one declares it dead 1.2 s later. If the old balancer lives on, no promise is broken.
