@@ -14,7 +14,7 @@ replaced the first and got a receipt, in ten runs of ten. Where they were kept, 
 
 **What was set aside.** Reading twice only makes the loss rarer. Having operators keep the votes does nothing for the deliveries whose claims are gone.
 
-**Cost.** On a service such as Garage, a new photo takes a copy and a list more in a row, and a deletion. That list can return up to 1,000 of the driver's later keys. The change in rate was not measured.
+**Cost.** On a service such as Garage, a new photo takes a copy and a list more in a row, and a deletion. That list [asks for one key](new-photo-lists-a-thousand-keys.md). The change in rate was not measured.
 A backend that dies meanwhile leaves an empty bookend in `v1/photos/`, which `list` and `import` pass over.
 
 **What is left.** Both of these come from reading the code. A read that finds the writer's own photo is still believed, so a second store that already holds the rival can mislead it, as [a mirror](address-alternates-between-stores.md) can.

@@ -80,11 +80,11 @@ impl Bucket {
             .with_access_key_id(&self.credentials.key_id)
             .with_secret_access_key(&self.credentials.secret)
             .with_disable_bulk_delete(true);
-        let client = |retries| {
-            let client = builder.clone().with_retry(retry(retries)).build()?;
-            io::Result::Ok(Arc::new(PrefixStore::new(client, layout::path(prefix)?)))
-        };
-        Ok(Objects(client(3)?, client(0)?, None))
+        let client = |retries| builder.clone().with_retry(retry(retries)).build();
+        let (repeating, prefix) = (client(3)?, layout::path(prefix)?);
+        let within = |client| Arc::new(PrefixStore::new(client, prefix.clone()));
+        let (objects, once) = (within(repeating.clone()), within(client(0)?));
+        Ok(Objects(objects, once, None, Some((repeating, prefix))))
     }
 }
 

@@ -92,7 +92,7 @@ pub(crate) trait Storage: Clone + Send + Sync + 'static {
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
     /// The last parts of the keys under `parent`.
     fn names(&self, parent: &str) -> impl Future<Output = io::Result<Vec<String>>> + Send;
-    /// Whether a list that shows `bookend` also shows the photo at `key`. It gives `None` if the bookend is missing.
+    /// Whether a list shows the photo at `key`. It gives `None` if it shows neither that nor `bookend`.
     fn lists_beside(
         &self,
         key: &str,

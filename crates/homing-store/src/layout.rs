@@ -56,15 +56,6 @@ pub(crate) fn is_bookend(key: &str) -> bool {
     (key.split_once(BOOKEND)).is_some_and(|(photo, _)| names(photo).is_some())
 }
 
-/// A key that sorts before this photo's, and after that of every earlier photo.
-pub(crate) fn just_before(photo: &str) -> String {
-    let mut stem = photo.to_owned();
-    let last = stem.pop().unwrap_or_default();
-    let is_plain = |it: &char| it.is_ascii_alphanumeric() || "*-_".contains(*it);
-    stem.extend(('*'..last).rfind(is_plain));
-    stem + "~"
-}
-
 /// A key as `object_store` takes it, with no further escaping.
 pub(crate) fn path(key: &str) -> io::Result<Path> {
     Path::parse(key).map_err(io::Error::other)

@@ -8,6 +8,9 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use futures_util::{TryStreamExt, future};
 use md5::{Digest, Md5};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
 use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
 
@@ -26,6 +29,8 @@ pub(crate) struct Objects(
     pub Arc<dyn ObjectStore>,
     /// Where they are, if they are a folder's.
     pub Option<PathBuf>,
+    /// The whole bucket and their prefix in it, if they are a bucket's. Only it can list by part of a name.
+    pub Option<(AmazonS3, Path)>,
 );
 
 impl Objects {
@@ -70,6 +75,34 @@ impl Objects {
         Ok(found.try_next().await?.is_some_and(|listed| {
             listed.size == read.size && tag(&listed).zip(tag(read)).is_none_or(|(a, b)| a == b)
         }))
+    }
+
+    /// The first `most` keys of one directory that begin with `stem`, in order and from one request,
+    /// and whether there are more.
+    async fn first_keys(&self, stem: &str, most: usize) -> io::Result<(Vec<String>, bool)> {
+        let Some((bucket, prefix)) = &self.3 else {
+            let all = self.under(stem.rsplit_once('/').map_or("", |it| it.0));
+            let mut keys: Vec<_> = all.map_ok(|it| it.key).try_collect().await?;
+            keys.retain(|key| key.starts_with(stem));
+            keys.sort();
+            let has_more = keys.len() > most;
+            keys.truncate(most);
+            return Ok((keys, has_more));
+        };
+        let root = match prefix.as_ref() {
+            "" => String::new(),
+            prefix => format!("{prefix}/"),
+        };
+        let options = PaginatedListOptions {
+            delimiter: Some("/".into()),
+            max_keys: Some(most),
+            ..PaginatedListOptions::default()
+        };
+        let stem = format!("{root}{stem}");
+        let page = bucket.list_paginated(Some(&stem), options).await?;
+        let key = |it: &ObjectMeta| Some(it.location.as_ref().strip_prefix(&root)?.to_owned());
+        let keys = page.result.objects.iter().filter_map(key).collect();
+        Ok((keys, page.page_token.is_some()))
     }
 
     pub async fn head(&self, key: &str) -> io::Result<Option<Object>> {
@@ -186,17 +219,17 @@ impl Storage for Objects {
         self.under(parent).map_ok(name).try_collect().await
     }
 
-    /// The list begins at the photo, so both keys are on its first page, which is one request.
+    /// The photo sorts first and bookends next, so one key is enough unless other writers have bookends there.
+    /// A longer list begins again, since a later page could come from another store.
     async fn lists_beside(&self, key: &str, bookend: &str) -> io::Result<Option<bool>> {
-        let parent = layout::path(key.rsplit_once('/').map_or("", |it| it.0))?;
-        let before = layout::path(&layout::just_before(key))?;
-        let mut listing = self.0.list_with_offset(Some(&parent), &before);
-        let mut is_listed = false;
-        while let Some(object) = listing.try_next().await? {
-            if object.location.as_ref() == bookend {
-                return Ok(Some(is_listed));
+        for most in [1, 10, 1000] {
+            let (keys, has_more) = self.first_keys(key, most).await?;
+            if let Some(first) = keys.iter().find(|it| *it == key || *it == bookend) {
+                return Ok(Some(first == key));
             }
-            is_listed |= object.location.as_ref() == key;
+            if !has_more {
+                break;
+            }
         }
         Ok(None)
     }
@@ -249,6 +282,65 @@ mod tests {
         format!(
             "HTTP/1.1 {status} X\r\n{date}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
         )
+    }
+
+    /// Answers a request for a list of these sorted keys as S3 does, but for the common prefixes.
+    fn list_of(request: &str, keys: impl Iterator<Item = String>) -> String {
+        let asked = |name: &str| {
+            let value = request
+                .split(['?', '&', ' '])
+                .find_map(|it| it.strip_prefix(name));
+            let value = percent_encoding::percent_decode_str(value.unwrap_or_default());
+            value.decode_utf8_lossy().into_owned()
+        };
+        let (prefix, after) = (asked("prefix="), asked("start-after="));
+        let is_shown = |rest: &str| asked("delimiter=").is_empty() || !rest.contains('/');
+        let mut keys =
+            keys.filter(|it| *it > after && it.strip_prefix(&prefix).is_some_and(is_shown));
+        let mut body = String::new();
+        for key in keys
+            .by_ref()
+            .take(asked("max-keys=").parse().unwrap_or(1000))
+        {
+            let date = "<LastModified>2027-01-07T00:00:00Z</LastModified>";
+            body += &format!("<Contents><Key>{key}</Key><Size>0</Size>{date}</Contents>");
+        }
+        if keys.next().is_some() {
+            body += "<NextContinuationToken>1</NextContinuationToken>";
+        }
+        page(200, &format!("<ListBucketResult>{body}</ListBucketResult>"))
+    }
+
+    #[tokio::test]
+    async fn neither_odd_keys_nor_other_bookends_hide_whether_a_photo_is_there() {
+        let objects = service(|request| {
+            let keys = "a/1!0 a/1!1 a/1//small a/2 a/2!0 a/3!0 a/30\tx a/thumbs//1";
+            list_of(request, keys.split(' ').map(String::from))
+        });
+        for (key, bookend, is_listed) in [
+            ("a/1", "a/1!0", Some(false)),
+            ("a/1", "a/1!1", Some(false)),
+            ("a/1", "a/1!2", None),
+            ("a/2", "a/2!0", Some(true)),
+            ("a/3", "a/3!0", Some(false)),
+            ("a/4", "a/4!0", None),
+        ] {
+            let answer = objects.lists_beside(key, bookend).await.unwrap();
+            assert_eq!(answer, is_listed, "{bookend}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_new_photo_lists_none_of_its_drivers_other_photos() {
+        static LISTED: AtomicUsize = AtomicUsize::new(0);
+        let objects = service(|request| {
+            let others = (1000..3000).map(|it| format!("a/{it}"));
+            let list = list_of(request, ["a/1!0".into()].into_iter().chain(others));
+            LISTED.fetch_add(list.matches("<Key>").count(), Relaxed);
+            list
+        });
+        let is_listed = objects.lists_beside("a/1", "a/1!0").await.unwrap();
+        assert_eq!((is_listed, LISTED.load(Relaxed)), (Some(false), 1));
     }
 
     #[tokio::test]

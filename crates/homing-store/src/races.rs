@@ -198,7 +198,10 @@ mod tests {
 
     fn bucket() -> (Arc<Service>, Objects) {
         let service = Arc::new(Service::default());
-        (service.clone(), Objects(service.clone(), service, None))
+        (
+            service.clone(),
+            Objects(service.clone(), service, None, None),
+        )
     }
 
     async fn settled(objects: &Objects) -> Races {

@@ -109,7 +109,7 @@ impl Shelf {
                 let folder = Folder::new(root)?;
                 let local = LocalFileSystem::new();
                 let rooted = Arc::new(PrefixStore::new(local, prefix_of(&folder.root)?));
-                let objects = Objects(rooted.clone(), rooted, Some(folder.root.clone()));
+                let objects = Objects(rooted.clone(), rooted, Some(folder.root.clone()), None);
                 (objects, Some(folder))
             }
         };

@@ -540,13 +540,12 @@ fn a_claim_that_strays_is_sent_again() {
 }
 
 #[test]
-fn no_other_photo_lies_between_a_marker_and_the_start_of_its_list() {
+fn no_other_photo_lies_between_a_photo_and_its_bookend() {
     let ends = ["", ".", "-", "0", "1", "9", "A", "Z", "_", "a", "z"];
     let names = ends.iter().flat_map(|a| ends.map(|b| format!("{a}{b}")));
     let keys = Vec::from_iter(names.skip(1).map(|it| layout::key("ann", &it)));
     for key in &keys {
-        let listed = layout::just_before(key)..format!("{key}{}z", layout::BOOKEND);
-        layout::path(&listed.start).unwrap();
+        let listed = key.clone()..format!("{key}{}z", layout::BOOKEND);
         for other in &keys {
             assert_eq!(listed.contains(other), other == key, "{key} {other}");
         }

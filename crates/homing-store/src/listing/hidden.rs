@@ -172,7 +172,8 @@ mod tests {
             Arc::get_mut(&mut store.0).unwrap(),
             Arc::new(Service::default()),
         );
-        (inner.shelf.folder, inner.shelf.objects) = (None, Objects(service.clone(), service, None));
+        (inner.shelf.folder, inner.shelf.objects) =
+            (None, Objects(service.clone(), service, None, None));
         Races::settle(&inner.shelf.objects).await.unwrap();
         let identity = inner.shelf.identify().await.unwrap();
         let names = ("bob__XLDIR__".into(), "1".into());

@@ -68,7 +68,8 @@ mod tests {
         let mut store = PhotoStore::new(Location::Folder("/bucket".into())).unwrap();
         let inner = Arc::get_mut(&mut store.0).unwrap();
         let service = Arc::new(Service::default());
-        (inner.shelf.folder, inner.shelf.objects) = (None, Objects(service.clone(), service, None));
+        (inner.shelf.folder, inner.shelf.objects) =
+            (None, Objects(service.clone(), service, None, None));
         Races::settle(&inner.shelf.objects).await.unwrap();
         let identity = inner.shelf.identify().await.unwrap();
         store.trusting(identity)

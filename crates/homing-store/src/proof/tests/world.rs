@@ -73,7 +73,7 @@ impl Bucket {
 
     pub fn shelf(&self) -> Shelf {
         let mut shelf = Shelf::new(Location::Folder("/bucket".into())).unwrap();
-        (shelf.folder, shelf.objects) = (None, Objects(self.0.clone(), self.0.clone(), None));
+        (shelf.folder, shelf.objects) = (None, Objects(self.0.clone(), self.0.clone(), None, None));
         shelf
     }
 
