@@ -13,6 +13,23 @@ Once writes take over 4 s, a backend also gives the store at most eight at a tim
 Its backend's drivers waited up to 40 s for each receipt, and the others 1 s. They stayed there, because a backend sends its phones away [only when nothing works](../whose-trouble.md).
 Two earlier short runs failed with the same split among the drivers.
 
+**A busy disk is enough,** even in a short run, because the three Garage nodes sync every write to one disk. Each row below is one short run. Every photo that had no receipt was whole in the phone's folder.
+
+| Where the story ran | Load at its end | Commit | Photos with no receipt |
+|---|---|---|---|
+| On the disk, beside another story and other work | Not noted | 60a90634 | 5 of 272 |
+| On the disk, beside two more `depot` stories | About 40 | 9915a817 | 85 of 297 |
+| The same | About 40 | 60a90634 | 227 of 279 |
+| The same | About 40 | fd0d32a0 | 75 of 307 |
+| On the disk, beside one more | 9 | 9915a817 | 36 of 275 |
+| The same | 9 | fd0d32a0 | 130 of 276 |
+| As the only `depot` story on the disk | 32 | fd0d32a0 | None, and every check passed |
+| In memory | 18 | 9915a817 | None, and every check passed |
+| The same | 18 | fd0d32a0 | None, and every check passed |
+
+With three stories on the disk, some backends also started late, some drivers got no receipt after the last fault, and one backend ended its sessions because it could not read the revocations.
+Since 9915a817, a new photo has the store confirmed twice and [takes three more requests](stray-read-overwrites-a-photo.md). That probably makes this bug easier to meet, but these runs are too few to say by how much.
+
 **What would help.** Fewer requests for each receipt, such as longer batches at a slow store, and sending phones away from a backend whose store is ten times slower than the others'. Neither was tried.
 
 **Test.** `STORIES=depot audit/run full` showed it in both of two runs on a busy machine. No promise sets a rate.
