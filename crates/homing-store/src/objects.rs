@@ -222,10 +222,12 @@ impl Storage for Objects {
     /// The photo sorts first and bookends next, so one key is enough unless other writers have bookends there.
     /// A longer list begins again, since a later page could come from another store.
     async fn lists_beside(&self, key: &str, bookend: &str) -> io::Result<Option<bool>> {
+        // MinIO drops the ending of a photo that it hides, and shows it only in a list of one key.
+        let is_photo = |listed: &str| key.starts_with(listed);
         for most in [1, 10, 1000] {
             let (keys, has_more) = self.first_keys(key, most).await?;
-            if let Some(first) = keys.iter().find(|it| *it == key || *it == bookend) {
-                return Ok(Some(first == key));
+            if let Some(first) = keys.iter().find(|it| is_photo(it) || *it == bookend) {
+                return Ok(Some(is_photo(first)));
             }
             if !has_more {
                 break;
@@ -341,6 +343,20 @@ mod tests {
         });
         let is_listed = objects.lists_beside("a/1", "a/1!0").await.unwrap();
         assert_eq!((is_listed, LISTED.load(Relaxed)), (Some(false), 1));
+    }
+
+    #[tokio::test]
+    async fn a_photo_that_minio_lists_as_a_directory_is_not_absent() {
+        // MinIO answers a list of one key by looking its prefix up as an object.
+        let objects = service(|request| match request.contains("max-keys=1 ") {
+            true => list_of("", ["a/1/".into()].into_iter()),
+            false => list_of(
+                request,
+                ["a/1/", "a/1__XLDIR__!0"].into_iter().map(String::from),
+            ),
+        });
+        let is_listed = objects.lists_beside("a/1__XLDIR__", "a/1__XLDIR__!0");
+        assert_eq!(is_listed.await.unwrap(), Some(true));
     }
 
     #[tokio::test]
