@@ -1,12 +1,12 @@
 # What the fixes after release 0.2.0 cost
 
-At 49beba2, [the newest commit measured](#measured-again-at-a403972-and-49beba2), 64 phones store half as many photos in a folder, and 61% fewer on MinIO.
-A lone photo takes about three times as long in a folder, and four times on MinIO. The close after a backend is killed takes about twice as long.
-**All three simulations of that commit broke promises,** and so did two of the release's three. The host withheld much CPU from those five, so the packet path's cost is not known.
+At e3f8eee, [the newest commit measured](#measured-again-at-cfda583-and-e3f8eee), 64 phones store half as many photos in a folder, and a sixth as many on MinIO.
+A lone photo takes three times as long in a folder, and seven times on MinIO. The close after a backend is killed takes about twice as long.
+The packet path takes about 3% more cores. Four simulations of six kept every promise, with handovers as quick as the release's, and the other two proved nothing because the simulator fell behind.
 
 The other sections measure earlier commits. At 4f5419b handovers were as quick as the release's and no run broke a promise, but the HTTP/3 gateway served a third fewer small requests,
 and uploads through gateways were 12 to 19% slower. Before that, the packet path took about 3% more cores, one run of three broke P8 once,
-and a ping's way to dispatch took over twice as long. Gateways, dispatch and Garage were not measured again.
+and a ping's way to dispatch took over twice as long. Dispatch and Garage were not measured again.
 
 ## Method
 
@@ -201,3 +201,46 @@ For 49beba2 and its turns of the release, only `homing-cli` and `homing-store` w
 No session broke. The numbers of violations and the traces were not kept. Only the release had a quiet run, so the simulations show neither a cost nor its absence.
 The third run of 49beba2 is much like the release's two disturbed runs. But the second was far worse, though the host withheld less over that whole turn,
 so the product is not cleared. The scenario needs playing again on a quiet machine.
+
+## Measured again at cfda583 and e3f8eee
+
+Each commit took turns with release 0.2.0, by the same method, and both played `pelican-slice.toml`.
+
+| | Figure | 0.2.0 | cfda583 |
+|---|---|---|---|
+| Packets | CPU seconds that the host withheld | 41, 7, 7 | 24, 21, 30 |
+| | The simulator's worst lateness, ms | 526, 65, 59 | 609, 562, 758 |
+| | Handover excess p99.9, ms | 150, 149, 148 | 150, 150, 150 |
+| | The worst excess, ms | 252, 304, 253 | 194, 309, 339 |
+| | Violations | 0, 0, 0 | 0, 0, 0 |
+| TCP | Small requests a second | 20,599; 20,041; 21,534 | 21,640; 22,359; 22,007 |
+| | Download, MB/s | 400, 341, 422 | 323, 383, 342 |
+| | Upload, MB/s | 437, 430, 416 | **397, 327, 338** |
+| HTTP/3 | Small requests a second | 12,921; 13,489; 14,175 | **9,606; 9,865; 8,657** |
+| | Download, MB/s | 350, 339, 359 | 363, 375, 333 |
+| | Upload, MB/s | 343, 362, 346 | 343, 314, 301 |
+
+| | Figure | 0.2.0 | e3f8eee |
+|---|---|---|---|
+| Packets | CPU seconds that the host withheld | 42, 78, 84 | 97, 12, 52 |
+| | The simulator's worst lateness, ms | 480, 358, 628 | **3,353; 697; 2,964** |
+| | Share of the load that it offered | 100%, 100%, 100% | 95%, 100%, 94% |
+| | Cores of backends | 5.67, 5.81, 5.56 | 6.27, 5.73, 5.90 |
+| | Cores of balancers | 3.19, 3.27, 3.16 | 3.40, 3.19, 3.26 |
+| | Backend bytes a session | 4,432; 4,430; 4,473 | 4,734; 4,664; 4,684 |
+| | Handover excess p99.9, ms | 151, 151, 155 | 167, 150, 158 |
+| | The worst excess, ms | 249, 200, 848 | 271, 206, 253 |
+| | Median photo, ms | 679, 680, 685 | 719, 681, 692 |
+| | Explicit close p99, ms | 325, 312, 335 | **631, 621, 632** |
+| | The slowest close, ms | 3,586; 358; 371 | 836; 671; 9,822 |
+| | Every promise kept | Yes, yes, yes | Unproven, yes, unproven |
+| Folder | Photos a second | 3,309; 3,715; 2,525 | **1,738; 1,719; 1,748** |
+| | The bare client's | 4,817; 4,636; 4,750 | 5,249; 5,182; 5,020 |
+| | Backend's CPU, ms a photo | 2.68, 1.57, 1.77 | 2.41, 2.32, 2.38 |
+| | One phone's photos a second | 201, 213, 240 | **72, 63, 67** |
+| MinIO | Photos a second | 1,202; 1,218; 1,352 | **219, 202, 206** |
+| | The bare client's | 1,057; 860; 1,116 | 1,131; 1,045; 1,041 |
+| | Backend's CPU, ms a photo | 1.26, 1.16, 1.06 | **6.42, 7.32, 7.19** |
+| | One phone's photos a second | 91, 105, 104 | **15, 13, 15** |
+
+No promise was reported broken in the two unproven runs. The release kept up under as much withheld CPU, so the later code may leave this machine, which the scenario keeps 90% busy, less to spare.

@@ -7,6 +7,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
+- [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
@@ -271,12 +272,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Behind a newer balancer, a backend of the build before gave no receipt](new-field-voids-a-heartbeats-tail.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
 - [A stream missed events when NATS's new leader listed no streams](new-leader-lists-no-stream.md)
+- [On Garage, each new photo fetched a list of up to 1,000 of its driver's keys](new-photo-lists-a-thousand-keys.md)
 - [A restarted balancer found a majority by an old count of the fleet, and ended living sessions](newcomer-counts-new-backends.md)
 - [While the store was down, a new backend on an old copy gave receipts](newcomer-on-copy-while-others-ail.md)
 - [With clocks 20 ms apart, the newest update was dropped as `superseded`](newer-update-superseded.md)
 - [A backend with no `[dispatch]` table admitted revoked drivers](no-dispatch-ignores-revocations.md)
 - [Having no route cost an ID, so ten Wi-Fi drops in a dead zone ended a session](no-route-burns-ids.md)
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
+- [On Garage, one odd key among a driver's photos stopped that driver's new photos](odd-key-stops-a-drivers-photos.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
 - [During an upgrade, a balancer that heard all but one node had no majority](old-backends-count-twice.md)
@@ -402,6 +405,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [One IPv6 datagram takes a healthy IPv4 balancer out of service](stray-ipv6-packet-isolates-a-balancer.md)
+- [On a MinIO labelled for claims, a stray read overwrote a photo whose delivery ID ends in `__XLDIR__`](stray-read-overwrites-a-hidden-photo.md)
 - [On Garage, one read that reached another bucket overwrote a confirmed photo](stray-read-overwrites-a-photo.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
 - [A planned change of a stream's leader put old pings after newer ones](stream-gets-pings-out-of-order.md)
