@@ -253,6 +253,24 @@ def link_flap_clears_a_lost_route(control: bool) -> None:
     victim.dial()
 
 
+@case()
+def device_route_keeps_a_balancer_aside(control: bool) -> None:
+    """A link with the reverse-path filter flaps, and only a route to the phones is put back, with no gateway. In the control it has one."""
+    victim, _ = two_machines()
+    victim.sh(
+        "sysctl -qw net.ipv4.conf.pub.rp_filter=2 net.ipv4.conf.all.arp_announce=2"
+    )
+    sh("ip address add 198.18.0.1 dev lo")
+    victim.serve_once("198.18.0.1")
+    victim.serve_once()
+    victim.sh("ip link set pub down")
+    need(goes_unready(victim, 20), "it never stood aside")
+    way = "via 10.1.0.1" if control else "dev pub"
+    victim.sh(f"ip link set pub up; ip route add {FAR} {way}")
+    expect(until(victim.node.is_ready, 15), "not ready with its route to phones back")
+    victim.dial()
+
+
 class Downloader(Stock):
     """It asks for long echoes and loses a packet of each, until it awaits data with nothing left to send.
 

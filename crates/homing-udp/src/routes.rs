@@ -330,6 +330,9 @@ mod tests {
     const STRAY6: u8 = 102;
     const LINK_LOCAL: u8 = 103;
     const DEFAULT6: u8 = 104;
+    const LOOPBACK6: u8 = 105;
+    /// Among the routed, it is an address of the machine from which every host has a route.
+    const MANAGEMENT: u8 = 199;
     /// Among the routed, it says that the machine lacks its public address.
     const MOVED: u8 = 200;
     const PUBLIC: ByFamily<IpAddr> = [
@@ -349,6 +352,7 @@ mod tests {
             DEFAULT6 => NOWHERE[1],
             PHONE6 | STRAY6 => [0xfd00, 0, 0, 0, 0, 0, 0, u16::from(host)].into(),
             LINK_LOCAL => [0xfe80, 0, 0, 0, 0, 0, 0, 1].into(),
+            LOOPBACK6 => Ipv6Addr::LOCALHOST.into(),
             _ => [10, 0, 0, host].into(),
         }
     }
@@ -365,12 +369,13 @@ mod tests {
     impl Kernel for Machine<'_> {
         fn look_up(&self, from: IpAddr, to: IpAddr) -> Option<Result<(), NoRoute>> {
             let is_routed = self.routed.iter().any(|it| address(*it) == to)
-                && (!self.by_source || PUBLIC.contains(&from));
+                && (!self.by_source || PUBLIC.contains(&from))
+                || from == address(MANAGEMENT) && self.routed.contains(&MANAGEMENT);
             (!self.routed.contains(&MOVED)).then_some(is_routed.then_some(()).ok_or(self.fault))
         }
 
         fn is_nearby(&self, _: IpAddr, to: IpAddr) -> bool {
-            to == address(MONITOR)
+            to == address(MONITOR) || to.is_loopback() && Linux.is_nearby(to, to)
         }
 
         fn filters_ipv4(&self) -> bool {
@@ -520,6 +525,66 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// It has every route, and no filter.
+    const WHOLE: Machine = Machine {
+        routed: &[PHONE, MONITOR, DEFAULT, PHONE6, LOOPBACK6, DEFAULT6],
+        fault: NoRoute::Missing,
+        filters: false,
+        by_source: false,
+    };
+
+    /// An open bug: journal/bugs/local-client-hides-a-downed-link.md.
+    #[test]
+    #[should_panic(expected = "a nearby client hides the loss")]
+    fn a_downed_public_link_counts_though_a_client_came_over_another() {
+        let is_lost = |served| verdicts(WHOLE, served, &[(&[MONITOR], &[])]).contains('x');
+        assert!(is_lost(&[PHONE]));
+        assert!(is_lost(&[MONITOR, PHONE]), "a nearby client hides the loss");
+    }
+
+    /// An open bug: journal/bugs/nearby-ipv6-client-ends-a-loss.md.
+    #[test]
+    #[should_panic(expected = "a nearby IPv6 client ends the loss")]
+    fn a_loss_repeats_whichever_family_a_nearby_client_used() {
+        let machine = Machine {
+            filters: true,
+            ..WHOLE
+        };
+        let seen = |near| verdicts(machine, &[near, PHONE], &[(&[near], &[])]);
+        assert_eq!(seen(MONITOR), "xxx.xxx.x");
+        assert_eq!(
+            seen(LOOPBACK6),
+            seen(MONITOR),
+            "a nearby IPv6 client ends the loss"
+        );
+    }
+
+    /// An open bug: journal/bugs/ipv6-visitor-strands-a-healthy-spare.md.
+    #[test]
+    #[should_panic(expected = "the way is lost with IPv4 intact")]
+    fn a_spare_that_routes_ipv4_by_source_can_lose_an_unused_ipv6_route() {
+        let is_lost = |by_source| {
+            verdicts(Machine { by_source, ..WHOLE }, &[PHONE6], &[(ALL, &[])]).contains('x')
+        };
+        assert!(!is_lost(false));
+        assert!(!is_lost(true), "the way is lost with IPv4 intact");
+    }
+
+    /// An open bug: journal/bugs/management-route-makes-a-peer-seem-better.md.
+    #[test]
+    #[should_panic(expected = "a route that no reply takes counts")]
+    fn a_route_is_lacking_though_the_management_address_has_it() {
+        let mut routes = balancer();
+        WHOLE.look(&mut routes, Instant::now(), &[PHONE]);
+        let own = [PUBLIC[0], address(MANAGEMENT)];
+        let lacks = |routed| routes.lacks_by(&Machine { routed, ..WHOLE }, address(STRAY), &own);
+        assert!(lacks(&[PHONE]));
+        assert!(
+            lacks(&[PHONE, MANAGEMENT]),
+            "a route that no reply takes counts"
+        );
     }
 
     #[test]
