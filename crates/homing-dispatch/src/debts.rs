@@ -189,9 +189,7 @@ impl Debts {
     /// Says, before any listing, what sign of JetStream there is. No event is forgotten.
     pub fn expect_streams(&mut self, sign: Sign, now: Instant) {
         self.sign = sign;
-        for class in CLASSES {
-            self.hold(class, matches!(sign, Sign::Presumed | Sign::Heard), now);
-        }
+        self.hold(&CLASSES, matches!(sign, Sign::Presumed | Sign::Heard), now);
     }
 
     /// The same, but only in place of the sign `old`.
@@ -204,7 +202,7 @@ impl Debts {
     /// Stops presuming that this kind of event has a stream. Its copies stay.
     pub fn doubt(&mut self, class: Class, now: Instant) {
         if self.sign == Sign::Presumed {
-            self.hold(class, false, now);
+            self.hold(&[class], false, now);
         }
     }
 
@@ -214,19 +212,20 @@ impl Debts {
         self.replace_sign(Sign::Presumed, Sign::Faint, now);
     }
 
-    /// Sets, before any listing, whether this kind of event waits for its turn.
-    fn hold(&mut self, class: Class, waits: bool, now: Instant) {
-        let stream = Stream::unlisted(&self.prefix, class, State::Lost(now));
-        match (self.streams.iter()).position(|it| it.subjects == stream.subjects) {
-            None if waits => {
-                self.streams.push(stream);
-                self.sort_out(Vec::new(), now);
+    /// Sets, before any listing, whether these kinds of event wait for their turn. They change
+    /// together, since [`Self::sort_out`] may forget the copies of a kind that has no stream.
+    fn hold(&mut self, classes: &[Class], waits: bool, now: Instant) {
+        let (count, mut before) = (self.streams.len(), Vec::new());
+        for &class in classes {
+            let stream = Stream::unlisted(&self.prefix, class, State::Lost(now));
+            match (self.streams.iter()).position(|it| it.subjects == stream.subjects) {
+                None if waits => self.streams.push(stream),
+                Some(index) if !waits => before.push(self.streams.remove(index)),
+                _ => {}
             }
-            Some(index) if !waits => {
-                let before = self.streams.remove(index);
-                self.sort_out(vec![before], now);
-            }
-            _ => {}
+        }
+        if self.streams.len() != count {
+            self.sort_out(before, now);
         }
     }
 

@@ -350,6 +350,27 @@ fn a_new_backends_stream_gets_every_ping_whoever_else_answers() {
 }
 
 #[test]
+fn jetstreams_first_error_makes_a_backend_forget_no_kind_of_event() {
+    for sign in [Sign::Absent, Sign::Faint, Sign::Presumed] {
+        let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
+        debts.expect_streams(sign, now);
+        debts.doubt(Class::Ping, now);
+        debts.doubt(Class::Photo, now);
+        for record in [ping(b""), photo(b""), arrival()] {
+            add(&mut debts, &record, now);
+        }
+        debts.expect_streams(Sign::Heard, now);
+        assert_eq!(debts.len(), 3, "{sign:?}");
+        miss(&mut debts, now);
+        let streams = vec![listed("ping", true), listed("photo", true)];
+        debts.learn(streams, &[], &[], now + ACK_LIMIT);
+        let due = debts.due(usize::MAX, now + ACK_LIMIT);
+        let classes = Vec::from_iter(due.iter().map(|it| it.1.class()));
+        assert_eq!(classes, [Class::Ping, Class::Photo], "{sign:?}");
+    }
+}
+
+#[test]
 fn a_stream_that_is_well_does_not_wait_for_its_listing_and_gets_no_repeat() {
     let (mut debts, now) = (Debts::new(Prefix::default()), Instant::now());
     for _ in 0..3 {
