@@ -179,7 +179,12 @@ async fn keep_asking(shared: Arc<Shared>) {
                 unknown.retain(|it| !shared.debts.lock().knows(it));
                 let spared = match unknown.is_empty() {
                     true => Vec::new(),
-                    false => (asker.spared(connection, &server, |it| unknown.contains(it))).await,
+                    false => {
+                        let first = asker.spared(connection, &server, |it| unknown.contains(it));
+                        let first = first.await;
+                        let again = asker.spared(connection, &server, |it| unknown.contains(it));
+                        confirm_spared(first, again).await
+                    }
                 };
                 (shared.debts.lock()).learn(it.streams, &it.missing, &spared, began);
             }
@@ -222,6 +227,20 @@ async fn keep_asking(shared: Arc<Shared>) {
             }
         }
     }
+}
+
+/// The events of a kind that is spared are forgotten, and a new leader's answer can lack their
+/// stream. So this gives only the kinds that are found `again`, once such a leader has caught up.
+async fn confirm_spared(
+    mut spared: Vec<Class>,
+    again: impl Future<Output = Vec<Class>>,
+) -> Vec<Class> {
+    if !spared.is_empty() {
+        sleep(LEADER_CATCHES_UP).await;
+        let again = again.await;
+        spared.retain(|it| again.contains(it));
+    }
+    spared
 }
 
 struct Asker<'a> {
@@ -406,6 +425,18 @@ fn read_page(body: &[u8], server: &Info) -> Option<Answer> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_new_leaders_empty_answer_spares_no_kind_that_has_a_stream() {
+        let (elected, both) = (Instant::now(), || vec![Class::Ping, Class::Photo]);
+        let again = async {
+            match elected.elapsed() < LEADER_CATCHES_UP {
+                true => both(),
+                false => vec![Class::Photo],
+            }
+        };
+        assert_eq!(confirm_spared(both(), again).await, [Class::Photo]);
+    }
 
     #[test]
     fn only_a_streams_last_word_settles_an_event() {
