@@ -8,16 +8,22 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
+- [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
+- [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
+- [An unused IPv6 route takes out a spare whose IPv4 has no plain default route](ipv6-visitor-strands-a-healthy-spare.md)
 - [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [With no reverse-path filter, a balancer whose public link is down stays ready](local-client-hides-a-downed-link.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
+- [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
 - [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
+- [One client on its IPv6 subnet makes a balancer with no way out ready again](nearby-ipv6-client-ends-a-loss.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [Behind a narrow policer, a sender never slows to the link's rate](policed-upload-wastes-most-bytes.md)
@@ -186,6 +192,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
+- [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
 - [The HTTP/3 gateway dropped whole requests of a session that closed before it was first served](first-request-lost-at-close.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
 - [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
@@ -295,6 +302,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
+- [One empty answer about pings or photos made a new backend forget them](one-empty-answer-spares-a-kept-kind.md)
 - [A gateway's only session was closed for memory](one-gateway-session-is-evicted.md)
 - [One lost request to a bucket held every receipt of its backend for 30 s](one-lost-request-holds-every-receipt.md)
 - [One restarted balancer hid the step that the others remembered](one-restarted-balancer-hides-the-store.md)
