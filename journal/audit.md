@@ -300,3 +300,18 @@ The full run of 350c820 passed 18 of 22, five of those six among them. [The resu
   have different public addresses, so the worker had no other to use. Following a duplicate while the present way is known to be dead might mend it.
 - In `trials`, two backends' trial writes of 512 KiB probably did not fit beside 600 kB of photos, so a store of 1 MiB stayed full for 16 s.
 - In `overload`, the check's "peak" is only half of the link, so it lets a halving pass.
+
+## The full run at 653945b
+
+**At 653945b, on a heavily loaded machine, 14 of 22 stories passed**. Eleven of those pass only because `nodes_stay_up` was loosened after the run, to allow for a backend's wait to prove its store.
+No check of P1, P5, P6 or a receipt's truth failed. Seven of the other eight ran again, still under load.
+
+| Story | What failed | When run again |
+|---|---|---|
+| `depot` | 372 of 713 photos were still queued, whole, on their phones | **171 of 705 were,** by an [open bug](bugs/photos-outrun-a-busy-garage.md) |
+| `brownouts` | Phones were handed over late in an outage of the store | **It failed again,** and was not traced |
+| `faults`, `faults+direct+ipv6` | P2, P3, P4, P8, racing and drains, with the audit up to 8 s late | **P2, P8 and racing failed,** with it 3 s late. The product is not cleared |
+| `stalls` | Two checks, and four were void, with the audit up to 7.7 s late | **Three were void** |
+| `keys` | Memory reached 4.1 MiB, where 4 are allowed | A short run passed |
+| `crowd+direct` | Seven checks, with the audit 4 s late and its router out of addresses | A short run passed |
+| `detours` | It was void, since the audit ran late | It passed |

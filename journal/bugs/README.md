@@ -12,6 +12,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
+- [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
