@@ -7,8 +7,8 @@ import traceback
 from pathlib import Path
 
 from faults.cases import CASES
-from faults.rig import network
-from faults.rig.case import Broken
+from rig import network
+from rig.case import Broken
 
 
 def give_up(failure: threading.ExceptHookArgs) -> None:

@@ -1,55 +1,11 @@
-"""Importing a module registers its cases."""
+"""Every module here is imported, which registers its cases."""
 
-from faults.cases import (
-    buckets,
-    claims,
-    closes,
-    counts,
-    dispatch,
-    folders,
-    gateways,
-    handover,
-    isolation,
-    jetstream,
-    limits,
-    listings,
-    paths,
-    readiness,
-    renewals,
-    restores,
-    revocations,
-    sharing,
-    simulated,
-    store,
-    strangers,
-    streams,
-    waits,
-)
-from faults.rig.case import CASES
+import importlib
+import pkgutil
 
-__all__ = [
-    "CASES",
-    "buckets",
-    "claims",
-    "closes",
-    "counts",
-    "dispatch",
-    "folders",
-    "gateways",
-    "handover",
-    "isolation",
-    "jetstream",
-    "limits",
-    "listings",
-    "paths",
-    "readiness",
-    "renewals",
-    "restores",
-    "revocations",
-    "sharing",
-    "simulated",
-    "store",
-    "strangers",
-    "streams",
-    "waits",
-]
+from rig.case import CASES
+
+for module in pkgutil.iter_modules(__path__):
+    importlib.import_module(f"{__name__}.{module.name}")
+
+__all__ = ["CASES"]

@@ -8,11 +8,11 @@ from collections import Counter
 from datetime import datetime
 
 from faults.cases.store import have_receipts, upload, wait_for_store
-from faults.rig.bucket import PORT
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, Node, drain
-from faults.rig.process import HOMING, Probe, sh
-from faults.rig.service import Answer, Objects, Request, Service
+from rig.bucket import PORT
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, Node, drain
+from rig.process import HOMING, Probe, sh
+from rig.service import Answer, Objects, Request, Service
 
 PHOTO = "v1/photos/ann/parcel"
 

@@ -8,10 +8,10 @@ import time
 
 from faults.cases.buckets import PHOTO, give_a_receipt, running_fleet
 from faults.cases.store import have_receipts, upload
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, UPLOAD, Process
-from faults.rig.service import Answer, Objects, Request, Service
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, UPLOAD, Process
+from rig.service import Answer, Objects, Request, Service
 
 
 @case()

@@ -9,10 +9,10 @@ import socket
 import time
 
 from faults.cases.simulated import expect_promises_at_any_seed
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut, drop
-from faults.rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
+from rig.case import case, expect, need, until
+from rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
+from rig.network import cut, drop
+from rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
 
 
 def phones_of_two_balancers(fleet: Fleet) -> list[Stock]:

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 import nats
 
 from faults.cases.dispatch import BACKENDS_WAY, start_nats
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut, drop
-from faults.rig.process import HOMING, Probe
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, Node, addresses, drain, setting, wait_ready
+from rig.network import cut, drop
+from rig.process import HOMING, Probe
 
 DISPATCH = setting(f'dispatch.nats="nats://{BACKENDS_WAY}:4222"')
 SHORT_DRAIN = setting('balancer.drain="3s"')

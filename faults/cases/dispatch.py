@@ -13,10 +13,10 @@ from typing import Any
 import nats
 from nats.aio.client import Client
 
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, wait_ready
-from faults.rig.network import drop
-from faults.rig.process import HOMING, Probe, Process
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.network import drop
+from rig.process import HOMING, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"

@@ -4,9 +4,9 @@ import hashlib
 import os
 from pathlib import Path
 
-from faults.rig.case import case, expect, need
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, Probe
+from rig.case import case, expect, need
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, Probe
 
 PHOTO = os.urandom(5000)
 

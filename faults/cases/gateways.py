@@ -4,9 +4,9 @@ import sys
 import time
 from pathlib import Path
 
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, Process
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, Process
 
 SERVICE = """
 import http.server

@@ -6,9 +6,9 @@ import signal
 from pathlib import Path
 
 from faults.cases.dispatch import ask, pause, settle, start, start_app
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, Probe, Process
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, Probe, Process
 
 
 @case(tries=5)

@@ -8,11 +8,11 @@ from pathlib import Path
 
 from faults.cases.closes import expect_resets
 from faults.cases.simulated import ROOT
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut
-from faults.rig.process import HOMING, run
-from faults.rig.stock import Stock, dial, need_served, public, served_since, wait_served
+from rig.case import case, expect, need, until
+from rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
+from rig.network import cut
+from rig.process import HOMING, run
+from rig.stock import Stock, dial, need_served, public, served_since, wait_served
 
 
 def expect_service_or_withdrawal(balancer: Node, phones: list[Stock]) -> None:

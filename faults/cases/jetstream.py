@@ -14,9 +14,9 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 
 from faults.cases.dispatch import join, start, start_nats
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, drain, wait_ready
-from faults.rig.process import HOMING, UPLOAD, Probe, Process, run
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, drain, wait_ready
+from rig.process import HOMING, UPLOAD, Probe, Process, run
 
 QUEUED = "homing_dispatch_queued_bytes "
 PINGS = "homing.ping.*"

@@ -6,10 +6,10 @@ from pathlib import Path
 
 from aioquic.quic import events
 
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, Process, sh
-from faults.rig.stock import Stock, public
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, Process, sh
+from rig.stock import Stock, public
 
 # Otherwise the kernel would take in gigabytes for the service.
 SMALL_BUFFERS = (

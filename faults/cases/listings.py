@@ -11,9 +11,9 @@ from nats.aio.subscription import Subscription
 
 from faults.cases.dispatch import join, start_nats
 from faults.cases.jetstream import PINGS, QUEUED, api
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, drain, wait_ready
-from faults.rig.process import Probe
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, drain, wait_ready
+from rig.process import Probe
 
 LIST = "$JS.API.STREAM.LIST"
 

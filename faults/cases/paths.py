@@ -8,14 +8,14 @@ import threading
 import time
 from collections.abc import Callable
 
-from faults.rig import lone
-from faults.rig.case import case, expect, need, say, until
-from faults.rig.fleet import PUBLIC, Fleet, addresses, drain, wait_ready
-from faults.rig.lone import CELL, WIFI
-from faults.rig.network import Device, cut, drop
-from faults.rig.process import HOMING, UPLOAD, Probe, Process, run, sh
-from faults.rig.slow_link import SlowLink
-from faults.rig.stock import dial, need_served, public, served_since, wait_served
+from rig import lone
+from rig.case import case, expect, need, say, until
+from rig.fleet import PUBLIC, Fleet, addresses, drain, wait_ready
+from rig.lone import CELL, WIFI
+from rig.network import Device, cut, drop
+from rig.process import HOMING, UPLOAD, Probe, Process, run, sh
+from rig.slow_link import SlowLink
+from rig.stock import dial, need_served, public, served_since, wait_served
 
 FAR_IP = "192.0.2.1"
 FAR = f"{FAR_IP}:4433"

@@ -7,12 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from aioquic.quic.events import QuicEvent
 
-from faults.rig.case import case, expect, need, say, until
-from faults.rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
-from faults.rig.network import Device, cut, drop
-from faults.rig.process import run, sh
-from faults.rig.site import FAR, FAR6, Machine, two_machines
-from faults.rig.stock import (
+from rig.case import case, expect, need, say, until
+from rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
+from rig.network import Device, cut, drop
+from rig.process import run, sh
+from rig.site import FAR, FAR6, Machine, two_machines
+from rig.stock import (
     SOURCE,
     Stock,
     dial,

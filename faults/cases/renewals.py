@@ -1,9 +1,9 @@
 """A repeat gets its receipt, and is dated, even where the time of its photo cannot be set."""
 
 from faults.cases.store import have_receipts, upload, wait_for_store
-from faults.rig.case import case, expect, need
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import HOMING, UPLOAD, Process, sh
+from rig.case import case, expect, need
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, UPLOAD, Process, sh
 
 
 @case()

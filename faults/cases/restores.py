@@ -8,11 +8,11 @@ from pathlib import Path
 
 from faults.cases.buckets import PHOTO, back_up, give_a_receipt, running_fleet
 from faults.cases.store import upload, wait_for_store
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, Node
-from faults.rig.network import drop
-from faults.rig.process import HOMING, Process
-from faults.rig.service import Answer, Objects, Request, Service
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, Node
+from rig.network import drop
+from rig.process import HOMING, Process
+from rig.service import Answer, Objects, Request, Service
 
 CLAIMS = "v1/claims/ann/parcel/"
 

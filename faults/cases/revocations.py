@@ -11,10 +11,10 @@ from nats.aio.client import Client
 
 from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start, start_nats
 from faults.cases.store import wait_for_store
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, addresses, drain, setting, wait_ready
-from faults.rig.network import cut, drop
-from faults.rig.process import HOMING, Probe
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, addresses, drain, setting, wait_ready
+from rig.network import cut, drop
+from rig.process import HOMING, Probe
 
 
 async def revoke(

@@ -5,9 +5,9 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from faults.rig.case import case, expect, need, say, until
-from faults.rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
-from faults.rig.process import HOMING, UPLOAD, Probe, Process, run
+from rig.case import case, expect, need, say, until
+from rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
+from rig.process import HOMING, UPLOAD, Probe, Process, run
 
 
 def shares(fleet: Fleet, ip: str = "127.0.0.1") -> list[float]:

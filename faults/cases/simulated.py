@@ -5,8 +5,8 @@ import re
 from pathlib import Path
 from typing import Any
 
-from faults.rig.case import case, expect, need
-from faults.rig.process import HOMING, run
+from rig.case import case, expect, need
+from rig.process import HOMING, run
 
 ROOT = Path(__file__).resolve().parents[2]
 SCENARIOS = ROOT / "scenarios"

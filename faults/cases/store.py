@@ -5,9 +5,9 @@ import signal
 import time
 from pathlib import Path
 
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import PUBLIC, Fleet, Node, drain, setting
-from faults.rig.process import HOMING, UPLOAD, Probe, Process, run, sh
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, Node, drain, setting
+from rig.process import HOMING, UPLOAD, Probe, Process, run, sh
 
 
 def upload(fleet: Fleet, driver: str, delivery: str, size: int) -> Process:

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from faults.cases.closes import expect_resets, expect_rotation, lose_every_disk
 from faults.cases.isolation import expect_service_or_withdrawal
-from faults.rig.case import case, expect, need, until
-from faults.rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
-from faults.rig.network import cut, drop
-from faults.rig.process import HOMING, sh
-from faults.rig.stock import (
+from rig.case import case, expect, need, until
+from rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
+from rig.network import cut, drop
+from rig.process import HOMING, sh
+from rig.stock import (
     SOURCE,
     Stock,
     dial,

@@ -2,10 +2,10 @@
 
 import time
 
-from faults.rig import lone
-from faults.rig.case import case, expect, need
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import sh
+from rig import lone
+from rig.case import case, expect, need
+from rig.fleet import PUBLIC, Fleet
+from rig.process import sh
 
 
 @case(tries=5)

@@ -6,11 +6,11 @@ import threading
 
 from faults.cases.buckets import running_fleet
 from faults.cases.store import upload
-from faults.rig import lone
-from faults.rig.case import case, expect, need, say, until
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import run
-from faults.rig.service import Request, Service
+from rig import lone
+from rig.case import case, expect, need, say, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import run
+from rig.service import Request, Service
 
 PHOTOS, SECONDS_EACH = 32, 3
 HUNG_PORTS = """table inet router {

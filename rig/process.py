@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from queue import Empty, Queue
 
-from faults.rig.case import need, say
+from rig.case import need, say
 
 HOMING = Path(os.environ["HOMING"]).absolute()
 EXAMPLES = HOMING.parent / "examples"

@@ -4,11 +4,11 @@ import time
 
 from aioquic.quic.events import QuicEvent
 
-from faults.rig.case import need, until
-from faults.rig.fleet import ECHO, Fleet, Node, setting, wait_ready
-from faults.rig.network import Device
-from faults.rig.process import sh
-from faults.rig.stock import Stock, wait_served
+from rig.case import need, until
+from rig.fleet import ECHO, Fleet, Node, setting, wait_ready
+from rig.network import Device
+from rig.process import sh
+from rig.stock import Stock, wait_served
 
 PUBLIC, PUBLIC6 = "192.0.2.1", "2001:db8:1::1"
 FAR, FAR6 = "203.0.113.9", "2001:db8:9::9"

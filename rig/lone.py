@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from faults.rig.case import need
-from faults.rig.fleet import PUBLIC, Fleet
-from faults.rig.process import Probe, Word
+from rig.case import need
+from rig.fleet import PUBLIC, Fleet
+from rig.process import Probe, Word
 
 CELL, WIFI = "127.0.7.1", "127.0.7.2"
 

@@ -3,8 +3,8 @@
 import http.client
 from pathlib import Path
 
-from faults.rig.case import need, until
-from faults.rig.process import Process
+from rig.case import need, until
+from rig.process import Process
 
 KEY_ID, SECRET, PORT = "homing", "homing-secret", 8333
 

@@ -4,8 +4,8 @@ import itertools
 import os
 from collections.abc import Callable, Iterable
 
-from faults.rig.case import need, until
-from faults.rig.process import Process, run, sh
+from rig.case import need, until
+from rig.process import Process, run, sh
 
 TABLES = itertools.count()
 # Calling it ends the fault.

@@ -11,8 +11,8 @@ from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
 
-from faults.rig.case import need, until
-from faults.rig.fleet import Fleet
+from rig.case import need, until
+from rig.fleet import Fleet
 
 SOURCE = "127.0.8.1"
 # aioquic is told this one address, whichever balancer the phone is given to.

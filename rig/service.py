@@ -8,7 +8,7 @@ from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
-from faults.rig.bucket import PORT
+from rig.bucket import PORT
 
 # Each key's bytes, and when they were written.
 Objects = dict[str, tuple[bytes, float]]

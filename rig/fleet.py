@@ -9,9 +9,9 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
-from faults.rig import bucket
-from faults.rig.case import need, until
-from faults.rig.process import EXAMPLES, HOMING, Process, Word, run
+from rig import bucket
+from rig.case import need, until
+from rig.process import EXAMPLES, HOMING, Process, Word, run
 
 ADMIN_PORTS = itertools.count(9000)
 # A backend that echoes every stream.

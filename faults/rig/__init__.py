@@ -1,1 +1,0 @@
-"""What the cases share: processes, networks, fleets and phones."""
