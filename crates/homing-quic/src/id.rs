@@ -3,8 +3,16 @@
 use std::fmt;
 use std::ops::Deref;
 
+use siphasher::sip128::SipHasher24;
+
 /// A stateless reset token (RFC 9000 §10.3).
 pub type ResetToken = [u8; 16];
+
+/// What a balancer puts in place of the reset token, to say that it cannot reach the ID's owner
+/// just now. It ends nothing, and the reset token cannot be worked out from it.
+pub fn doubt_token(reset: &ResetToken) -> ResetToken {
+    SipHasher24::new_with_key(reset).hash(b"doubt").as_bytes()
+}
 
 /// A connection ID of up to 20 bytes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
