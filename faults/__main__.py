@@ -16,7 +16,7 @@ KNOWN: dict[str, str] = tomllib.loads(
     Path(__file__).with_name("known.toml").read_text()
 )
 LIMIT = ["timeout", "--signal=KILL", "900"]
-NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+NAMESPACES = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
 
 
 def play(name: str, control: bool) -> tuple[str | None, str]:

@@ -9,9 +9,9 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
-from rig import bucket
+from rig import bucket, config, postgres
 from rig.case import need, until
-from rig.process import EXAMPLES, HOMING, Process, Word, run
+from rig.process import EXAMPLES, HOMING, Server, Word, run
 
 ADMIN_PORTS = itertools.count(9000)
 # A backend that echoes every stream.
@@ -23,29 +23,23 @@ def setting(*pairs: str) -> list[str]:
     return [word for pair in pairs for word in ("--set", pair)]
 
 
-class Node:
+class Node(Server):
     """It has files of its own, as on its own machine. Only the store is shared."""
 
-    process: Process
     admin_ip = "127.0.0.1"
 
     def __init__(self, home: Path, name: str, tunnel: str, *argv: Word) -> None:
-        self.name, self.ip, self.admin = name, tunnel.split(":")[0], next(ADMIN_PORTS)
+        self.ip, self.admin = tunnel.split(":")[0], next(ADMIN_PORTS)
         self.folder = home.with_name(f"{home.name}-{name}")
         shutil.copytree(home, self.folder, ignore=shutil.ignore_patterns("photos"))
         (self.folder / "photos").symlink_to(home / "photos")
-        self.argv = [*argv, "--config", self.folder / "homing.toml", "--threads", 1]
+        self.config = self.folder / "homing.toml"
+        super().__init__(name, *argv, "--config", self.config, "--threads", 1)
         self.argv += ["--tunnel", tunnel, "--admin", f"127.0.0.1:{self.admin}"]
 
-    def start(self, *more: str) -> Self:
-        """Waits for it to bind its sockets, since balancers that do so at once can collide."""
-        self.process = Process(self.name, *self.argv, *more)
-        started = until(lambda: "started" in self.process.log(), 30)
-        need(started, f"{self.name} did not start: {self.process.log()}")
-        return self
-
-    def signal(self, number: signal.Signals) -> None:
-        self.process.child.send_signal(number)
+    def is_up(self) -> bool:
+        """It has bound its sockets. Balancers that do so at once can collide."""
+        return "started" in self.process.log()
 
     def lose_state(self) -> None:
         shutil.rmtree(self.folder / "state")
@@ -93,6 +87,7 @@ class Fleet:
         name: str = "fleet",
         on_minio: bool = False,
         on_service: bool = False,
+        ledger: postgres.Ledger | None = None,
     ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
@@ -106,8 +101,11 @@ class Fleet:
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
         run(HOMING, "init", *init)
+        self.ledger = ledger
+        if ledger:
+            config.put(self.config, "courier.ledger", ledger.url())
         if on_minio:
-            bucket.start(self.config)
+            self.minio = bucket.start(self.config)
         if on_service:
             bucket.name_in(self.config)
         self.homing("photos", "create")
@@ -136,6 +134,8 @@ class Fleet:
         n = len(self.backends) + 1
         tunnel = f"127.0.1.{n}:{5000 + self.port - 4434}"
         node = Node(self.home, f"backend{n}", tunnel, program, "backend", *more)
+        if self.ledger:
+            config.put(node.config, "courier.ledger", self.ledger.url(n))
         self.backends.append(node)
         return node
 

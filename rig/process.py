@@ -2,15 +2,20 @@
 
 import itertools
 import os
+import shutil
 import subprocess
+import sys
 import threading
 from collections.abc import Sequence
 from pathlib import Path
 from queue import Empty, Queue
+from signal import SIGCONT, SIGSTOP, SIGTERM
+from typing import Self
 
-from rig.case import need, say
+from rig.case import need, say, until
 
-HOMING = Path(os.environ["HOMING"]).absolute()
+ROOT = Path(__file__).resolve().parents[1]
+HOMING = Path(os.environ.get("HOMING") or ROOT / "target/debug/homing").absolute()
 EXAMPLES = HOMING.parent / "examples"
 UPLOAD = EXAMPLES / "upload"
 NUMBERS = itertools.count(1)
@@ -30,9 +35,19 @@ def run(*argv: Word, check: bool = True) -> subprocess.CompletedProcess[str]:
     return done
 
 
+def conda_program(name: str, package: str) -> Path:
+    """A program from the PATH or from `.tools/`, where it is installed if need be."""
+    prefix = ROOT / ".tools" / name
+    if found := shutil.which(name) or shutil.which(prefix / "bin" / name):
+        return Path(found)
+    create = "micromamba", "create", "--yes", "--quiet", "-c", "conda-forge"
+    subprocess.run([*create, "-p", prefix, package], check=True, stdout=sys.stderr)
+    return prefix / "bin" / name
+
+
 class Process:
     def __init__(self, name: str, *argv: Word) -> None:
-        self.log_file = Path(f"{next(NUMBERS):03}-{name}.log")
+        self.log_file = Path(f"{next(NUMBERS):03}-{name}.log").absolute()
         with self.log_file.open("w") as log:
             self.child = subprocess.Popen(
                 list(map(str, argv)),
@@ -64,11 +79,61 @@ class Process:
     def log(self) -> str:
         return self.log_file.read_text()
 
+    def is_running(self) -> bool:
+        return self.child.poll() is None
+
+    def pause(self) -> None:
+        self.child.send_signal(SIGSTOP)
+        # Its other threads run on until the one that takes the signal gets a core.
+        os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self) -> None:
+        self.child.send_signal(SIGCONT)
+
     def kill(self) -> None:
         assert self.child.stdin
         self.child.kill()
         self.child.wait()
         self.child.stdin.close()
+
+
+class Server:
+    """A program that can be started again. `enter` is a `Device`'s, for one in another namespace."""
+
+    process: Process
+
+    def __init__(self, name: str, *argv: Word, enter: Sequence[str] = ()) -> None:
+        self.name, self.argv = name, [*enter, *argv]
+
+    def is_up(self) -> bool:
+        raise NotImplementedError
+
+    def launch(self, *more: Word) -> None:
+        """Starts it without waiting."""
+        self.process = Process(self.name, *self.argv, *more)
+
+    def start(self, *more: Word) -> Self:
+        self.launch(*more)
+        until(lambda: self.is_up() or not self.process.is_running(), 60)
+        need(self.is_up(), f"{self.name} did not start: {self.process.log()}")
+        return self
+
+    def signal(self, number: int) -> None:
+        self.process.child.send_signal(number)
+
+    def pause(self) -> None:
+        self.process.pause()
+
+    def resume(self) -> None:
+        self.process.resume()
+
+    def kill(self) -> None:
+        self.process.kill()
+
+    def stop(self, how: int = SIGTERM) -> int:
+        """Ends it in good order, and gives its exit status."""
+        self.signal(how)
+        return self.process.child.wait(100)
 
 
 class Probe(Process):

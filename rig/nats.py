@@ -1,0 +1,110 @@
+"""NATS: one server or a cluster, with or without JetStream."""
+
+import asyncio
+import json
+import signal
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import nats
+
+from rig import network
+from rig.case import need, until
+from rig.process import ROOT, Server
+
+
+class Nats(Server):
+    """Server N, with the settings of `deploy/nats.conf` and any `more`. It is not started yet."""
+
+    def __init__(
+        self,
+        number: int = 0,
+        more: str = "",
+        jetstream: bool = False,
+        host: str = "127.0.0.1",
+        enter: Sequence[str] = (),
+    ) -> None:
+        name, self.host, self.jetstream = f"n{number}", host, jetstream
+        self.port, self.route_port = (
+            network.free_port(it + number) for it in (4222, 6222)
+        )
+        self.url, self.routes = f"nats://{host}:{self.port}", ""
+        self.config = Path(f"nats-{name}.conf").absolute()
+        server = "env", "GOMAXPROCS=2", "nats-server", "-c", self.config
+        super().__init__(name, *server, enter=enter)
+        self.configure(more)
+
+    def configure(self, more: str) -> None:
+        self.more = more
+        listen = "0.0.0.0" if network.is_private() else self.host
+        store = f'jetstream {{ store_dir: "{self.config.with_suffix("")}" }}'
+        lines = [
+            (ROOT / "deploy/nats.conf").read_text(),
+            f'server_name: {self.name}, listen: "{listen}:{self.port}"',
+            'lame_duck_duration: "30s", lame_duck_grace_period: "2s"',
+            self.routes,
+            store * self.jetstream,
+            more,
+        ]
+        self.config.write_text("\n".join(lines) + "\n")
+
+    def reload(self, more: str) -> None:
+        before = self.process.log().count("Reloaded server")
+        self.configure(more)
+        self.signal(signal.SIGHUP)
+        done = until(lambda: self.process.log().count("Reloaded server") > before, 30)
+        need(done, "NATS does not reload")
+
+    def is_up(self) -> bool:
+        return "Server is ready" in self.process.log()
+
+    def api(self, call: str, **body: object) -> dict[str, Any]:
+        """Repeats a JetStream call, such as `STREAM.INFO.E`, until it succeeds."""
+
+        async def ask() -> dict[str, Any]:
+            client, answer = await nats.connect(self.url), {"error": "no answer"}
+            for _ in range(120):
+                try:
+                    text = json.dumps(body).encode()
+                    reply = await client.request(f"$JS.API.{call}", text, 2)
+                    if "error" not in (answer := json.loads(reply.data)):
+                        break
+                except nats.errors.Error:
+                    pass
+                await asyncio.sleep(0.25)
+            await client.close()
+            need("error" not in answer, f"{call}: {answer}")
+            return answer
+
+        # A thread of its own lets a case call this from inside an event loop too.
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(asyncio.run, ask()).result()
+
+    def add_stream(self, name: str, *subjects: str, replicas: int = 1) -> None:
+        self.api(
+            f"STREAM.CREATE.{name}", name=name, subjects=subjects, num_replicas=replicas
+        )
+
+    def leader(self, stream: str) -> int:
+        """The number of the server that leads a stream in a cluster."""
+        while True:
+            cluster = self.api(f"STREAM.INFO.{stream}").get("cluster", {})
+            if name := cluster.get("leader"):
+                return int(name[1:])
+
+
+def join(*servers: Nats) -> list[Nats]:
+    """Starts these servers as one cluster."""
+    routes = ", ".join(f'"nats://{it.host}:{it.route_port}"' for it in servers)
+    for it in servers:
+        own = f'name: c, listen: "{it.host}:{it.route_port}", no_advertise: true'
+        it.routes = f"cluster {{ {own}, routes: [{routes}] }}"
+        it.configure(it.more)
+        it.start()
+    return [*servers]
+
+
+def cluster(size: int = 3, jetstream: bool = True) -> list[Nats]:
+    return join(*(Nats(n, jetstream=jetstream) for n in range(size)))
