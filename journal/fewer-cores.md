@@ -72,7 +72,7 @@ sends, so most of the photos' datagrams were arriving joined. Where a real netwo
 
 ## Past the socket
 
-`bench/run receive` times three ways to receive over a veth pair. These are ns of CPU a datagram, as the median (range) of five rounds on a busy machine.
+`bench/run receive` (in commit c18dcb62, and deleted since) timed three ways to receive over a veth pair. These are ns of CPU a datagram, as the median (range) of five rounds on a busy machine.
 
 | Datagrams | Way | Receiver | Receiver and sender |
 |---|---|---|---|

@@ -123,4 +123,5 @@ macro_rules! homing {
 }
 
 homing!(present, homing_quic, Connection::mark_upload);
+#[cfg(feature = "release")]
 homing!(release, homing_release, |_, _| ());

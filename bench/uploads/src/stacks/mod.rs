@@ -50,7 +50,10 @@ impl Stack {
         let seed = std::array::from_fn(|at| seed.to_le_bytes()[at % 8]);
         match self {
             Self::Homing => homing::present::ends(seed),
+            #[cfg(feature = "release")]
             Self::Release => homing::release::ends(seed),
+            #[cfg(not(feature = "release"))]
+            Self::Release => panic!("`bench/run uploads` builds the release"),
             Self::QuinnCubic => peers::quinn::ends(
                 Arc::new(quinn_proto::congestion::CubicConfig::default()),
                 seed,
