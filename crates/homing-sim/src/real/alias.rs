@@ -2,10 +2,25 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use anyhow::ensure;
 use rustc_hash::FxHashMap;
 
 use crate::scenario::Scenario;
-use crate::world::{FIRST_VIRTUAL_IP, usual_port};
+use crate::world::{FIRST_VIRTUAL_IP, addresses_handed_out, usual_port};
+
+/// Loopback has 16.5 million IPs for them. The rest is a margin, since moves are drawn at random.
+const MOST_ADDRESSES: u64 = 16_400_000;
+
+/// A shard speaks from one port, so each address needs an IP of its own.
+pub fn ensure_enough_ips(scenario: &Scenario) -> anyhow::Result<()> {
+    let needed = addresses_handed_out(scenario);
+    ensure!(
+        needed <= MOST_ADDRESSES,
+        "phones, their moves and attacks need about {needed} addresses, and real processes can be \
+         shown only {MOST_ADDRESSES}; lower the attacks' `addresses`, the moves or the `duration`"
+    );
+    Ok(())
+}
 
 pub enum Aliases {
     /// Every address has an IP of its own and this port.

@@ -210,6 +210,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
     }
     let scenario = &*plan.scenario;
+    alias::ensure_enough_ips(scenario)?;
     let (files, balancers) = (plan.fleet_files.as_deref(), scenario.fleet.balancers);
     let install = Install::new(plan.dir.join("fleet"), files, &plan.layout, balancers)?;
     if plan.store_photos && plan.runs(Node::Backend(0)) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use homing_udp::SendBatch;
 
-use super::alias::Aliases;
+use super::alias::{Aliases, ensure_enough_ips};
 use super::bundle::{self, Bundle, Entry};
 use super::{Layout, Share, merge, schedule};
 use crate::check::{Fault, Node, Promise};
@@ -89,6 +89,16 @@ fn a_staggered_stop_is_foretold_node_by_node_until_the_load_ends() {
             (48, dead, false)
         ]
     );
+}
+
+#[test]
+fn a_scenario_with_more_addresses_than_loopback_has_is_refused() {
+    let attack =
+        "{ at = '2s', do = 'attack', kind = 'junk', rate = 10, addresses = 1000000, for = '1s' },";
+    let verdict = |attacks| ensure_enough_ips(&scenario("", &attack.repeat(attacks)));
+    verdict(16).unwrap();
+    let refusal = verdict(17).unwrap_err().to_string();
+    assert!(refusal.contains("about 17000009 addresses"), "{refusal}");
 }
 
 #[test]

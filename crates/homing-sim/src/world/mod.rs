@@ -29,6 +29,7 @@ use homing_courier::Name;
 use homing_quic::{ClientConfig, Connection, Time};
 
 pub use self::address::{FIRST_VIRTUAL_IP, MAX_SHARDS, shard_of, usual_port};
+pub use self::forecast::addresses_handed_out;
 use self::newcomers::Newcomers;
 use self::phone::Phone;
 use self::stage::{Packet, Stage, Task};
