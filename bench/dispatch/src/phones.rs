@@ -168,8 +168,7 @@ impl Phone {
                 phase,
                 sent_us: now_us,
             };
-            self.courier
-                .send_ping(Contents::Bytes(label.message(PING_BYTES).into()));
+            _ = (self.courier).send_ping(Contents::Bytes(label.message(PING_BYTES).into()));
             self.pings += 1;
             record.tallies[phase].pings.fetch_add(1, Relaxed);
         }

@@ -21,11 +21,14 @@ pub use client::*;
 pub use homing::fleet::Presence;
 pub use name::{InvalidName, Name};
 pub use protocol::{
-    ALPN, Config, Fault, Load, Mark, Origin, Refusal, UpdateAnswer, UpdateError, UpdateId,
-    UpdateOutcome,
+    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Refusal, UpdateAnswer,
+    UpdateError, UpdateId, UpdateOutcome,
 };
 #[cfg(feature = "server")]
-pub use server::{Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Relay, Visit};
+pub use server::{
+    Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
+    Relay, Visit,
+};
 #[cfg(feature = "server")]
 pub use standing::Standing;
 #[cfg(feature = "server")]

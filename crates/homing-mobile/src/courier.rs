@@ -18,6 +18,15 @@ pub trait TokenProvider: Send + Sync {
     async fn token(&self) -> Result<String, HomingError>;
 }
 
+/// How far a ping has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, uniffi::Enum)]
+pub enum PingOutcome {
+    /// A stream has acknowledged it.
+    Saved,
+    /// It went to whoever was listening, and nothing keeps it.
+    Sent,
+}
+
 /// What became of a queued photo.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
 pub struct PhotoOutcome {
@@ -121,14 +130,19 @@ impl Courier {
         Ok(())
     }
 
-    /// Queues a ping in memory. It is sent on one session after another until a backend has it.
+    /// Queues a ping in memory. It is sent on one session after another until a backend has passed
+    /// it on. It throws `PingBacklog` if 1,024 pings or 512 KiB are waiting already.
     pub async fn ping(&self, data: Vec<u8>) -> Result<(), HomingError> {
         self.link.run(self.client.ping(&data)).await
     }
 
-    /// Like `ping`, but returns only when a backend has the ping.
-    pub async fn ping_confirmed(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        self.link.run(self.client.ping_confirmed(&data)).await
+    /// Like `ping`, but returns only once the fleet has passed the ping on.
+    pub async fn ping_confirmed(&self, data: Vec<u8>) -> Result<PingOutcome, HomingError> {
+        let outcome = self.link.run(self.client.ping_confirmed(&data)).await?;
+        Ok(match outcome {
+            homing_courier::PingOutcome::Saved => PingOutcome::Saved,
+            _ => PingOutcome::Sent,
+        })
     }
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.

@@ -18,8 +18,11 @@ pub enum HomingError {
     TokenRefused { expired: bool },
     #[error("the photo was refused: {refusal:?}")]
     PhotoRefused { refusal: PhotoRefusal },
-    #[error("the ping was dropped to make room for newer ones")]
-    PingDropped,
+    /// The ping was not queued. There is room again once the fleet has taken earlier ones.
+    #[error("too many pings are waiting for the fleet")]
+    PingBacklog,
+    #[error("the fleet cannot pass this ping on")]
+    PingRefused,
     /// The courier's folder cannot be used, another courier has it, or it is another driver's.
     #[error("{reason}")]
     Storage { reason: String },
@@ -134,7 +137,8 @@ impl From<ClientError> for HomingError {
             .into(),
             ClientError::Handshake(reason) => Ending::from(reason).into(),
             ClientError::PingTooLarge => Self::invalid(error),
-            ClientError::PingDropped => Self::PingDropped,
+            ClientError::PingBacklog(_) => Self::PingBacklog,
+            ClientError::PingRefused => Self::PingRefused,
             ClientError::Queue(reason) => Self::Storage { reason },
             ClientError::ShutDown => Self::ShutDown,
         }

@@ -12,7 +12,7 @@ mod runtime;
 mod settings;
 mod streams;
 
-pub use courier::{Courier, PhotoOutcome, TokenProvider};
+pub use courier::{Courier, PhotoOutcome, PingOutcome, TokenProvider};
 pub use error::{Ending, HomingError, PhotoRefusal};
 pub use link::LinkEvent;
 pub use networks::{NetworkAccess, Networks};

@@ -72,7 +72,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                     }
                 });
             }
-            ["ping"] => held?.ping_confirmed(b"here".into()).await?,
+            ["ping"] => _ = held?.ping_confirmed(b"here".into()).await?,
             ["enqueue", name] => held?.queue_photo(name.into(), vec![7; PHOTO_LEN]).await?,
             ["next"] => drop(held?.next_update().await?),
             ["peek"] => drop(held?.peek_update().await?),

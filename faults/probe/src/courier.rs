@@ -22,8 +22,8 @@ pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outc
             ["switch_to", name] => {
                 assert!(client.switch_to(client.add_network(Interface::named(name)?)));
             }
-            ["ping"] => courier.ping_confirmed(b"here").await?,
-            ["ping", len] => courier.ping_confirmed(&vec![7; len.parse()?]).await?,
+            ["ping"] => _ = courier.ping_confirmed(b"here").await?,
+            ["ping", len] => _ = courier.ping_confirmed(&vec![7; len.parse()?]).await?,
             ["upload", delivery] => courier.upload(delivery.parse()?, photo).await?,
             ["enqueue", delivery] => courier.enqueue(delivery.parse()?, photo).await?,
             ["update"] => drop(updates.recv().await),

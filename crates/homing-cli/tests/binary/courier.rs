@@ -78,7 +78,7 @@ async fn a_ping_and_a_photo_go_round_a_frozen_backend() {
     let ping = within("the ping", phone.courier.ping_confirmed(b"here"));
     let outcomes = tokio::join!(ping, phone.upload("meanwhile"));
     owner.signal(Signal::SIGCONT);
-    assert_eq!(outcomes, (Ok(()), Ok(())));
+    assert_eq!(outcomes, (Ok(homing_courier::PingOutcome::Sent), Ok(())));
 }
 
 /// The most memory that a process has had, in bytes.

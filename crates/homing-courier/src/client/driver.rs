@@ -16,7 +16,7 @@ use super::ClientError;
 use super::credentials::Credentials;
 use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Persistence, Phone, PhoneEvent, Photo, Sessions};
-use crate::{Fault, Name};
+use crate::{Fault, Name, PingOutcome};
 
 /// Keeps a handshake that fails at once from being waited for in a tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
@@ -29,7 +29,8 @@ type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 #[derive(Debug)]
 pub(super) enum Command {
     Upload(Name, Bytes, Persistence, Reply),
-    Ping(Bytes, Option<Reply>),
+    Ping(Bytes, Reply),
+    AwaitedPing(Bytes, Reply<PingOutcome>),
     Token(String, Reply),
     /// Asks whose a photo is that the application wants to queue.
     Photographer(Reply<Name>),
@@ -46,7 +47,7 @@ pub(super) struct Driver {
     uploads: Uploads,
     next_ticket: u64,
     /// Those who wait for pings, with the pings' numbers.
-    pings: VecDeque<(u64, Reply)>,
+    pings: VecDeque<(u64, Reply<PingOutcome>)>,
     /// Those who wait to learn whose photo they are queueing.
     inquiries: Vec<Reply<Name>>,
     started: Instant,
@@ -117,8 +118,14 @@ impl Driver {
                 });
             }
             Command::Ping(ping, reply) => {
-                let number = self.phone.send_ping(Contents::Bytes(ping));
-                self.pings.extend(reply.map(|reply| (number, reply)));
+                let queued = self.phone.send_ping(Contents::Bytes(ping));
+                _ = reply.send(queued.map(drop).map_err(ClientError::from));
+            }
+            Command::AwaitedPing(ping, reply) => {
+                match self.phone.send_awaited_ping(Contents::Bytes(ping)) {
+                    Ok(number) => self.pings.push_back((number, reply)),
+                    Err(backlog) => _ = reply.send(Err(backlog.into())),
+                }
             }
             Command::Token(token, reply) => {
                 let outcome = self.credentials.set(token).map(|()| self.renew());
@@ -241,10 +248,10 @@ impl Driver {
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }
-            PhoneEvent::PingDelivered(number) => self.answer_pings(number, &Ok(())),
-            PhoneEvent::PingDropped(number) => {
-                self.answer_pings(number, &Err(ClientError::PingDropped))
+            PhoneEvent::PingsSettled(below, PingOutcome::Refused) => {
+                self.answer_pings(below, &Err(ClientError::PingRefused))
             }
+            PhoneEvent::PingsSettled(below, outcome) => self.answer_pings(below, &Ok(outcome)),
             PhoneEvent::PhotoDone(photo, outcome) => {
                 if let Some((_, reply)) = self.uploads.remove(&photo.ticket) {
                     _ = reply.send(outcome.map_err(ClientError::from));
@@ -260,8 +267,8 @@ impl Driver {
         }
     }
 
-    fn answer_pings(&mut self, through: u64, outcome: &Result<(), ClientError>) {
-        while let Some((_, reply)) = self.pings.pop_front_if(|(number, _)| *number <= through) {
+    fn answer_pings(&mut self, below: u64, outcome: &Result<PingOutcome, ClientError>) {
+        while let Some((_, reply)) = self.pings.pop_front_if(|(number, _)| *number < below) {
             _ = reply.send(outcome.clone());
         }
     }

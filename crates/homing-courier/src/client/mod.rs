@@ -25,7 +25,7 @@ use self::gate::Gate;
 use self::update_log::Logged;
 pub use self::updates::Updates;
 use crate::protocol::{MAX_MESSAGE_BYTES, Persistence, Phone};
-use crate::{Fault, Name, Refusal, token};
+use crate::{Fault, Name, PingBacklog, PingOutcome, Refusal, token};
 
 const COMMAND_BACKLOG: usize = 64;
 
@@ -82,8 +82,11 @@ pub enum ClientError {
     Handshake(CloseReason),
     #[error("a ping may be at most {MAX_MESSAGE_BYTES} bytes")]
     PingTooLarge,
-    #[error("the ping was dropped to make room for newer ones")]
-    PingDropped,
+    /// The ping was not queued. There is room again once the fleet has taken earlier ones.
+    #[error("the ping was not queued: {0}")]
+    PingBacklog(#[from] PingBacklog),
+    #[error("the fleet cannot pass this ping on")]
+    PingRefused,
     #[error("cannot use the photo queue: {0}")]
     Queue(String),
     #[error("the client has closed, or its runtime has shut down")]
@@ -186,16 +189,21 @@ impl CourierClient {
         confirmed.ok_or(ClientError::ShutDown)
     }
 
-    /// Queues a ping, which is sent on one session after another until a backend has it. Past
-    /// 1,024 pings or 512 KiB, the oldest is dropped.
+    /// Queues a ping in memory. It is sent on one session after another until a backend has passed
+    /// it on.
+    ///
+    /// # Errors
+    /// If 1,024 pings or 512 KiB are waiting already.
     pub async fn ping(&self, ping: &[u8]) -> Result<(), ClientError> {
-        self.send(Command::Ping(check_ping(ping)?, None)).await
+        let ping = check_ping(ping)?;
+        self.ask(|reply| Command::Ping(ping, reply)).await
     }
 
-    /// Like [`Self::ping`], but returns only when a backend has the ping.
-    pub async fn ping_confirmed(&self, ping: &[u8]) -> Result<(), ClientError> {
+    /// Like [`Self::ping`], but returns only once the ping is saved, or else sent where nothing
+    /// keeps it. A refusal is an error.
+    pub async fn ping_confirmed(&self, ping: &[u8]) -> Result<PingOutcome, ClientError> {
         let ping = check_ping(ping)?;
-        self.ask(|reply| Command::Ping(ping, Some(reply))).await
+        self.ask(|reply| Command::AwaitedPing(ping, reply)).await
     }
 
     /// Renews the open sessions, and serves for later ones.

@@ -8,6 +8,7 @@ use homing::quic::Account;
 use homing::quic::{Connection, Dir, Event, StreamId};
 use thin_vec::ThinVec;
 
+use super::custody::Custody;
 use super::lease::Lease;
 use super::load::Schedule;
 use super::outbox::Outbox;
@@ -18,7 +19,8 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{
-    Chooser, Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, Refusal, UpdateAnswer, UpdateId,
+    Chooser, Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, UpdateAnswer,
+    UpdateId,
 };
 use crate::token::KeyId;
 use crate::{Name, TokenError, TokenKey, token};
@@ -74,9 +76,9 @@ impl Config {
 
 /// Admits drivers, and takes the photos that a session receives. `()` is a desk that has no photo store.
 pub trait Desk {
-    /// Whether to welcome a driver whose token is genuine. A welcome confirms the pings that have come.
-    fn admits(&mut self, _driver: &Name, _expiry_s: u64) -> bool {
-        true
+    /// Says why not to welcome a driver whose token is genuine, if there is a reason.
+    fn admit(&mut self, _driver: &Name, _expiry_s: u64) -> Result<(), Fault> {
+        Ok(())
     }
 
     fn begin_photo(
@@ -117,6 +119,7 @@ pub enum UpdateError {
 /// What a session has to tell the operator's code. A load test's messages make no reports.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Report {
+    /// Offer it to [`BackendSession::take_ping`] before passing it on.
     Ping(Arc<[u8]>, Option<Mark>),
     /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
     Answer(UpdateAnswer),
@@ -136,8 +139,10 @@ pub struct BackendSession {
     /// The key of the token that the lease rests on.
     key: Option<KeyId>,
     origin: Option<Origin>,
-    can_keep_pings: bool,
+    /// The phone keeps its pings until it is told their outcomes.
+    keeps_pings: bool,
     next_ping: u64,
+    custody: Custody,
     unanswered: Unanswered,
     reports: ThinVec<Report>,
     deframer: Deframer,
@@ -173,8 +178,9 @@ impl BackendSession {
             lease: Lease::new(u64::MAX, now_us),
             key: None,
             origin: None,
-            can_keep_pings: false,
+            keeps_pings: false,
             next_ping: 0,
+            custody: Custody::default(),
             unanswered: Unanswered::default(),
             reports: ThinVec::new(),
             deframer: Deframer::default(),
@@ -272,6 +278,11 @@ impl BackendSession {
             _ if self.driver.is_none() => {}
             _ if self.lease.has_expired(now_us) => return Err(Fault::ExpiredToken),
             Event::Acceptable(Dir::Bidi) => self.accept_streams(session, desk, config, now_us),
+            // The phone would repeat on its next session whatever it still keeps.
+            Event::Draining => {
+                self.custody.hurry(u64::MAX);
+                self.write_control(session, now_us)
+            }
             Event::Writable(CONTROL_STREAM) => self.write_control(session, now_us),
             Event::Readable(PROBE_STREAM) | Event::Writable(PROBE_STREAM) => {
                 self.echo_probes(session, now_us)
@@ -294,7 +305,12 @@ impl BackendSession {
         let update_us = (schedule.and_then(Schedule::peek_us))
             .filter(|_| self.outbox.is_empty())
             .map(|after_us| self.started_us.saturating_add(after_us));
-        update_us.into_iter().chain(self.lease.deadline_us()).min()
+        let deadlines = [
+            update_us,
+            self.lease.deadline_us(),
+            self.custody.deadline_us(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, session: &mut Connection, now_us: u64) -> Result<(), Fault> {
@@ -307,6 +323,7 @@ impl BackendSession {
         if self.lease.take_request(now_us) && self.origin.is_some() {
             self.outbox.push_message(kind::TOKEN_WANTED, &[]);
         }
+        self.custody.handle_timeout(now_us);
         self.write_control(session, now_us);
         Ok(())
     }
@@ -345,6 +362,7 @@ impl BackendSession {
         if self.outbox.held_bytes() > MAX_MESSAGE_BYTES * 4 {
             return Err(UpdateError::Backlog);
         }
+        self.answer_pings(true);
         let answers = self.origin.is_some();
         if answers {
             let body = [&id.encode(), chooser.map(|it| it as u8).as_slice()].concat();
@@ -357,29 +375,67 @@ impl BackendSession {
         Ok(answers)
     }
 
-    /// Whether the phone heeds [`Self::release_pings`].
-    pub fn can_keep_pings(&self) -> bool {
-        self.can_keep_pings && self.test.is_none()
+    /// Says whether to pass on a reported ping. If so, call [`Self::settle_ping`] or
+    /// [`Self::give_back_ping`] for it later. If not, it is a repeat, or the phone will repeat it.
+    pub fn take_ping(
+        &mut self,
+        session: &mut Connection,
+        (number, bytes): (u64, usize),
+        now_us: u64,
+    ) -> bool {
+        let is_taken = !self.keeps_pings || self.custody.take(number, bytes, now_us);
+        self.write_control(session, now_us);
+        is_taken
     }
 
-    /// Tells the phone that the pings below this number have been passed on, and to keep the others
-    /// for its next session. It returns false, and sends nothing, if the phone is not reading.
-    pub fn release_pings(&mut self, session: &mut Connection, below: u64, now_us: u64) -> bool {
-        self.tell(session, kind::PINGS_PASSED, &below.to_be_bytes(), now_us)
+    /// The phone will be told this, and will then forget the ping.
+    pub fn settle_ping(
+        &mut self,
+        session: &mut Connection,
+        (number, outcome): (u64, PingOutcome),
+        now_us: u64,
+    ) {
+        self.custody.settle(number, outcome);
+        self.write_control(session, now_us);
     }
 
-    /// Like [`Self::release_pings`], but it asks the phone to send again the pings below this number.
-    pub fn ask_for_pings(&mut self, session: &mut Connection, below: u64, now_us: u64) -> bool {
-        self.tell(session, kind::PINGS_WANTED, &below.to_be_bytes(), now_us)
+    /// Leaves a ping with its phone, and every later one. From now on, call [`Self::ask_for_pings`]
+    /// with each [`Self::handle_timeout`].
+    pub fn give_back_ping(&mut self, number: u64, now_us: u64) {
+        self.custody.give_back(number, now_us);
     }
 
-    fn tell(&mut self, session: &mut Connection, kind: u8, body: &[u8], now_us: u64) -> bool {
-        let has_room = self.outbox.is_empty();
-        if has_room {
-            self.outbox.push_message(kind, body);
+    /// Asks the phone for the pings that were given back, if that is due and `has_room` agrees to so
+    /// many pings and bytes.
+    pub fn ask_for_pings(
+        &mut self,
+        session: &mut Connection,
+        now_us: u64,
+        has_room: impl FnOnce(usize, usize) -> bool,
+    ) {
+        let is_reading = self.outbox.is_empty();
+        let has_room = |pings, bytes| is_reading && has_room(pings, bytes);
+        if self.custody.take_request(now_us, has_room) {
+            self.answer_pings(true);
+            (self.outbox).push_message(kind::PINGS_WANTED, &u64::MAX.to_be_bytes());
             self.write_control(session, now_us);
         }
-        has_room
+    }
+
+    /// Queues the outcomes that are due, unless the phone is not reading. Says whether there were any.
+    fn answer_pings(&mut self, is_free: bool) -> bool {
+        if !self.outbox.is_empty() {
+            return false;
+        }
+        while let Some(word) = self.custody.next_word(is_free || !self.outbox.is_empty()) {
+            self.tell(word);
+        }
+        !self.outbox.is_empty()
+    }
+
+    fn tell(&mut self, (below, outcome): (u64, PingOutcome)) {
+        let body = [below.to_be_bytes().as_slice(), &[outcome as u8]].concat();
+        self.outbox.push_message(kind::PINGS_SETTLED, &body);
     }
 
     /// Sends the receipt of a photo that is durable, or refuses one, whole or not.
@@ -466,8 +522,14 @@ impl BackendSession {
             }
             (kind::ORIGIN, ..) => {
                 self.origin = Some(Origin::decode(piece.bytes)?);
-                self.can_keep_pings = piece.bytes.get(Origin::BYTES) == Some(&wire::KEEPS_PINGS);
+                let keeps_pings = piece.bytes.get(Origin::BYTES) == Some(&wire::KEEPS_PINGS);
+                if keeps_pings && !self.keeps_pings && self.test.is_none() {
+                    self.keeps_pings = true;
+                    // Some phones keep their pings only from the first such word on.
+                    self.tell((0, PingOutcome::Sent));
+                }
             }
+            (kind::PINGS_AWAITED, ..) => self.custody.hurry(self.next_ping),
             (kind::PING_NUMBER, ..) => self.next_ping = piece.bytes.try_get_u64()?,
             (kind::PING, ..) => {
                 let mark = self.origin.map(|origin| Mark {
@@ -518,10 +580,7 @@ impl BackendSession {
         let ((driver, expiry_s), key) = config.verify(token, now_us).inspect_err(|_| {
             self.claimant = token::claim(token).map(|(driver, _)| driver);
         })?;
-        if !desk.admits(&driver, expiry_s) {
-            self.claimant = Some(driver);
-            return Err(Fault::InvalidToken);
-        }
+        (desk.admit(&driver, expiry_s)).inspect_err(|_| self.claimant = Some(driver.clone()))?;
         let mut welcome = Vec::new();
         if let Some(plan) = plan {
             let Load {
@@ -557,8 +616,13 @@ impl BackendSession {
             && let Some(test) = &mut self.test
             && test.queue_due_update(&mut self.outbox, self.started_us, now_us)
         {}
+        if self.answer_pings(false) {
+            self.outbox.flush(session, CONTROL_STREAM);
+        }
         #[cfg(feature = "server")]
-        session.set_application_bytes(self.outbox.held_bytes() + self.deframer.held_bytes());
+        session.set_application_bytes(
+            self.outbox.held_bytes() + self.deframer.held_bytes() + self.custody.held_bytes(),
+        );
     }
 
     fn echo_probes(&mut self, session: &mut Connection, now_us: u64) {

@@ -18,8 +18,30 @@ pub struct Origin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Mark {
     pub instance: u64,
-    /// It counts the instance's pings from 0, so a gap shows that the phone dropped some.
+    /// It counts the instance's pings from 0.
     pub sequence: u64,
+}
+
+/// What became of a ping. The phone keeps each ping until it is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PingOutcome {
+    /// It was passed on to whoever was listening, and nothing keeps it.
+    Sent = 0,
+    /// Something that keeps it, such as a stream, has acknowledged it.
+    Saved = 1,
+    /// It was not passed on, and sending it again would not help.
+    Refused = 2,
+}
+
+impl PingOutcome {
+    /// An outcome that is missing or unknown promises the least.
+    pub(super) fn decode(body: &[u8]) -> Self {
+        match body {
+            [1, ..] => Self::Saved,
+            [2, ..] => Self::Refused,
+            _ => Self::Sent,
+        }
+    }
 }
 
 /// Names an update. A phone shows each to its application at most once, and one sender's in order.

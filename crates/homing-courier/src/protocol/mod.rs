@@ -6,6 +6,7 @@
 //! simulator's virtual time.
 
 mod backend;
+mod custody;
 mod lease;
 mod load;
 mod marks;
@@ -19,11 +20,11 @@ mod wire;
 
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
-pub use marks::{Chooser, Mark, Origin, UpdateAnswer, UpdateId, UpdateOutcome};
+pub use marks::{Chooser, Mark, Origin, PingOutcome, UpdateAnswer, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
-    End, Memory, Persistence, Phone, PhoneEvent, Photo, REMEMBERED_SENDERS, REMEMBERED_UPDATES,
-    Sessions,
+    End, Memory, Persistence, Phone, PhoneEvent, Photo, PingBacklog, REMEMBERED_SENDERS,
+    REMEMBERED_UPDATES, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};
 pub use wire::{

@@ -8,7 +8,9 @@ use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
 };
-use super::{Chooser, Fault, LoadPlan, Origin, Owner, Refusal, UpdateAnswer, UpdateId};
+use super::{
+    Chooser, Fault, LoadPlan, Origin, Owner, PingOutcome, Refusal, UpdateAnswer, UpdateId,
+};
 use crate::{Name, token};
 
 /// The bytes of a ping or a photo.
@@ -43,11 +45,10 @@ pub enum Event {
     Update(Option<UpdateId>, Vec<u8>),
     /// Who chose the sequence of the update just given.
     ChosenBy(Chooser),
-    /// The backend has passed on the pings below this number. From its first such word, it wants the
-    /// others kept, even once they are confirmed.
-    PingsPassed(u64),
-    /// The backend may have dropped the pings below this number, and wants them again.
-    PingsWanted(u64),
+    /// This became of the pings below this number, that have had no outcome yet.
+    PingsSettled(u64, PingOutcome),
+    /// The backend wants again every ping that has no outcome.
+    PingsWanted,
     /// The token will soon expire.
     TokenWanted,
     /// The photo is stored. The receipt has been checked.
@@ -181,6 +182,11 @@ impl PhoneSession {
         }
         self.flush_messages(session);
         self.control.end()
+    }
+
+    /// Asks for the outcomes of the pings so far, as soon as each is known.
+    pub fn await_pings(&mut self, session: &mut Connection) {
+        self.send_message(session, kind::PINGS_AWAITED, &[]);
     }
 
     /// How much of the control stream has reached the backend. An event follows when more has.
@@ -345,8 +351,11 @@ impl PhoneSession {
                             emit(Event::ChosenBy(chooser));
                         }
                     }
-                    kind::PINGS_PASSED => emit(Event::PingsPassed(bytes.try_get_u64()?)),
-                    kind::PINGS_WANTED => emit(Event::PingsWanted(bytes.try_get_u64()?)),
+                    kind::PINGS_SETTLED => {
+                        let below = bytes.try_get_u64()?;
+                        emit(Event::PingsSettled(below, PingOutcome::decode(bytes)))
+                    }
+                    kind::PINGS_WANTED => emit(Event::PingsWanted),
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {

@@ -30,7 +30,7 @@ pub(super) mod priority {
 pub const PROBE_BYTES: usize = 32;
 pub(super) const RECEIPT_BYTES: usize = 32;
 
-/// Follows an origin if the phone can keep its confirmed pings.
+/// Follows an origin if the phone keeps its pings until it is told their outcomes.
 pub(super) const KEEPS_PINGS: u8 = 1;
 
 /// The kinds of message on the control stream.
@@ -45,8 +45,9 @@ pub(super) mod kind {
     pub const UPDATE_ANSWER: u8 = 0x08;
     pub const TOKEN_WANTED: u8 = 0x09;
     pub const TOKEN: u8 = 0x0a;
-    pub const PINGS_PASSED: u8 = 0x0b;
+    pub const PINGS_SETTLED: u8 = 0x0b;
     pub const PINGS_WANTED: u8 = 0x0c;
+    pub const PINGS_AWAITED: u8 = 0x0d;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
     pub const STAMP: u8 = 0x12;
@@ -69,6 +70,8 @@ pub enum Fault {
     NoHello = 5,
     #[error("the backend's config does not allow load tests")]
     LoadOff = 6,
+    #[error("the backend cannot take this driver for now")]
+    Busy = 7,
 }
 
 impl Fault {
@@ -85,6 +88,7 @@ impl Fault {
             ExpiredToken,
             NoHello,
             LoadOff,
+            Busy,
         ]
         .into_iter()
         .find(|fault| fault.code() == code)
@@ -280,7 +284,7 @@ impl Deframer {
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
             let streamed =
-                !matches!(kind, kind::HELLO..=kind::PINGS_WANTED | kind::STAMP..=kind::WRONG_BYTE);
+                !matches!(kind, kind::HELLO..=kind::PINGS_AWAITED | kind::STAMP..=kind::WRONG_BYTE);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

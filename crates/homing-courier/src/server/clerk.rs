@@ -9,7 +9,7 @@ use homing_store::{StoreError, Upload};
 use super::Shared;
 use super::vetting::Wait;
 use crate::protocol::Desk;
-use crate::{Name, Refusal};
+use crate::{Fault, Name, Refusal};
 
 pub(super) struct Clerk {
     shared: Arc<Shared>,
@@ -91,9 +91,15 @@ fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
 }
 
 impl Desk for Clerk {
-    fn admits(&mut self, driver: &Name, expiry_s: u64) -> bool {
+    fn admit(&mut self, driver: &Name, expiry_s: u64) -> Result<(), Fault> {
         self.met_revocation = self.shared.roster.lock().is_revoked(driver, expiry_s);
-        !self.met_revocation
+        if self.met_revocation {
+            return Err(Fault::InvalidToken);
+        }
+        match &*self.shared.admission.load() {
+            Some(admits) if !admits(driver) => Err(Fault::Busy),
+            _ => Ok(()),
+        }
     }
 
     fn begin_photo(

@@ -21,6 +21,7 @@ pub(super) struct Line {
     pub clock: Clock,
     pub state: Mutex<State>,
     is_revoked: AtomicBool,
+    needs_new_alarm: AtomicBool,
 }
 
 pub(super) struct State {
@@ -84,6 +85,7 @@ impl Line {
             clock,
             state,
             is_revoked: false.into(),
+            needs_new_alarm: false.into(),
         }
     }
 
@@ -92,6 +94,16 @@ impl Line {
         let protocol = &mut self.state.lock().protocol;
         self.session
             .with_connection(|session| act(protocol, session, self.clock.now_us()))
+    }
+
+    /// Has the session's task look at the protocol's deadline, which another thread has moved.
+    pub fn ask_for_new_alarm(&self) {
+        self.needs_new_alarm.store(true, Ordering::SeqCst);
+        self.session.set_alarm(Duration::ZERO);
+    }
+
+    pub fn take_request_for_alarm(&self) -> bool {
+        self.needs_new_alarm.swap(false, Ordering::SeqCst)
     }
 
     /// `id` is called under the session's lock, so that IDs drawn from a counter go out in order.

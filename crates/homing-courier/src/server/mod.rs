@@ -3,13 +3,14 @@
 mod activity;
 mod clerk;
 mod line;
+mod pings;
 mod relay;
 mod roster;
 mod task;
 mod vetting;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -22,6 +23,8 @@ use tokio::time::Instant;
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
 use self::line::Line;
 pub use self::line::PendingUpdate;
+use self::pings::Outlet;
+pub use self::pings::{Ping, PingOwner, PingTicket};
 pub use self::relay::Relay;
 use self::roster::Roster;
 use self::task::SessionTask;
@@ -36,12 +39,14 @@ const NOTICE_BACKLOG: usize = 4096;
 pub struct Courier(Arc<Shared>);
 
 type Observer = Box<dyn Fn(&Activity) + Send + Sync>;
+type Admission = Box<dyn Fn(&Name) -> bool + Send + Sync>;
 
 struct Shared {
     config: ArcSwap<Config>,
     store: Option<PhotoStore>,
     observer: ArcSwapOption<Observer>,
-    relay: OnceLock<Arc<Relay>>,
+    admission: ArcSwapOption<Admission>,
+    outlet: ArcSwapOption<Outlet>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     vetting: Arc<Vetting>,
@@ -63,7 +68,8 @@ impl Courier {
             config: ArcSwap::from_pointee(config),
             store,
             observer: ArcSwapOption::empty(),
-            relay: OnceLock::new(),
+            admission: ArcSwapOption::empty(),
+            outlet: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
             vetting: vetting.clone(),
@@ -89,10 +95,21 @@ impl Courier {
         self.0.observer.store(Some(Arc::new(Box::new(observer))));
     }
 
-    /// For an observer that passes pings on. From the first call on, a phone keeps
-    /// each ping until this has passed it, and sends it again if the session ends before that.
+    /// Has `admits` asked before each arrival from now on, on the session's task. After a `false` the
+    /// session is closed as [`Busy`](crate::Fault::Busy), nothing is announced, and the phone comes again.
+    pub fn set_admission(&self, admits: impl Fn(&Name) -> bool + Send + Sync + 'static) {
+        self.0.admission.store(Some(Arc::new(Box::new(admits))));
+    }
+
+    /// Has every ping from now on handed to `owner`, who says what becomes of it. With no owner, a
+    /// ping counts as sent once the observer has had it.
+    pub fn set_ping_owner(&self, owner: Arc<dyn PingOwner>) {
+        self.0.outlet.store(Some(Arc::new(Outlet::new(owner))));
+    }
+
+    /// It does nothing. Use [`Self::set_ping_owner`].
     pub fn relay(&self) -> Arc<Relay> {
-        self.0.relay.get_or_init(Arc::default).clone()
+        Arc::default()
     }
 
     /// Notices from now on. A receiver that falls 4,096 behind is told how many it has lost.

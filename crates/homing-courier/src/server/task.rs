@@ -10,11 +10,10 @@ use homing::quic::Event;
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
-use super::relay::{Kept, Word};
 use super::vetting::Wait;
-use super::{Activity, ActivityKind, Departure, Shared, Visit};
+use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
-use crate::{Fault, Mark, Name};
+use crate::{Fault, Mark, Name, PingOutcome};
 
 /// A token may last longer than a timer can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
@@ -31,9 +30,6 @@ pub(super) struct SessionTask {
     is_vetted: bool,
     /// Set while the hello waits for the backend to learn who is revoked.
     held: Option<Wait<()>>,
-    /// The phone has been asked to keep its pings until they have been passed on.
-    keeps_pings: bool,
-    kept: Option<Box<Kept>>,
 }
 
 impl SessionTask {
@@ -47,8 +43,6 @@ impl SessionTask {
             armed_us: None,
             is_vetted: false,
             held: None,
-            keeps_pings: false,
-            kept: None,
             shared,
         };
         _ = task.handle(Event::Connected);
@@ -59,7 +53,7 @@ impl SessionTask {
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         if let Err(fault) = ready!(self.serve(cx)) {
             self.line.refuse(fault);
-            // The phone counts a ping as delivered once the transport has acknowledged it.
+            // A phone that keeps no pings has forgotten those that the transport acknowledged.
             if matches!(fault, Fault::ExpiredToken | Fault::InvalidToken)
                 && self.listed.is_some()
                 && !self.line.is_revoked()
@@ -100,12 +94,7 @@ impl SessionTask {
                     Event::Alarm => {
                         self.armed_us = None;
                         self.line.act(BackendSession::handle_timeout)?;
-                        self.release_pings(|kept, now_us| now_us >= kept.deadline_us);
-                    }
-                    // The phone would repeat on its next session whatever it still keeps.
-                    Event::Draining => {
-                        self.release_pings(|_, _| true);
-                        self.handle(event)?
+                        self.ask_for_pings();
                     }
                     _ => self.handle(event)?,
                 }
@@ -145,11 +134,6 @@ impl SessionTask {
         } else if self.listed.is_none() {
             self.arrive()?;
         }
-        if !self.keeps_pings && self.shared.relay.get().is_some() {
-            self.keeps_pings = self.line.act(|protocol, session, now_us| {
-                protocol.can_keep_pings() && protocol.release_pings(session, 0, now_us)
-            });
-        }
         self.pass_on(reports);
         outcome
     }
@@ -188,33 +172,34 @@ impl SessionTask {
         }
     }
 
-    fn take_ping(&mut self, ping: Arc<[u8]>, mark: Option<Mark>) {
-        self.release_pings(Kept::is_due);
-        let bytes = ping.len();
-        let after = self.shared.relay.get().map_or(0, |relay| relay.taken());
+    fn take_ping(&mut self, bytes: Arc<[u8]>, mark: Option<Mark>) {
+        let number = mark.map_or(0, |mark| mark.sequence);
+        let Some((driver, _)) = &self.listed else {
+            return;
+        };
+        let ping = (number, bytes.len());
+        if !(self.line).act(|it, session, now_us| it.take_ping(session, ping, now_us)) {
+            return;
+        }
+        let (ping, ticket) = (bytes.clone(), PingTicket::new(&self.line, number));
         self.announce(ActivityKind::Ping { ping, mark });
-        if let (true, Some(relay), Some(mark)) = (self.keeps_pings, self.shared.relay.get(), mark) {
-            let now_us = self.line.clock.now_us();
-            let kept = (self.kept).get_or_insert_with(|| Box::new(Kept::new(after, now_us)));
-            kept.rewind_for(mark.sequence, now_us);
-            kept.add(relay, after, mark.sequence, bytes);
+        match &*self.shared.outlet.load() {
+            Some(outlet) => outlet.owner.take(Ping {
+                driver: driver.clone(),
+                bytes,
+                mark,
+                ticket,
+            }),
+            None => ticket.settle(PingOutcome::Sent),
         }
     }
 
-    fn release_pings(&mut self, is_due: impl FnOnce(&Kept, u64) -> bool) {
-        let (Some(kept), Some(relay)) = (&mut self.kept, self.shared.relay.get()) else {
-            return;
-        };
-        let (line, now_us) = (&self.line, self.line.clock.now_us());
-        let tell = |word| {
-            line.act(|it, session, now_us| match word {
-                Word::Passed(below) => it.release_pings(session, below, now_us),
-                Word::Repeat(below) => it.ask_for_pings(session, below, now_us),
-            })
-        };
-        if is_due(kept, now_us) && kept.release(relay, now_us, tell) {
-            self.kept = None;
-        }
+    fn ask_for_pings(&self) {
+        // The owner is asked outside the session's lock, since it may settle tickets under its own.
+        let outlet = self.shared.outlet.load();
+        let outlet = outlet.as_ref().filter(|it| it.owner.has_room());
+        let has_room = |pings, bytes| outlet.is_some_and(|it| it.admits_repeat(pings, bytes));
+        (self.line).act(|it, session, now_us| it.ask_for_pings(session, now_us, has_room));
     }
 
     fn announce(&self, kind: ActivityKind) {
@@ -229,14 +214,16 @@ impl SessionTask {
 
     fn set_alarm(&mut self) {
         let deadline_us = self.line.state.lock().protocol.deadline_us();
-        let release_us = self.kept.as_ref().map(|kept| kept.deadline_us);
-        let deadline_us = deadline_us.into_iter().chain(release_us).min();
         if let Some(deadline_us) = deadline_us.and_then(NonZeroU64::new)
             && self.armed_us.replace(deadline_us) != Some(deadline_us)
         {
             let wait_us = deadline_us.get().saturating_sub(self.line.clock.now_us());
             let wait = Duration::from_micros(wait_us).min(LONGEST_SLEEP);
             self.line.session.set_alarm(wait);
+            // That may have replaced an alarm that another thread had just set.
+            if self.line.take_request_for_alarm() {
+                self.line.session.set_alarm(Duration::ZERO);
+            }
         }
     }
 

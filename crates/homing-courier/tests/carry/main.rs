@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use homing::quic::Time;
 use homing_courier::protocol::{Contents, End, Event, Persistence, PhoneEvent, REMEMBERED_UPDATES};
-use homing_courier::{Fault, Refusal, UpdateError, UpdateId, UpdateOutcome};
+use homing_courier::{
+    Fault, PingBacklog, PingOutcome, Refusal, UpdateError, UpdateId, UpdateOutcome,
+};
 
 use self::world::{BACKENDS, ONE_WAY, World, token};
 
@@ -36,12 +38,18 @@ fn is_start(event: &PhoneEvent) -> bool {
 fn disturb(world: &mut World) {
     let owner = world.owner().unwrap_or(0);
     let spell = Duration::from_millis(world.dice.below(5000));
-    match world.dice.below(6) {
+    match world.dice.below(8) {
         0 => world.kill(owner),
         1 => world.drain(owner, spell),
         2 => world.backends[owner].paused_until = world.now + spell,
         3 => world.backends[owner].store_fails ^= true,
         4 => world.loss_percent = [0, 5, 20, 100][world.dice.below(4) as usize],
+        5 => world.backends[owner].is_full ^= true,
+        6 => {
+            use PingOutcome::{Refused, Saved, Sent};
+            let outcomes = [None, Some(Saved), Some(Sent), Some(Refused)];
+            world.backends[owner].ping_outcome = outcomes[world.dice.below(4) as usize];
+        }
         _ => world.is_reading ^= true,
     }
 }
@@ -71,7 +79,8 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
                     world.send_photo(photos, size, Persistence::UntilStored);
                     photos += 1;
                 }
-                2..6 => pings = world.phone.send_ping(ping(pings)) + 1,
+                2 => pings = world.phone.send_awaited_ping(ping(pings)).unwrap() + 1,
+                3..6 => pings = world.phone.send_ping(ping(pings)).unwrap() + 1,
                 6..10 => {
                     _ = world.send_update(world.owner().unwrap_or(0), id(updates));
                     updates += 1;
@@ -83,10 +92,13 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
             world.run(100);
         }
         (world.loss_percent, world.is_reading) = (0, true);
-        (world.backends.iter_mut()).for_each(|backend| backend.store_fails = false);
+        for backend in &mut world.backends {
+            (backend.store_fails, backend.is_full) = (false, false);
+            backend.ping_outcome = Some(PingOutcome::Saved);
+        }
         // A phone that sends nothing cannot notice a backend that has vanished.
         for _ in 0..90 {
-            pings = world.phone.send_ping(ping(pings)) + 1;
+            pings = world.phone.send_ping(ping(pings)).unwrap() + 1;
             repeat_updates(&mut world, updates);
             world.run(1000);
         }
@@ -101,8 +113,11 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
             mark.instance == seed && **ping == mark.sequence.to_be_bytes()
         };
         assert!(seen.pings.iter().all(is_its_own));
-        let marks: BTreeSet<_> = seen.pings.iter().map(|(mark, _)| mark.sequence).collect();
-        assert!(marks.into_iter().eq(0..pings));
+        // Each ping is first passed on in its turn, whichever backends repeat it later.
+        let mut passed = BTreeSet::new();
+        let marks = seen.pings.iter().map(|(mark, _)| mark.sequence);
+        assert!(marks.filter(|&it| passed.insert(it)).eq(0..pings));
+        assert!(world.pings_settled + 32 >= pings);
 
         assert!(seen.read_updates.is_sorted_by(|a, b| a < b));
         for sequence in 0..updates {
@@ -163,11 +178,11 @@ fn a_drain_on_a_slow_link_restarts_only_the_photo_that_it_cuts_off() {
 fn work_goes_round_a_silent_backend_and_its_session_is_then_closed() {
     let mut world = connected(3);
     world.backends[0].paused_until = world.now + Duration::from_secs(6);
-    world.phone.send_ping(ping(0));
+    world.phone.send_awaited_ping(ping(0)).unwrap();
     world.phone.send_probe(&mut world.dialer);
     world.send_photo(0, 100_000, Persistence::Brief);
     world.run(3000);
-    assert_eq!(world.count(|it| *it == PhoneEvent::PingDelivered(0)), 1);
+    assert_eq!(world.pings_settled, 1);
     assert!(!world.phone.awaits_answer());
     assert_eq!(world.count(|it| *it == PhoneEvent::Ended(0, End::Left)), 1);
 
@@ -332,14 +347,69 @@ fn a_quiet_senders_update_is_not_read_again_however_many_others_follow() {
 }
 
 #[test]
-fn pings_without_coverage_are_bounded_and_the_gap_shows_in_their_marks() {
-    let mut world = World::new(9);
-    (0..1500).for_each(|number| _ = world.phone.send_ping(ping(number)));
-    world.run(2000);
+fn pings_past_the_phones_limit_are_refused_and_none_that_it_took_is_lost() {
+    for (bytes, room) in [(8, 1024), (65_536, 8)] {
+        let mut world = World::new(9);
+        let ping = Contents::Bytes(vec![0; bytes].into());
+        for number in 0..1500 {
+            let expected = (number < room).then_some(number).ok_or(PingBacklog);
+            assert_eq!(world.phone.send_ping(ping.clone()), expected);
+        }
+        world.run(3000);
+        let marks = world.seen.pings.iter().map(|(mark, _)| mark.sequence);
+        assert!(marks.eq(0..room));
+        assert_eq!(world.phone.send_ping(ping), Ok(room));
+    }
+}
+
+#[test]
+fn a_ping_that_its_backend_had_not_passed_on_outlives_that_backend() {
+    let mut world = connected(14);
+    world.backends[0].ping_outcome = None;
+    world.phone.send_awaited_ping(ping(0)).unwrap();
+    world.run(60_000);
+    assert_eq!(world.pings_settled, 0);
+    world.kill(0);
+    world.run(3000);
+    assert_eq!((world.pings_settled, world.seen.pings.len()), (1, 1));
+}
+
+#[test]
+fn a_full_backend_leaves_pings_on_the_phone_and_later_takes_each_once_and_in_order() {
+    let mut world = connected(15);
+    for number in 0..100 {
+        world.backends[0].is_full = (10..60).contains(&number);
+        world.phone.send_ping(ping(number)).unwrap();
+        world.run(100);
+    }
     let marks = world.seen.pings.iter().map(|(mark, _)| mark.sequence);
-    assert!(marks.eq(476..1500));
-    let is_drop = |it: &PhoneEvent| matches!(it, PhoneEvent::PingDropped(_));
-    assert_eq!(world.count(is_drop), 476);
+    assert!(marks.eq(0..100));
+}
+
+#[test]
+fn an_awaited_outcome_takes_one_round_trip_and_the_others_seldom_take_a_packet() {
+    let mut world = connected(16);
+    world.phone.send_awaited_ping(ping(0)).unwrap();
+    world.run(2 * ONE_WAY.as_millis() as u64 + 5);
+    assert_eq!(world.pings_settled, 1);
+
+    // The phone's datagrams for 60 pings, ten seconds apart.
+    let cost = |ping: Option<Contents>, has_updates: bool| {
+        let mut world = connected(16);
+        world.seen.datagrams = 0;
+        for number in 0..60 {
+            _ = ping.clone().map(|it| world.phone.send_ping(it).unwrap());
+            world.run(5000);
+            _ = has_updates.then(|| world.send_update(0, id(number)).unwrap());
+            world.run(5000);
+        }
+        assert!(ping.is_none() || world.pings_settled >= 57);
+        world.seen.datagrams
+    };
+    let (alone, beside_updates) = (cost(Some(ping(0)), false), cost(Some(ping(0)), true));
+    let only_updates = cost(None, true);
+    println!("{alone} datagrams alone, {beside_updates} with updates, {only_updates} for those");
+    assert!(alone <= 60 + 20 && beside_updates <= only_updates + 60);
 }
 
 #[test]
@@ -366,7 +436,7 @@ fn a_backlog_of_pings_is_reported_a_few_at_a_time() {
 fn a_revoked_driver_is_refused_before_a_welcome_is_written() {
     let mut world = World::new(1);
     world.token = token("revoked", u64::MAX);
-    world.phone.send_ping(ping(0));
+    world.phone.send_ping(ping(0)).unwrap();
     world.run(1000);
     assert_eq!(world.seen.faults.first(), Some(&Fault::InvalidToken));
     let is_welcome = |it: &PhoneEvent| matches!(it, PhoneEvent::Session(_, Event::Welcomed(_)));

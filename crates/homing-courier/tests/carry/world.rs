@@ -15,7 +15,8 @@ use homing_courier::protocol::{
     BackendSession, Contents, Desk, Persistence, Phone, PhoneEvent, Photo, Report, test_photo,
 };
 use homing_courier::{
-    ALPN, Config, Fault, Mark, Name, Refusal, TokenKey, UpdateError, UpdateId, UpdateOutcome,
+    ALPN, Config, Fault, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
+    UpdateOutcome,
 };
 
 pub const BACKENDS: usize = 3;
@@ -38,6 +39,7 @@ pub struct World {
     /// Every backend's store fails these deliveries.
     pub unstorable: Vec<Name>,
     pub seen: Seen,
+    pub pings_settled: u64,
     server: ServerConfig,
     uplink_free_at: Time,
     /// Each datagram with its time of arrival and the phone's port.
@@ -52,6 +54,8 @@ pub struct Seen {
     pub read_updates: Vec<Vec<u8>>,
     pub outcomes: Vec<(UpdateId, UpdateOutcome)>,
     pub pings: Vec<(Mark, Arc<[u8]>)>,
+    /// What any backend has said of each ping.
+    pub ping_outcomes: Vec<(u64, PingOutcome)>,
     pub stored: BTreeMap<Name, Vec<u8>>,
     pub faults: Vec<Fault>,
     /// How many the phone has sent.
@@ -66,6 +70,9 @@ pub struct Backend {
     pub paused_until: Time,
     pub store_fails: bool,
     pub store_hangs: bool,
+    /// What it does with pings: it holds them until this is set, and takes none while it is full.
+    pub ping_outcome: Option<PingOutcome>,
+    pub is_full: bool,
     unstorable: Vec<Name>,
     stops_at: Option<Time>,
     inbox: Vec<(u32, Vec<u8>)>,
@@ -75,6 +82,7 @@ struct Served {
     protocol: BackendSession,
     photos: Photos,
     unanswered: VecDeque<UpdateId>,
+    held_pings: Vec<(Mark, Arc<[u8]>)>,
 }
 
 #[derive(Default)]
@@ -131,6 +139,7 @@ impl World {
             is_reading: true,
             unstorable: Vec::new(),
             seen: Seen::default(),
+            pings_settled: 0,
             server,
             dice,
             uplink_free_at: Time::ZERO,
@@ -282,9 +291,11 @@ impl World {
                     dialer.release(now, SessionNumber(number));
                     dialer.dial(now);
                 }
-                PhoneEvent::PingDelivered(number) => {
-                    let arrived = |(mark, _): &(Mark, _)| mark.sequence == number;
-                    assert!(self.seen.pings.iter().any(arrived), "ping {number}");
+                PhoneEvent::PingsSettled(below, outcome) => {
+                    for number in std::mem::replace(&mut self.pings_settled, below)..below {
+                        let said = &self.seen.ping_outcomes;
+                        assert!(said.contains(&(number, outcome)), "ping {number}");
+                    }
                 }
                 PhoneEvent::PhotoDone(ref photo, Ok(())) => {
                     let stored = self.seen.stored[&photo.delivery].clone();
@@ -318,6 +329,8 @@ impl Backend {
             paused_until: Time::ZERO,
             store_fails: false,
             store_hangs: false,
+            ping_outcome: Some(PingOutcome::Saved),
+            is_full: false,
             unstorable: Vec::new(),
             stops_at: None,
             inbox: Vec::new(),
@@ -337,6 +350,7 @@ impl Backend {
                 protocol: BackendSession::new(now_us),
                 photos: Photos::default(),
                 unanswered: VecDeque::new(),
+                held_pings: Vec::new(),
             });
             let mut next = Some(event);
             while let Some(event) = next.take() {
@@ -351,9 +365,12 @@ impl Backend {
             }
         }
         let is_due = |it: &Served| it.protocol.deadline_us().is_some_and(|at| at <= now_us);
-        let due = self.sessions.iter().filter(|(_, served)| is_due(served));
+        let (has_room, settles) = (!self.is_full, self.ping_outcome.is_some());
+        let has_work = |it: &Served| is_due(it) || settles && !it.held_pings.is_empty();
+        let due = self.sessions.iter().filter(|(_, served)| has_work(served));
         for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.act(key, now, seen, |protocol, connection, _| {
+                protocol.ask_for_pings(connection, now_us, |_, _| has_room);
                 protocol.handle_timeout(connection, now_us)
             });
         }
@@ -380,10 +397,19 @@ impl Backend {
             let outcome = (!fails).then(|| _ = seen.stored.insert(delivery, photo));
             (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
         }
+        let now_us = now.as_micros();
         for (count, report) in (1..).zip(served.protocol.take_reports()) {
             seen.most_reports = seen.most_reports.max(count);
             match report {
-                Report::Ping(ping, mark) => seen.pings.push((mark.unwrap(), ping)),
+                Report::Ping(ping, mark) => {
+                    let (protocol, mark) = (&mut served.protocol, mark.unwrap());
+                    if protocol.take_ping(connection, (mark.sequence, ping.len()), now_us) {
+                        match self.is_full {
+                            true => protocol.give_back_ping(mark.sequence, now_us),
+                            false => served.held_pings.push((mark, ping)),
+                        }
+                    }
+                }
                 Report::Answer(answer) => {
                     let id = served.unanswered.pop_front().unwrap();
                     seen.outcomes.push((id, answer.outcome));
@@ -391,12 +417,21 @@ impl Backend {
                 Report::Photo(..) => {}
             }
         }
+        let Some(outcome) = self.ping_outcome else {
+            return;
+        };
+        for (mark, ping) in served.held_pings.drain(..) {
+            (served.protocol).settle_ping(connection, (mark.sequence, outcome), now_us);
+            seen.ping_outcomes.push((mark.sequence, outcome));
+            seen.pings.push((mark, ping));
+        }
     }
 }
 
 impl Desk for Photos {
-    fn admits(&mut self, driver: &Name, _: u64) -> bool {
-        driver.as_str() != "revoked"
+    fn admit(&mut self, driver: &Name, _: u64) -> Result<(), Fault> {
+        let is_welcome = driver.as_str() != "revoked";
+        is_welcome.then_some(()).ok_or(Fault::InvalidToken)
     }
 
     fn begin_photo(&mut self, stream: StreamId, _: &Name, delivery: &Name) -> Result<(), Refusal> {

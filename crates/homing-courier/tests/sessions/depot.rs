@@ -23,7 +23,6 @@ pub struct Depot {
 
 #[derive(Default)]
 struct Switch {
-    long_headers: usize,
     backends: Vec<SocketAddr>,
     uploaded_bytes: usize,
     /// Past this, the phone's datagrams are lost.
@@ -103,16 +102,6 @@ impl Depot {
         .unwrap();
     }
 
-    /// Does something, and returns once the phone has begun another handshake.
-    pub async fn dial_after(&self, cause: impl FnOnce()) {
-        let mut switch = self.switch.subscribe();
-        let before = switch.borrow().long_headers;
-        cause();
-        soon(switch.wait_for(|it| it.long_headers > before))
-            .await
-            .unwrap();
-    }
-
     pub fn resume(&self) {
         self.switch.send_modify(|switch| switch.limit = None);
     }
@@ -151,7 +140,6 @@ async fn run_switch(front: UdpSocket, switch: watch::Sender<Switch>) {
             switch.send_modify(|switch| {
                 if switch.uploaded_bytes < switch.limit.unwrap_or(usize::MAX) {
                     switch.uploaded_bytes += length;
-                    switch.long_headers += usize::from(buffer[0] >> 7);
                     let count = if buffer[0] & 0x80 == 0 { usize::MAX } else { 1 };
                     backends.extend(switch.backends.iter().rev().take(count));
                 }

@@ -1,8 +1,8 @@
 //! What the operator's code is told of drivers and of its updates.
 
 use homing_courier::{
-    Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault,
-    TokenKey, UpdateError, UpdateId, UpdateOutcome,
+    Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault, Ping,
+    PingOutcome, PingOwner, TokenKey, UpdateError, UpdateId, UpdateOutcome,
 };
 use homing_dispatch::{Hold, Ledger, follow};
 use tokio::sync::{mpsc, watch};
@@ -147,14 +147,23 @@ async fn what_a_driver_sends_waits_unconfirmed_while_the_backend_cannot_tell_who
 }
 
 #[tokio::test]
-async fn a_confirmed_ping_is_read_though_the_backend_then_stops_serving_or_drops_the_key() {
+async fn an_acknowledged_ping_is_read_though_the_backend_then_stops_serving_or_drops_the_key() {
     for drops_key in [false, true] {
         let (depot, _server) = Depot::start(config()).await;
-        let mut activities = observe(&depot.courier);
-        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+        let (mut activities, client) = (observe(&depot.courier), depot.client());
+        let (courier, _) = CourierClient::new(client.clone(), &token(u64::MAX));
         assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
         depot.is_lagging.send_replace(true);
-        soon(courier.ping_confirmed(b"here")).await.unwrap();
+        courier.ping(&[0; 1000]).await.unwrap();
+        // A phone that keeps no pings would now forget this one.
+        let session = client.session().await.unwrap();
+        let outstanding = || session.with_connection(|it| it.watch_delivery(homing::StreamId(0)));
+        soon(async {
+            while outstanding().is_none_or(|it| it.start < 1000 || !it.is_empty()) {
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+        })
+        .await;
         match drops_key {
             true => (depot.courier).set_config(Config::new(TokenKey::new(&[2; 32]))),
             false => depot.courier.serve_until(Some(tokio::time::Instant::now())),
@@ -239,110 +248,94 @@ async fn a_hung_store_holds_the_sessions_of_a_backend_without_dispatch_for_five_
     }
 }
 
+struct Owner(mpsc::UnboundedSender<Ping>);
+
+impl PingOwner for Owner {
+    fn take(&self, ping: Ping) {
+        _ = self.0.send(ping);
+    }
+
+    fn has_room(&self) -> bool {
+        true
+    }
+}
+
+fn own_pings(depot: &Depot) -> mpsc::UnboundedReceiver<Ping> {
+    let (sender, taken) = mpsc::unbounded_channel();
+    (depot.courier).set_ping_owner(std::sync::Arc::new(Owner(sender)));
+    taken
+}
+
 #[tokio::test]
-async fn a_confirmed_ping_goes_again_on_the_next_session_unless_it_has_been_passed_on() {
-    for (relays, left, expected) in [(true, 2, &b"abc"[..]), (true, 0, b"c"), (false, 2, b"c")] {
-        let (depot, old) = Depot::start(config()).await;
-        let relay = if relays {
-            depot.courier.relay()
-        } else {
-            Default::default()
+async fn a_driver_who_is_not_admitted_for_now_comes_again_and_is_told_of_no_refusal() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (mut activities, asked) = (observe(&depot.courier), std::sync::atomic::AtomicU8::new(0));
+    (depot.courier)
+        .set_admission(move |_| asked.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 0);
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.ping_confirmed(b"a")).await.unwrap();
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    assert!(matches!(
+        next(&mut activities).await,
+        ActivityKind::Ping { .. }
+    ));
+}
+
+#[tokio::test]
+async fn a_ping_is_confirmed_only_by_its_owners_word() {
+    let (depot, _server) = Depot::start(config()).await;
+    let mut taken = own_pings(&depot);
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    for (word, expected) in [
+        (PingOutcome::Saved, Ok(PingOutcome::Saved)),
+        (PingOutcome::Refused, Err(ClientError::PingRefused)),
+        (PingOutcome::Sent, Ok(PingOutcome::Sent)),
+    ] {
+        let mut confirmed = std::pin::pin!(courier.ping_confirmed(b"a"));
+        // A receipt shows that the transport has acknowledged the ping.
+        let held = async {
+            let ping = taken.recv().await.unwrap();
+            courier.upload(1.into(), "photo").await.unwrap();
+            ping
         };
-        let (taker, (sender, mut heard)) = (relay.clone(), mpsc::unbounded_channel());
-        depot.courier.set_observer(move |activity| {
-            if let ActivityKind::Ping { .. } = activity.kind {
-                taker.take();
-            }
-            _ = sender.send(activity.clone());
-        });
-        let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
-        soon(courier.ping_confirmed(b"a")).await.unwrap();
-        soon(courier.ping_confirmed(b"b")).await.unwrap();
-        for _ in ["arrival", "a", "b"] {
-            next(&mut heard).await;
+        tokio::select! {
+            early = &mut confirmed => panic!("{early:?}"),
+            ping = soon(held) => ping.ticket.settle(word),
         }
-        relay.pass_all_but(left);
-        (depot.dial_after(|| old.drain(std::time::Duration::from_secs(120)))).await;
-        // The first answer shows that the backend has sent its word, and the second that it came.
-        for sequence in [1, 2] {
-            let id = UpdateId {
-                sender: 1,
-                sequence,
-            };
-            let sent = depot.courier.send_numbered_update(&driver(), id, b"route");
-            soon(updates.recv()).await.unwrap();
-            assert_eq!(soon(sent.unwrap()).await, UpdateOutcome::Read);
-        }
-        let _new = depot.add_backend();
-        while !matches!(next(&mut heard).await, ActivityKind::Arrived) {}
-        soon(courier.ping_confirmed(b"c")).await.unwrap();
-        let mut again = Vec::new();
-        while again.last() != Some(&b'c') {
-            if let ActivityKind::Ping { ping, mark } = next(&mut heard).await {
-                assert_eq!(mark.unwrap().sequence, u64::from(ping[0] - b'a'));
-                again.push(ping[0]);
-            }
-        }
-        assert_eq!(again, expected);
+        assert_eq!(soon(confirmed).await, expected);
     }
 }
 
 #[tokio::test]
-async fn a_confirmed_ping_that_the_backend_drops_goes_again_on_the_same_session() {
-    let (depot, _server) = Depot::start(config()).await;
-    let (relay, (sender, mut heard)) = (depot.courier.relay(), mpsc::unbounded_channel());
-    let is_first = std::sync::atomic::AtomicBool::new(true);
-    depot.courier.set_observer(move |activity| {
-        if let ActivityKind::Ping { mark, .. } = activity.kind {
-            relay.take();
-            match is_first.swap(false, std::sync::atomic::Ordering::Relaxed) {
-                true => relay.drop_before(0),
-                false => _ = sender.send(mark.unwrap().sequence),
-            }
-            relay.pass_all_but(0);
-        }
-    });
+async fn a_ping_goes_again_on_the_next_session_unless_it_has_been_settled() {
+    let (depot, old) = Depot::start(config()).await;
+    let mut taken = own_pings(&depot);
     let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-    // The first is so large that the second draws the backend's word.
-    soon(courier.ping_confirmed(&[0; 40_000])).await.unwrap();
-    soon(courier.ping_confirmed(b"b")).await.unwrap();
-    for sequence in [1, 0, 1] {
-        assert_eq!(soon(heard.recv()).await, Some(sequence));
-    }
-    soon(courier.ping_confirmed(b"c")).await.unwrap();
-    assert_eq!(soon(heard.recv()).await, Some(2));
+    let settle = async { (taken.recv().await.unwrap().ticket).settle(PingOutcome::Saved) };
+    let (confirmed, ()) = soon(async { tokio::join!(courier.ping_confirmed(b"a"), settle) }).await;
+    confirmed.unwrap();
+    courier.ping(b"b").await.unwrap();
+    let held = soon(taken.recv()).await.unwrap();
+    let _new = depot.add_backend();
+    old.drain(std::time::Duration::from_secs(120));
+    let again = soon(taken.recv()).await.unwrap();
+    assert_eq!((&*again.bytes, again.mark), (&b"b"[..], held.mark));
 }
 
 #[tokio::test]
-async fn pings_that_came_after_a_drop_do_not_go_again_but_for_the_latest() {
+async fn a_ping_whose_ticket_is_dropped_goes_again_on_the_same_session_with_those_after_it() {
     let (depot, _server) = Depot::start(config()).await;
-    let (relay, (sender, mut heard)) = (depot.courier.relay(), mpsc::unbounded_channel());
-    let is_first = std::sync::atomic::AtomicBool::new(true);
-    relay.set_crowded(true);
-    depot.courier.set_observer(move |activity| {
-        if let ActivityKind::Ping { mark, .. } = activity.kind {
-            let sequence = mark.unwrap().sequence;
-            relay.take();
-            match is_first.swap(false, std::sync::atomic::Ordering::Relaxed) {
-                true => relay.drop_before(0),
-                false => _ = sender.send(sequence),
-            }
-            if sequence == 3 {
-                relay.set_crowded(false);
-            }
-            relay.pass_all_but(0);
-        }
-    });
+    let mut taken = own_pings(&depot);
     let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-    for _ in 0..3 {
-        soon(courier.ping_confirmed(b"a")).await.unwrap();
+    let mut held = Vec::new();
+    for ping in [b"a", b"b", b"c"] {
+        courier.ping(ping).await.unwrap();
+        held.push(soon(taken.recv()).await.unwrap());
     }
-    // This one is so large that the next draws the backend's word.
-    soon(courier.ping_confirmed(&[0; 40_000])).await.unwrap();
-    soon(courier.ping_confirmed(b"b")).await.unwrap();
-    for sequence in [1, 2, 3, 4, 0, 4] {
-        assert_eq!(soon(heard.recv()).await, Some(sequence));
+    held.remove(1);
+    courier.ping(b"d").await.unwrap();
+    for expected in [b"b", b"c", b"d"] {
+        held.push(soon(taken.recv()).await.unwrap());
+        assert_eq!(*held.last().unwrap().bytes, *expected);
     }
-    soon(courier.ping_confirmed(b"c")).await.unwrap();
-    assert_eq!(soon(heard.recv()).await, Some(5));
 }

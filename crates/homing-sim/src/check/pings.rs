@@ -18,10 +18,11 @@ struct Ping {
 }
 
 impl Judge {
-    /// The phone has given up its pings up to this one, which will never arrive.
-    pub fn ping_dropped(&mut self, phone: u32, number: u64) {
-        let pings = &mut self.phones[phone as usize].pings;
-        self.pings_awaited -= pings.drop_through(number, &mut self.results);
+    /// The phone had no room for a ping, which will never arrive.
+    pub fn ping_refused(&mut self, at: Duration) {
+        if self.load_end.is_none_or(|end| at < end) {
+            self.results.ping.record_infinite();
+        }
     }
 }
 
@@ -62,18 +63,11 @@ impl Pings {
 
     /// The run is over, so those that are left never arrived.
     pub fn give_up(&mut self, results: &mut Results) {
-        self.drop_through(u64::MAX, results);
-    }
-
-    /// Records that the pings up to `number` never arrived, and says how many they were.
-    pub fn drop_through(&mut self, number: u64, results: &mut Results) -> usize {
-        let count = self.0.partition_point(|ping| ping.number <= number);
-        for ping in self.0.drain(..count) {
+        for ping in self.0.drain(..) {
             results.ping.record_infinite();
             if ping.met_fault == Some(true) {
                 results.ping_met_fault.record_infinite();
             }
         }
-        count
     }
 }

@@ -11,8 +11,6 @@ pub(super) struct Link {
     pub session: u32,
     pub protocol: PhoneSession,
     pub is_welcomed: bool,
-    /// Its backend says which pings it has passed on.
-    pub relays_pings: bool,
     pub is_draining: bool,
     pub is_silent: bool,
     /// Updates were left in the stream, because the application had not read earlier ones.
@@ -22,7 +20,7 @@ pub(super) struct Link {
     /// Where the last answer to an update ends in the control stream.
     answers_end: u64,
     /// What the transport was last told.
-    awaits_receipt: bool,
+    awaits_answer: bool,
 }
 
 impl Link {
@@ -31,13 +29,12 @@ impl Link {
             session,
             protocol,
             is_welcomed: false,
-            relays_pings: false,
             is_draining: false,
             is_silent: false,
             has_unread: false,
             probe: None,
             answers_end: 0,
-            awaits_receipt: false,
+            awaits_answer: false,
         }
     }
 
@@ -67,10 +64,10 @@ impl Link {
         self.protocol.unconfirmed().len() > 0
     }
 
-    /// Has the transport watch the backend for as long as a receipt is owed.
-    pub fn watch_backend(&mut self, sessions: &mut impl Sessions) {
-        let awaits = self.has_photos();
-        if std::mem::replace(&mut self.awaits_receipt, awaits) != awaits {
+    /// Has the transport watch the backend for as long as a receipt or an awaited outcome is owed.
+    pub fn watch_backend(&mut self, sessions: &mut impl Sessions, awaits_pings: bool) {
+        let awaits = awaits_pings || self.has_photos();
+        if std::mem::replace(&mut self.awaits_answer, awaits) != awaits {
             sessions.with(self.session, |it| it.set_awaiting_answer(awaits));
         }
     }

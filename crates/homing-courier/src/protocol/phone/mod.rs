@@ -1,5 +1,5 @@
 //! The phone's application above its sessions: it carries pings, probes and photos from one to the
-//! next, until a backend has them.
+//! next, until each has its outcome.
 
 mod inbox;
 mod link;
@@ -15,10 +15,11 @@ use self::link::Link;
 pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 use self::photos::Photos;
 pub use self::photos::{Persistence, Photo};
+pub use self::pings::PingBacklog;
 use self::pings::Pings;
 use super::{
-    CONTROL_STREAM, Chooser, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, Refusal,
-    UpdateId,
+    CONTROL_STREAM, Chooser, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome,
+    Refusal, UpdateId,
 };
 use crate::Name;
 
@@ -41,10 +42,8 @@ pub enum PhoneEvent {
     Session(u32, Event),
     /// An update has come on this session. [`Phone::next_update`] gives it in its turn.
     UpdateArrived(u32),
-    /// A backend has the ping with this number, and no earlier one is still waiting.
-    PingDelivered(u64),
-    /// Too many pings were waiting, and this one was the oldest.
-    PingDropped(u64),
+    /// This became of the pings below this number, that had no outcome yet.
+    PingsSettled(u64, PingOutcome),
     /// The latest probe has had no echo, and was sent again under a new session and number.
     ProbeResent(u32, u32),
     PhotoBegan {
@@ -175,7 +174,9 @@ impl Phone {
         }
         (self.photos).advance(sessions, &mut self.links, now_us, &mut self.events);
         self.let_go_of_spent(sessions);
-        (self.links.iter_mut()).for_each(|link| link.watch_backend(sessions));
+        for (age, link) in self.links.iter_mut().rev().enumerate() {
+            link.watch_backend(sessions, age == 0 && self.pings.is_awaited());
+        }
         std::mem::take(&mut self.events)
     }
 
@@ -184,9 +185,15 @@ impl Phone {
         self.photos.deadline_us()
     }
 
-    /// Queues a ping, and returns its number. Numbers count from 0.
-    pub fn send_ping(&mut self, ping: Contents) -> u64 {
-        self.pings.push(ping, &mut self.events)
+    /// Queues a ping, and returns its number. Numbers count from 0. Its outcome may take 45 s, since
+    /// it waits for a packet that is coming anyway.
+    pub fn send_ping(&mut self, ping: Contents) -> Result<u64, PingBacklog> {
+        self.pings.push(ping, false)
+    }
+
+    /// Like [`Self::send_ping`], but the outcome comes as soon as it is known, for one more packet.
+    pub fn send_awaited_ping(&mut self, ping: Contents) -> Result<u64, PingBacklog> {
+        self.pings.push(ping, true)
     }
 
     /// Queues a photo behind those that are waiting.
@@ -296,10 +303,9 @@ impl Phone {
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::ChosenBy(chooser) => return self.inbox.get_or_insert_default().mark(chooser),
-            Event::PingsWanted(below) => return self.pings.repeat(session, below),
-            Event::PingsPassed(below) => {
-                link.relays_pings = true;
-                return self.pings.release(below);
+            Event::PingsWanted => return self.pings.repeat(session),
+            Event::PingsSettled(below, outcome) => {
+                return self.pings.settle(below, outcome, &mut self.events);
             }
             event => {
                 link.is_welcomed |= matches!(event, Event::Welcomed(_));

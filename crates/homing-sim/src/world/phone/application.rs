@@ -37,8 +37,10 @@ impl Phone {
     }
 
     pub fn send_ping(&mut self, size: u32, stage: &mut Stage) {
-        let number = self.courier.send_ping(Contents::Test(size.into()));
-        stage.judge.ping_written(stage.at(), self.index, number);
+        match self.courier.send_ping(Contents::Test(size.into())) {
+            Ok(number) => stage.judge.ping_written(stage.at(), self.index, number),
+            Err(_) => stage.judge.ping_refused(stage.at()),
+        }
         self.drive(stage);
     }
 
@@ -161,8 +163,9 @@ impl Phone {
             PhoneEvent::UpdateArrived(serial) => {
                 stage.judge.wrong_data(at, id(serial), UNPLANNED.into())
             }
-            PhoneEvent::PingDelivered(number) => stage.judge.ping_acknowledged(at, phone, number),
-            PhoneEvent::PingDropped(number) => stage.judge.ping_dropped(phone, number),
+            PhoneEvent::PingsSettled(below, _) => {
+                stage.judge.ping_acknowledged(at, phone, below - 1)
+            }
             PhoneEvent::ProbeResent(serial, probe) => {
                 (stage.judge).probe_resent(id(serial), probe_name(id(serial), probe))
             }
