@@ -1,0 +1,25 @@
+//! The databases, which know no rule, and the worker that feeds one of them.
+
+pub(crate) mod sqlite;
+pub(crate) mod worker;
+
+use crate::script::{Rows, Script};
+use crate::{Error, LedgerId, Part};
+
+/// One connection. Its worker has a thread to itself, so a call may block.
+pub(crate) trait Database: Send + 'static {
+    /// Names the database in messages, with no password.
+    fn place(&self) -> String;
+
+    fn is_connected(&self) -> bool;
+
+    async fn connect(&mut self) -> Result<(), Error>;
+
+    fn disconnect(&mut self);
+
+    /// Makes the tables, unless they exist. It needs no connection, and leaves none.
+    async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error>;
+
+    /// Gives each statement's rows, once the commit is sure to last.
+    async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error>;
+}

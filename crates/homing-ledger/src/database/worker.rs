@@ -1,0 +1,240 @@
+//! Feeds one connection from a bounded queue, and checks the ledger whenever it connects.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::Database;
+use crate::rules::FORMAT;
+use crate::script::{Operation, Results, Rows, Script, sql};
+use crate::{Error, LedgerId, Part, ReadHead, Refusal};
+
+/// The longest that a caller waits for an answer.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// After a failure to connect, requests get the same error for this long.
+const RETRY: Duration = Duration::from_millis(250);
+const QUEUE: usize = 1024;
+/// No more requests join a transaction that has this many statements.
+const BATCH_STATEMENTS: usize = 640;
+
+enum Task {
+    Found(LedgerId),
+    Run(Script),
+}
+
+struct Request {
+    task: Task,
+    answer: oneshot::Sender<Result<Vec<Rows>, Error>>,
+}
+
+impl Request {
+    /// The driver, if the request concerns exactly one. Such requests can share a commit.
+    fn sole_driver(&self) -> Option<(&[u8; 16], &Script)> {
+        match &self.task {
+            Task::Run(script) if script.drivers.len() == 1 => Some((&script.drivers[0], script)),
+            _ => None,
+        }
+    }
+}
+
+/// The worker ends when the last of these is dropped.
+#[derive(Clone, Debug)]
+pub(crate) struct Queue {
+    requests: mpsc::Sender<Request>,
+    pub(crate) part: Part,
+    pub(crate) place: Arc<str>,
+}
+
+impl Queue {
+    /// `id` is shared by a ledger's parts, and is set by the first to connect.
+    pub(crate) fn start(database: impl Database, part: Part, id: Arc<OnceLock<LedgerId>>) -> Self {
+        let (requests, queue) = mpsc::channel(QUEUE);
+        let place = database.place().into();
+        let worker = Worker {
+            database,
+            part,
+            id,
+            failure: None,
+        };
+        let thread = std::thread::Builder::new()
+            .name("ledger".into())
+            .spawn(move || {
+                let runtime = tokio::runtime::Builder::new_current_thread()
+                    .enable_all()
+                    .build();
+                runtime
+                    .expect("a runtime for the ledger")
+                    .block_on(worker.serve(queue));
+            });
+        thread.expect("a thread for the ledger");
+        Self {
+            requests,
+            part,
+            place,
+        }
+    }
+
+    pub(crate) async fn found(&self, id: LedgerId) -> Result<(), Error> {
+        self.ask(Task::Found(id)).await.map(drop)
+    }
+
+    pub(crate) async fn run(&self, script: Script) -> Result<Results, Error> {
+        let mut parts = (script.drivers.iter()).map(|id| Part::of_fingerprint(id, self.part.of));
+        if let Some(expected) = parts.find(|part| *part != self.part) {
+            let place = self.place.to_string();
+            return Err(Refusal::OtherPart {
+                place,
+                found: self.part,
+                expected,
+            }
+            .into());
+        }
+        self.ask(Task::Run(script)).await.map(Results::new)
+    }
+
+    async fn ask(&self, task: Task) -> Result<Vec<Rows>, Error> {
+        let (answer, answered) = oneshot::channel();
+        if self.requests.try_send(Request { task, answer }).is_err() {
+            return Err(Error::Unavailable(format!(
+                "too many requests are waiting for {}",
+                self.place
+            )));
+        }
+        match timeout(PATIENCE, answered).await {
+            Ok(Ok(answer)) => answer,
+            _ => Err(Error::Unknown(format!(
+                "{} gave no answer in {PATIENCE:?}",
+                self.place
+            ))),
+        }
+    }
+}
+
+struct Worker<D> {
+    database: D,
+    part: Part,
+    id: Arc<OnceLock<LedgerId>>,
+    failure: Option<(Instant, Error)>,
+}
+
+impl<D: Database> Worker<D> {
+    async fn serve(mut self, mut queue: mpsc::Receiver<Request>) {
+        let mut waiting = Vec::new();
+        while queue.recv_many(&mut waiting, QUEUE).await > 0 {
+            let (mut shared, alone): (Vec<_>, Vec<_>) = waiting
+                .drain(..)
+                .partition(|request| request.sole_driver().is_some());
+            for request in alone {
+                self.answer(vec![request]).await;
+            }
+            // Every backend locks drivers in the same order, so none waits for another in a circle.
+            shared.sort_by_key(|request| request.sole_driver().map(|(id, _)| *id));
+            let (mut batch, mut statements) = (Vec::new(), 0);
+            for request in shared {
+                statements += request
+                    .sole_driver()
+                    .map_or(0, |(_, script)| script.statements.len());
+                batch.push(request);
+                if statements >= BATCH_STATEMENTS {
+                    statements = 0;
+                    self.answer(std::mem::take(&mut batch)).await;
+                }
+            }
+            self.answer(batch).await;
+        }
+    }
+
+    /// Runs the requests whose callers still wait, in one transaction.
+    async fn answer(&mut self, requests: Vec<Request>) {
+        let (mut whole, mut callers) = (Script::default(), Vec::new());
+        for Request { task, answer } in requests {
+            match task {
+                _ if answer.is_closed() => {}
+                Task::Found(id) => {
+                    self.failure = None;
+                    let _ = answer.send(
+                        self.database
+                            .found(id, self.part)
+                            .await
+                            .map(|()| Vec::new()),
+                    );
+                }
+                Task::Run(script) => {
+                    callers.push((script.statements.len(), answer));
+                    whole.statements.extend(script.statements);
+                }
+            }
+        }
+        if callers.is_empty() {
+            return;
+        }
+        let mut outcome = self.transact(&whole).await.map(Vec::into_iter);
+        for (statements, answer) in callers {
+            let rows = outcome.as_mut().map(|rows| rows.take(statements).collect());
+            let _ = answer.send(rows.map_err(|error| error.clone()));
+        }
+    }
+
+    async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
+        if !self.database.is_connected() {
+            if let Some((when, error)) = &self.failure
+                && when.elapsed() < RETRY
+            {
+                return Err(error.clone());
+            }
+            if let Err(error) = self.connect().await {
+                self.database.disconnect();
+                let error = match error {
+                    Error::Unknown(cause) => Error::Unavailable(cause),
+                    other => other,
+                };
+                self.failure = Some((Instant::now(), error.clone()));
+                return Err(error);
+            }
+        }
+        let rows = self.database.transact(script).await;
+        if rows.is_err() {
+            self.database.disconnect();
+        }
+        rows
+    }
+
+    async fn connect(&mut self) -> Result<(), Error> {
+        self.database.connect().await?;
+        let place = self.database.place();
+        let mut script = Script::default();
+        sql!(script, "SELECT format FROM head");
+        let format = Results::new(self.database.transact(&script).await?).optional();
+        match format.map(|mut row| row.int()) {
+            Some(FORMAT) => {}
+            Some(found) => return Err(Refusal::Format { place, found }.into()),
+            None => return Err(Refusal::Missing(place).into()),
+        }
+        let head = self.run(&ReadHead).await?;
+        if head.part != self.part {
+            return Err(Refusal::OtherPart {
+                place,
+                found: head.part,
+                expected: self.part,
+            }
+            .into());
+        }
+        let expected = *self.id.get_or_init(|| head.id);
+        if head.id != expected {
+            return Err(Refusal::OtherLedger {
+                place,
+                found: head.id,
+                expected,
+            }
+            .into());
+        }
+        Ok(())
+    }
+
+    async fn run<T: Operation>(&mut self, operation: &T) -> Result<T::Output, Error> {
+        let rows = self.database.transact(&Script::of(operation)).await?;
+        Ok(operation.read(&mut Results::new(rows)))
+    }
+}

@@ -1,0 +1,136 @@
+//! A handle to a real ledger.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use crate::database::sqlite::Sqlite;
+use crate::database::worker::Queue;
+use crate::script::{Operation, Script};
+use crate::{Error, Head, LedgerId, Part, ReadHead, Revoke, Revoked};
+
+#[derive(Clone, Debug)]
+pub enum Location {
+    /// A SQLite file. Every process that uses it must run on one machine.
+    File(PathBuf),
+}
+
+/// Clones share one connection to each part, so a process needs only one `Ledger`.
+///
+/// It connects when it is first used and after each failure. It then keeps to the ledger that it
+/// first found, and refuses any other. A call takes 5 s at most, and needs a Tokio runtime.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    parts: Arc<[Queue]>,
+}
+
+impl Ledger {
+    /// Does no I/O, and never creates a ledger.
+    pub fn new(location: Location) -> Self {
+        let id = Arc::new(OnceLock::new());
+        let parts = match location {
+            Location::File(path) => vec![Queue::start(Sqlite::new(path), Part::WHOLE, id)],
+        };
+        Self {
+            parts: parts.into(),
+        }
+    }
+
+    /// Makes whichever parts do not exist, in the state [`Importing`](crate::State::Importing), and
+    /// gives the head of the first. It is safe to repeat.
+    pub async fn create(&self) -> Result<Head, Error> {
+        let mut id = LedgerId([0; 16]);
+        aws_lc_rs::rand::fill(&mut id.0).expect("the system has randomness");
+        self.parts[0].found(id).await?;
+        let head = self.run(&ReadHead).await?;
+        for (index, part) in self.parts.iter().enumerate().skip(1) {
+            part.found(head.id).await?;
+            self.run_on(index, &ReadHead).await?;
+        }
+        Ok(head)
+    }
+
+    /// How many databases the ledger is split into.
+    pub fn parts(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// Names a part in messages, with no password.
+    pub fn place(&self, part: usize) -> &str {
+        &self.parts[part].place
+    }
+
+    /// Runs the operation in its driver's part, or in the first part if it has no driver.
+    pub async fn run<T: Operation>(&self, operation: &T) -> Result<T::Output, Error> {
+        let part = operation.driver().map_or(0, |driver| self.part_of(driver));
+        self.run_on(part, operation).await
+    }
+
+    /// Runs the operation in one part, which refuses drivers that are not its own.
+    pub async fn run_on<T: Operation>(
+        &self,
+        part: usize,
+        operation: &T,
+    ) -> Result<T::Output, Error> {
+        let mut results = self.parts[part].run(Script::of(operation)).await?;
+        Ok(operation.read(&mut results))
+    }
+
+    /// Runs the operation in every part, one after another.
+    pub async fn run_everywhere<T: Operation>(
+        &self,
+        operation: &T,
+    ) -> Result<Vec<T::Output>, Error> {
+        let mut outputs = Vec::new();
+        for part in 0..self.parts() {
+            outputs.push(self.run_on(part, operation).await?);
+        }
+        Ok(outputs)
+    }
+
+    /// Runs any number of operations, in few commits, and gives their outputs in the same order.
+    /// After an error, any of them may have been committed.
+    pub async fn run_all<T: Operation>(&self, operations: Vec<T>) -> Result<Vec<T::Output>, Error> {
+        let mut sorted: Vec<_> = operations.into_iter().enumerate().collect();
+        // Drivers are locked in the order of their fingerprints.
+        sorted.sort_by_cached_key(|(_, operation)| {
+            operation.driver().map(crate::script::fingerprint)
+        });
+        let mut shares: Vec<Vec<_>> = self.parts.iter().map(|_| Vec::new()).collect();
+        for (position, operation) in sorted {
+            let part = operation.driver().map_or(0, |driver| self.part_of(driver));
+            shares[part].push((position, operation));
+        }
+        let mut outputs = Vec::new();
+        for (part, mut share) in shares.into_iter().enumerate() {
+            while !share.is_empty() {
+                let (positions, batch): (Vec<_>, Vec<_>) =
+                    share.drain(..share.len().min(256)).unzip();
+                outputs.extend(positions.into_iter().zip(self.run_on(part, &batch).await?));
+            }
+        }
+        outputs.sort_by_key(|(position, _)| *position);
+        Ok(outputs.into_iter().map(|(_, output)| output).collect())
+    }
+
+    /// Commits a revocation or lift in the fleet's list, and then copies whichever stands to the
+    /// part that gives the driver's receipts.
+    pub async fn revoke(&self, revoke: &Revoke) -> Result<Revoked, Error> {
+        let revoked = self.run_on(0, revoke).await?;
+        let part = self.part_of(&revoke.driver);
+        if part != 0 {
+            let standing = revoked.standing.clone();
+            let copy = Revoke {
+                driver: standing.driver,
+                sequence: Some(standing.sequence),
+                until_s: standing.until_s,
+            };
+            // The list has it already, so no failure here means that nothing was committed.
+            (self.run_on(part, &copy).await).map_err(|error| Error::Unknown(error.to_string()))?;
+        }
+        Ok(revoked)
+    }
+
+    fn part_of(&self, driver: &str) -> usize {
+        Part::of_driver(driver, self.parts()).index
+    }
+}

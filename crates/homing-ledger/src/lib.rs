@@ -1,0 +1,58 @@
+//! The database that settles what a fleet must agree on: receipts, photos' events, revocations
+//! and which backends are in touch.
+//!
+//! Each thing that can be asked is an [`Operation`], which is plain data. [`Ledger::run`] runs it
+//! in PostgreSQL or SQLite, and [`Model::run`] in memory on a simulator's clock.
+//!
+//! | Concern | Operations |
+//! |---|---|
+//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`] |
+//! | Receipts | [`Claim`], [`Get`], [`List`], [`Bar`], [`Erase`] |
+//! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
+//! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
+//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`] |
+//! | Revocations | [`Revoke`], [`ReadRevocations`] |
+//!
+//! An operation is one transaction and one round trip, so a paused caller holds no lock. A `Vec` of
+//! operations is one too. Every answer, even a read's, waits for a commit that a failover will
+//! keep. Every operation is safe to repeat after [`Error::Unknown`].
+//!
+//! ```
+//! use homing_ledger::*;
+//!
+//! let mut ledger = Model::open(LedgerId([1; 16]), "the label");
+//! let claim = Claim {
+//!     driver: "ann".into(),
+//!     delivery: "parcel-7".into(),
+//!     digest: [7; 32],
+//!     bytes: 200_000,
+//!     key: "v2/photos/ann/parcel-7.1".into(),
+//!     label: "the label".into(),
+//!     ..Claim::default()
+//! };
+//! assert!(matches!(ledger.run(0, &claim), Claimed::New(_)));
+//! let rival = Claim { digest: [8; 32], key: "v2/photos/ann/parcel-7.2".into(), ..claim };
+//! assert_eq!(ledger.run(0, &rival), Claimed::Conflict);
+//! ```
+
+mod database;
+mod error;
+mod ledger;
+mod model;
+mod rules;
+mod script;
+
+pub use error::{Error, Refusal};
+pub use ledger::{Ledger, Location};
+pub use model::Model;
+pub use rules::events::{
+    Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,
+};
+pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
+pub use rules::leases::{Goodbye, Lapse, Lapsed, Member, Quiet, Renew, Renewed, Roll};
+pub use rules::photos::{
+    Bar, Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,
+};
+pub use rules::receipts::{Claim, Claimed, Quota};
+pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
+pub use script::Operation;

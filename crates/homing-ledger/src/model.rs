@@ -1,0 +1,56 @@
+//! A ledger for simulators.
+
+use rusqlite::Connection;
+use rusqlite::backup::Backup;
+
+use crate::database::sqlite;
+use crate::script::{Operation, Results, Script};
+use crate::{LedgerId, Part, SetSite, SetState, Site, State};
+
+/// The real rules, on a database in memory. It reads no clock and starts no thread, so the same
+/// calls give the same answers.
+///
+/// The caller supplies the faults. To lose a request, do not run it. To lose an answer, run it and
+/// report [`Error::Unknown`](crate::Error::Unknown). To restore a backup, go back to a clone.
+#[derive(Debug)]
+pub struct Model(Connection);
+
+impl Model {
+    /// A ledger as [`Ledger::create`](crate::Ledger::create) leaves it.
+    pub fn new(id: LedgerId) -> Self {
+        let mut connection = Connection::open_in_memory().expect("memory for a database");
+        sqlite::prepare(&connection);
+        sqlite::found(&mut connection, id, Part::WHOLE).expect("the schema is valid");
+        Self(connection)
+    }
+
+    /// A ledger that gives receipts to claims with this label.
+    pub fn open(id: LedgerId, label: &str) -> Self {
+        let mut model = Self::new(id);
+        model.run(
+            0,
+            &SetSite(Site {
+                label: label.into(),
+                ..Site::default()
+            }),
+        );
+        model.run(0, &SetState(State::Open));
+        model
+    }
+
+    /// Commits the operation when the ledger's clock shows `now_us`.
+    pub fn run<T: Operation>(&mut self, now_us: u64, operation: &T) -> T::Output {
+        let rows = sqlite::transact(&mut self.0, &Script::of(operation), now_us);
+        operation.read(&mut Results::new(rows.expect("the rules are valid SQL")))
+    }
+}
+
+impl Clone for Model {
+    fn clone(&self) -> Self {
+        let mut copy = Connection::open_in_memory().expect("memory for a database");
+        sqlite::prepare(&copy);
+        let copied = Backup::new(&self.0, &mut copy).and_then(|backup| backup.step(-1));
+        copied.expect("memory for a copy");
+        Self(copy)
+    }
+}

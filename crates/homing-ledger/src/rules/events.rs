@@ -1,0 +1,266 @@
+//! Photos' events. Each part of a ledger numbers its own from 1, with no gap, and one driver's in
+//! the order of their receipts.
+//!
+//! A relay repeats four steps: [`NumberEvents`], [`ReadEvents`] after the cursor, publishing, and [`MarkRelay`].
+//! Two relays at once cause only repeats.
+
+use super::photos::Digest;
+use crate::script::{Operation, Results, Script, Value, sql, wide};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The part, the epoch and the number together name an event for good.
+    pub number: u64,
+    /// The ledger's epoch when the event got its number.
+    pub epoch: u64,
+    pub driver: String,
+    pub delivery: String,
+    /// `None` only for an imported photo.
+    pub digest: Option<Digest>,
+    pub bytes: u64,
+    pub key: String,
+    pub at_us: u64,
+    pub origin: Origin,
+    /// Counts the events of `origin.backend` in this part, from 1.
+    pub backend_number: u64,
+}
+
+/// Where an event came from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Origin {
+    /// The ID of the backend's lease, or 0 for an operator's command.
+    pub backend: u64,
+    /// Is handed back unread.
+    pub note: Vec<u8>,
+}
+
+/// One statement, which gives the delivery's photo an event if the driver's verdict is 1.
+pub(super) fn announce(
+    script: &mut Script,
+    id: Value,
+    driver: &String,
+    delivery: &String,
+    origin: &Origin,
+) {
+    sql!(
+        script,
+        "INSERT INTO pending (driver, delivery, digest, bytes, object, at_us, backend, note)
+         SELECT driver, delivery, digest, bytes, object, at_us, :backend, :note FROM photos, drivers
+         WHERE id = :id AND verdict = 1 AND driver = :driver AND delivery = :delivery",
+        id = id,
+        driver = driver,
+        delivery = delivery,
+        backend = wide(origin.backend),
+        note = &origin.note[..],
+    );
+}
+
+/// How far a part's events have come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EventCursor {
+    pub epoch: u64,
+    /// Events up to this number can no longer be read.
+    pub trimmed: u64,
+    /// Events up to this number have reached their next owner.
+    pub published: u64,
+    /// The last event's number.
+    pub numbered: u64,
+    /// Some events wait for their numbers.
+    pub pending: bool,
+    /// Rises with each [`MarkRelay`] that succeeds.
+    pub version: u64,
+    /// What that left.
+    pub note: Vec<u8>,
+}
+
+fn select_cursor(script: &mut Script) {
+    sql!(
+        script,
+        "SELECT epoch, trimmed, published, numbered, coalesce((SELECT max(id) FROM pending), 0), version, note
+         FROM head, relay",
+    );
+}
+
+fn read_cursor(results: &mut Results) -> EventCursor {
+    let mut row = results.one();
+    EventCursor {
+        epoch: row.count(),
+        trimmed: row.count(),
+        published: row.count(),
+        numbered: row.count(),
+        pending: row.count() > 0,
+        version: row.count(),
+        note: row.bytes(),
+    }
+}
+
+/// Records how far the relay has published, unless the cursor has changed hands. Gives `true` if it did.
+#[derive(Clone, Debug)]
+pub struct MarkRelay {
+    /// The epoch and version of the cursor that the caller last saw. A success adds 1 to the version.
+    pub epoch: u64,
+    pub version: u64,
+    /// The cursor never moves back, or past the last event.
+    pub published: u64,
+    pub note: Vec<u8>,
+}
+
+impl Operation for MarkRelay {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE relay SET version = version + 1, note = :note,
+                 published = CASE WHEN :published > published AND :published <= numbered THEN :published ELSE published END
+             WHERE version = :version AND (SELECT epoch FROM head) = :epoch
+             RETURNING 1",
+            epoch = self.epoch,
+            version = self.version,
+            published = self.published,
+            note = &self.note[..],
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_some()
+    }
+}
+
+/// Numbers the events that are waiting, oldest first.
+#[derive(Clone, Copy, Debug)]
+pub struct NumberEvents {
+    pub limit: u64,
+}
+
+impl Operation for NumberEvents {
+    type Output = EventCursor;
+
+    fn write(&self, script: &mut Script) {
+        sql!(script, "UPDATE relay SET numbered = numbered");
+        // A restored ledger would give numbers that its epoch has used already.
+        sql!(
+            script,
+            "INSERT INTO events (number, epoch, pending_id, backend_number,
+                                 driver, delivery, digest, bytes, object, at_us, backend, note)
+             SELECT (SELECT numbered FROM relay) + row_number() OVER (ORDER BY id), (SELECT epoch FROM head), id,
+                    coalesce((SELECT numbered FROM origins WHERE origins.backend = oldest.backend), 0)
+                        + row_number() OVER (PARTITION BY backend ORDER BY id),
+                    driver, delivery, digest, bytes, object, at_us, backend, note
+             FROM (SELECT * FROM pending ORDER BY id LIMIT :limit) AS oldest
+             WHERE (SELECT state FROM head) <> 2",
+            limit = self.limit,
+        );
+        sql!(
+            script,
+            "INSERT INTO origins (backend, numbered)
+             SELECT backend, max(backend_number) FROM events WHERE number > (SELECT numbered FROM relay) GROUP BY backend
+             ON CONFLICT (backend) DO UPDATE SET numbered = excluded.numbered",
+        );
+        sql!(
+            script,
+            "DELETE FROM pending WHERE id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay))",
+        );
+        sql!(
+            script,
+            "UPDATE relay SET numbered = coalesce((SELECT max(number) FROM events), numbered)"
+        );
+        select_cursor(script);
+    }
+
+    fn read(&self, results: &mut Results) -> EventCursor {
+        results.skip(5);
+        read_cursor(results)
+    }
+}
+
+/// Gives numbered events in order, whether or not they were published.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadEvents {
+    pub after: u64,
+    pub limit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EventPage {
+    pub events: Vec<Event>,
+    pub cursor: EventCursor,
+}
+
+impl Operation for ReadEvents {
+    type Output = EventPage;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number
+             FROM events
+             WHERE number > :after ORDER BY number LIMIT :limit",
+            after = self.after,
+            limit = self.limit,
+        );
+        select_cursor(script);
+    }
+
+    fn read(&self, results: &mut Results) -> EventPage {
+        let events = results.rows().map(|mut row| Event {
+            number: row.count(),
+            epoch: row.count(),
+            driver: row.text(),
+            delivery: row.text(),
+            digest: row.bytes().try_into().ok(),
+            bytes: row.count(),
+            key: row.text(),
+            at_us: row.count(),
+            origin: Origin {
+                backend: row.wide(),
+                note: row.bytes(),
+            },
+            backend_number: row.count(),
+        });
+        EventPage {
+            events: events.collect(),
+            cursor: read_cursor(results),
+        }
+    }
+}
+
+/// Removes the oldest events, up to the first whose photo is not older than `before_us`. Gives how
+/// many it removed, so repeat it until that is 0.
+#[derive(Clone, Copy, Debug)]
+pub struct TrimEvents {
+    pub before_us: u64,
+    pub limit: u64,
+}
+
+impl Operation for TrimEvents {
+    type Output = u64;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE relay SET trimmed = trimmed RETURNING trimmed"
+        );
+        // An event that has not been published stays, however old it is.
+        sql!(
+            script,
+            "UPDATE relay SET trimmed = coalesce(
+                 (SELECT min(number) - 1 FROM events
+                  WHERE number > trimmed AND number <= trimmed + :limit AND (at_us >= :before OR number > published)),
+                 CASE WHEN published < trimmed + :limit THEN published ELSE trimmed + :limit END)
+             RETURNING trimmed",
+            before = self.before_us,
+            limit = self.limit.min(u32::MAX.into()),
+        );
+        sql!(
+            script,
+            "DELETE FROM events WHERE number <= (SELECT trimmed FROM relay)"
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> u64 {
+        let (before, after) = (results.one().count(), results.one().count());
+        results.skip(1);
+        after - before
+    }
+}

@@ -1,0 +1,31 @@
+//! The rules, which do no I/O. `schema.sql` has their tables.
+
+pub(crate) mod events;
+pub(crate) mod head;
+pub(crate) mod leases;
+pub(crate) mod photos;
+pub(crate) mod receipts;
+pub(crate) mod revocations;
+
+use crate::script::{Script, Value, fingerprint, sql};
+
+/// The version of `schema.sql`.
+pub(crate) const FORMAT: i64 = 1;
+
+/// `serial` is the database's type for a key that counts up by itself.
+pub(crate) fn schema(serial: &str) -> String {
+    include_str!("schema.sql").replace("SERIAL", serial)
+}
+
+/// Makes every other transaction about this driver wait. It is one statement, and returns the
+/// driver's key in the table `drivers`.
+fn lock_driver(script: &mut Script, driver: &str) -> Value {
+    let id = fingerprint(driver);
+    script.drivers.push(id);
+    sql!(
+        script,
+        "INSERT INTO drivers (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET verdict = 0",
+        id = &id[..],
+    );
+    id[..].into()
+}

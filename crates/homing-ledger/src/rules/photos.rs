@@ -1,0 +1,437 @@
+//! Photos that have their receipts: finding, erasing, importing and mending them.
+//!
+//! Bytes may be deleted only when [`Bar`] or [`Erase`] says so. From then on no photo can take
+//! their key, even by a claim that a paused backend sends much later.
+
+use super::events::{Origin, announce};
+use super::lock_driver;
+use crate::script::{Operation, Results, Row, Script, Value, fingerprint, sql};
+
+/// A SHA-256.
+pub type Digest = [u8; 32];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Photo {
+    pub driver: String,
+    pub delivery: String,
+    /// `None` for an imported photo that nobody has read yet.
+    pub digest: Option<Digest>,
+    pub bytes: u64,
+    /// Where its bytes are in the store, or were.
+    pub key: String,
+    /// When it got its first receipt, in microseconds since 1970.
+    pub at_us: u64,
+    pub erased: bool,
+}
+
+impl Photo {
+    pub fn photo_key(&self) -> PhotoKey {
+        PhotoKey {
+            driver: self.driver.clone(),
+            delivery: self.delivery.clone(),
+            key: self.key.clone(),
+        }
+    }
+
+    pub(super) fn from_row(mut row: Row) -> Self {
+        Self {
+            driver: row.text(),
+            delivery: row.text(),
+            digest: row.bytes().try_into().ok(),
+            bytes: row.count(),
+            key: row.text(),
+            at_us: row.count(),
+            erased: row.int() != 0,
+        }
+    }
+}
+
+/// A key in the store, and the delivery that it was written for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PhotoKey {
+    pub driver: String,
+    pub delivery: String,
+    pub key: String,
+}
+
+pub(super) fn select_photo(script: &mut Script, driver: &String, delivery: &String) {
+    sql!(
+        script,
+        "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+         WHERE driver = :driver AND delivery = :delivery",
+        driver = driver,
+        delivery = delivery,
+    );
+}
+
+#[derive(Clone, Debug)]
+pub struct Get {
+    pub driver: String,
+    pub delivery: String,
+}
+
+impl Operation for Get {
+    type Output = Option<Photo>;
+
+    fn write(&self, script: &mut Script) {
+        script.drivers.push(fingerprint(&self.driver));
+        select_photo(script, &self.driver, &self.delivery);
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Photo> {
+        results.optional().map(Photo::from_row)
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.driver)
+    }
+}
+
+/// Gives a page of photos, erased ones included. One driver's come in the order of their
+/// deliveries' names. Without a driver they come in order of time, and each part lists its own.
+#[derive(Clone, Debug)]
+pub struct List {
+    pub driver: Option<String>,
+    pub since_us: u64,
+    /// Photos of exactly this time are left out.
+    pub before_us: u64,
+    /// The last photo of the page before. An empty page is the last.
+    pub after: Option<Photo>,
+    pub limit: u64,
+}
+
+impl Default for List {
+    fn default() -> Self {
+        Self {
+            driver: None,
+            since_us: 0,
+            before_us: u64::MAX,
+            after: None,
+            limit: 1000,
+        }
+    }
+}
+
+impl Operation for List {
+    type Output = Vec<Photo>;
+
+    fn write(&self, script: &mut Script) {
+        let after = self.after.clone().unwrap_or_default();
+        // The least name that sorts after the last one.
+        let next = self
+            .after
+            .as_ref()
+            .map_or(String::new(), |photo| format!("{}\0", photo.delivery));
+        match &self.driver {
+            Some(driver) => {
+                script.drivers.push(fingerprint(driver));
+                // Adding 0 keeps the planner off the index of times.
+                sql!(
+                    script,
+                    "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+                     WHERE driver = :driver AND delivery >= :next AND at_us + 0 >= :since AND at_us + 0 < :before
+                     ORDER BY delivery LIMIT :limit",
+                    driver = driver,
+                    next = &next,
+                    since = self.since_us,
+                    before = self.before_us,
+                    limit = self.limit,
+                );
+            }
+            None => sql!(
+                script,
+                "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+                 WHERE at_us >= :since AND at_us < :before AND (at_us, driver, delivery) >= (:at, :driver, :next)
+                 ORDER BY at_us, driver, delivery LIMIT :limit",
+                since = self.since_us.max(after.at_us),
+                before = self.before_us,
+                at = after.at_us,
+                driver = &after.driver,
+                next = &next,
+                limit = self.limit,
+            ),
+        }
+    }
+
+    fn read(&self, results: &mut Results) -> Vec<Photo> {
+        results.rows().map(Photo::from_row).collect()
+    }
+
+    fn driver(&self) -> Option<&str> {
+        self.driver.as_deref()
+    }
+}
+
+/// Bars a key for good, unless the delivery's photo needs it. Gives `true` if its bytes may be deleted.
+#[derive(Clone, Debug)]
+pub struct Bar(pub PhotoKey);
+
+/// Two statements, of which the second has a row if the key is still needed. An erased photo's row
+/// refuses claims by itself, so its key takes no row in `barred`.
+fn bar(script: &mut Script, at: &PhotoKey) {
+    sql!(
+        script,
+        "INSERT INTO barred (id) SELECT :key_id
+         WHERE NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key)
+         ON CONFLICT (id) DO NOTHING",
+        key_id = &fingerprint(&at.key)[..],
+        driver = &at.driver,
+        delivery = &at.delivery,
+        key = &at.key,
+    );
+    sql!(
+        script,
+        "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
+        driver = &at.driver,
+        delivery = &at.delivery,
+        key = &at.key,
+    );
+}
+
+impl Operation for Bar {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        lock_driver(script, &self.0.driver);
+        bar(script, &self.0);
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.skip(2);
+        results.optional().is_none()
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.0.driver)
+    }
+}
+
+/// Erases the delivery's photo if it has this key, and frees its share of the quota. The key's
+/// bytes may then be deleted in any case. Gives `true` if a photo that was whole is now erased.
+///
+/// The digest stays, so the delivery takes no other photo. One with no digest refuses every photo.
+#[derive(Clone, Debug)]
+pub struct Erase {
+    pub photo: PhotoKey,
+    /// Removes the row as well, so that the delivery can get another receipt.
+    pub forget: bool,
+}
+
+impl Operation for Erase {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        let PhotoKey {
+            driver,
+            delivery,
+            key,
+        } = &self.photo;
+        let id = lock_driver(script, driver);
+        sql!(
+            script,
+            "UPDATE drivers SET stored_bytes = stored_bytes - photos.bytes FROM photos
+             WHERE id = :id AND driver = :driver AND delivery = :delivery AND object = :key AND erased = 0
+             RETURNING 1",
+            id = id,
+            driver = driver,
+            delivery = delivery,
+            key = key,
+        );
+        let change = match self.forget {
+            true => {
+                "DELETE FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key"
+            }
+            false => {
+                "UPDATE photos SET erased = 1 WHERE driver = :driver AND delivery = :delivery AND object = :key"
+            }
+        };
+        sql!(
+            script,
+            change,
+            driver = driver,
+            delivery = delivery,
+            key = key
+        );
+        bar(script, &self.photo);
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.skip(1);
+        let erased = results.optional().is_some();
+        results.skip(3);
+        erased
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.photo.driver)
+    }
+}
+
+/// Records a photo that is already in the store, whatever the state, revocations and quota, unless
+/// the delivery has one or the key is barred. Gives the delivery's photo, so another key in the
+/// answer shows a rival.
+#[derive(Clone, Debug)]
+pub struct Import {
+    pub photo: Photo,
+    /// Gives a newly recorded photo an event, with the default origin.
+    pub announce: bool,
+}
+
+impl Operation for Import {
+    type Output = Option<Photo>;
+
+    fn write(&self, script: &mut Script) {
+        let photo = &self.photo;
+        let id = lock_driver(script, &photo.driver);
+        sql!(
+            script,
+            "UPDATE drivers SET verdict = 1, stored_bytes = stored_bytes + :stored WHERE id = :id
+             AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
+             AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery)",
+            id = id.clone(),
+            stored = if photo.erased { 0 } else { photo.bytes },
+            key_id = &fingerprint(&photo.key)[..],
+            driver = &photo.driver,
+            delivery = &photo.delivery,
+        );
+        sql!(
+            script,
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased FROM drivers WHERE id = :id AND verdict = 1",
+            id = id.clone(),
+            driver = &photo.driver,
+            delivery = &photo.delivery,
+            digest = photo.digest.as_ref().map_or(&[][..], |digest| digest),
+            bytes = photo.bytes,
+            key = &photo.key,
+            at = photo.at_us,
+            erased = photo.erased,
+        );
+        if self.announce {
+            announce(
+                script,
+                id,
+                &photo.driver,
+                &photo.delivery,
+                &Origin::default(),
+            );
+        }
+        select_photo(script, &photo.driver, &photo.delivery);
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Photo> {
+        results.skip(3 + usize::from(self.announce));
+        results.optional().map(Photo::from_row)
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.photo.driver)
+    }
+}
+
+/// Sets the verdict to 1 if the delivery's photo has this key, is not erased, and lacks a digest
+/// or has this one.
+fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], unbarred: &str) {
+    sql!(
+        script,
+        "UPDATE drivers SET verdict = 1 WHERE id = :id
+         AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
+         AND EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key
+                     AND erased = 0 AND digest = :digest)
+         RETURNING 1",
+        id = id,
+        key_id = &fingerprint(unbarred)[..],
+        driver = &at.driver,
+        delivery = &at.delivery,
+        key = &at.key,
+        digest = digest,
+    );
+}
+
+/// Records the digest of an imported photo's bytes, if the photo has this key and no digest yet.
+#[derive(Clone, Debug)]
+pub struct SetDigest {
+    pub photo: PhotoKey,
+    pub digest: Digest,
+    /// Gives the photo an event with this origin. Use it when a phone sends the same photo again, since
+    /// the backend that stored it may have died before it announced it.
+    pub announce: Option<Origin>,
+}
+
+impl Operation for SetDigest {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        let PhotoKey {
+            driver,
+            delivery,
+            key,
+        } = &self.photo;
+        let id = lock_driver(script, driver);
+        require_photo(script, id.clone(), &self.photo, &[], key);
+        sql!(
+            script,
+            "UPDATE photos SET digest = :digest FROM drivers
+             WHERE id = :id AND verdict = 1 AND driver = :driver AND delivery = :delivery",
+            id = id.clone(),
+            digest = &self.digest[..],
+            driver = driver,
+            delivery = delivery,
+        );
+        if let Some(origin) = &self.announce {
+            announce(script, id, driver, delivery, origin);
+        }
+    }
+
+    fn read(&self, results: &mut Results) {
+        results.skip(3 + usize::from(self.announce.is_some()));
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.photo.driver)
+    }
+}
+
+/// Gives a photo whose bytes are missing or damaged the key of a good copy, bars the old key, and
+/// announces the photo again. Nothing changes unless the photo has the old key and this digest and
+/// is not erased, and the new key is not barred. Gives the delivery's photo as it then is.
+#[derive(Clone, Debug)]
+pub struct ReplaceKey {
+    pub old: PhotoKey,
+    pub new_key: String,
+    pub digest: Digest,
+    pub origin: Origin,
+}
+
+impl Operation for ReplaceKey {
+    type Output = Option<Photo>;
+
+    fn write(&self, script: &mut Script) {
+        let PhotoKey {
+            driver, delivery, ..
+        } = &self.old;
+        let id = lock_driver(script, driver);
+        require_photo(script, id.clone(), &self.old, &self.digest, &self.new_key);
+        sql!(
+            script,
+            "UPDATE photos SET object = :new_key FROM drivers
+             WHERE id = :id AND verdict = 1 AND driver = :driver AND delivery = :delivery",
+            id = id.clone(),
+            new_key = &self.new_key,
+            driver = driver,
+            delivery = delivery,
+        );
+        announce(script, id, driver, delivery, &self.origin);
+        bar(script, &self.old);
+        select_photo(script, driver, delivery);
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Photo> {
+        results.skip(6);
+        results.optional().map(Photo::from_row)
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.old.driver)
+    }
+}

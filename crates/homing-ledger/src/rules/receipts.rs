@@ -1,0 +1,147 @@
+//! The decision that gives a receipt.
+
+use super::lock_driver;
+use super::photos::{Digest, Photo, select_photo};
+use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
+use crate::{Origin, State};
+
+/// Asks for a receipt for a photo whose bytes are already stored under `key`. It checks the
+/// revocation and the quota, and records the photo and its event, all in one commit.
+///
+/// Unless the answer is a receipt whose photo has `key`, the caller should [`Bar`](crate::Bar) that key
+/// and then delete its bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claim {
+    pub driver: String,
+    pub delivery: String,
+    pub digest: Digest,
+    pub bytes: u64,
+    /// No other write has used it.
+    pub key: String,
+    /// The label of the store that has the bytes.
+    pub label: String,
+    /// When the driver's token expires, in seconds since 1970.
+    pub token_expiry_s: u64,
+    pub quota: Quota,
+    pub origin: Origin,
+}
+
+/// What one driver may store. The default has no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quota {
+    /// Counts the photos that are not erased.
+    pub stored_bytes: u64,
+    /// Counts the receipts of one day in UTC, by the ledger's clock.
+    pub daily_bytes: u64,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self {
+            stored_bytes: u64::MAX,
+            daily_bytes: u64::MAX,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Claimed {
+    /// A receipt, for the delivery's first photo.
+    New(Photo),
+    /// A receipt again, with no new event. The photo may have another key, or be erased.
+    Repeat(Photo),
+    /// The delivery has another photo.
+    Conflict,
+    /// The delivery has an imported photo. Read it, run [`SetDigest`](crate::SetDigest), and claim again.
+    Undigested(Photo),
+    Revoked,
+    OverQuota,
+    /// The key's bytes may have been deleted. Store the photo under a fresh key.
+    Barred,
+    /// The label is not the recorded one.
+    WrongStore,
+    /// The ledger gives no receipts in this state.
+    Closed(State),
+}
+
+impl Operation for Claim {
+    type Output = Claimed;
+
+    fn write(&self, script: &mut Script) {
+        let id = lock_driver(script, &self.driver);
+        // The verdicts are those of `read`.
+        sql!(
+            script,
+            "UPDATE drivers SET
+                 verdict = decided.verdict,
+                 receipts = receipts + CASE decided.verdict WHEN 1 THEN 1 ELSE 0 END,
+                 stored_bytes = stored_bytes + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
+                 day_bytes = decided.today + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
+                 day = :now / 86400000000
+             FROM (
+                 SELECT today, CASE
+                     WHEN state <> 1 THEN 10 + state
+                     WHEN label <> :label THEN 2
+                     WHEN EXISTS (SELECT 1 FROM revocations
+                                  WHERE driver = :driver AND until_s > :lifted AND until_s >= :expiry) THEN 3
+                     WHEN EXISTS (SELECT 1 FROM barred WHERE id = :key_id) THEN 4
+                     WHEN EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery) THEN 5
+                     WHEN :bytes > :stored_limit - stored OR :bytes > :daily_limit - today THEN 6
+                     ELSE 1 END AS verdict
+                 FROM head, (
+                     SELECT stored_bytes AS stored,
+                            CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END AS today
+                     FROM drivers WHERE id = :id
+                 ) AS used
+             ) AS decided
+             WHERE id = :id
+             RETURNING drivers.verdict",
+            id = id.clone(),
+            driver = &self.driver,
+            delivery = &self.delivery,
+            bytes = self.bytes,
+            label = &self.label,
+            key_id = &fingerprint(&self.key)[..],
+            lifted = wide(0),
+            expiry = wide(self.token_expiry_s),
+            stored_limit = self.quota.stored_bytes,
+            daily_limit = self.quota.daily_bytes,
+        );
+        sql!(
+            script,
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :now FROM drivers WHERE id = :id AND verdict = 1",
+            id = id.clone(),
+            driver = &self.driver,
+            delivery = &self.delivery,
+            digest = &self.digest[..],
+            bytes = self.bytes,
+            key = &self.key,
+        );
+        super::events::announce(script, id, &self.driver, &self.delivery, &self.origin);
+        select_photo(script, &self.driver, &self.delivery);
+    }
+
+    fn read(&self, results: &mut Results) -> Claimed {
+        results.skip(1);
+        let verdict = results.one().int();
+        results.skip(2);
+        match (verdict, results.optional().map(Photo::from_row)) {
+            (1, Some(photo)) => Claimed::New(photo),
+            (2, _) => Claimed::WrongStore,
+            (3, _) => Claimed::Revoked,
+            (4, _) => Claimed::Barred,
+            (5, Some(photo)) if photo.digest == Some(self.digest) => Claimed::Repeat(photo),
+            (5, Some(photo)) if photo.digest.is_none() && !photo.erased => {
+                Claimed::Undigested(photo)
+            }
+            (5, _) => Claimed::Conflict,
+            (6, _) => Claimed::OverQuota,
+            (state, _) => Claimed::Closed(State::from_column(state - 10)),
+        }
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.driver)
+    }
+}

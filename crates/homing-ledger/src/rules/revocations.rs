@@ -1,0 +1,156 @@
+//! Revocations and lifts. Each change gets the next *revision*, in the order of the commits, so a
+//! backend that has read up to one revision has missed nothing before it.
+
+use super::leases::{Roll, read_roll, select_roll};
+use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
+
+/// Tokens of this driver that expire at or before `until_s` are refused. An `until_s` of 0 is a lift.
+///
+/// Of two for one driver, the greater stands: the higher sequence, or else the later `until_s`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Revocation {
+    pub driver: String,
+    pub sequence: u64,
+    pub until_s: u64,
+}
+
+/// Revokes or lifts, unless a greater revocation stands. It also imports an older store's.
+///
+/// Run it with [`Ledger::revoke`](crate::Ledger::revoke), which reaches both parts of a split ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revoke {
+    pub driver: String,
+    /// Without one, the ledger takes its clock in microseconds, or one more than the standing
+    /// sequence if that is higher. Such a request overrides whatever came between its tries.
+    pub sequence: Option<u64>,
+    pub until_s: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revoked {
+    pub standing: Revocation,
+    /// A greater revocation than the one asked for stands.
+    pub superseded: bool,
+    /// The revision of `standing`.
+    pub revision: u64,
+    /// The roll at the commit. A backend that joins later is told of the revocation as it joins.
+    pub roll: Roll,
+}
+
+impl Operation for Revoke {
+    type Output = Revoked;
+
+    fn write(&self, script: &mut Script) {
+        // Any part may keep any driver's revocation, so the driver is not listed in the script.
+        sql!(
+            script,
+            "INSERT INTO drivers (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET verdict = 0",
+            id = &fingerprint(&self.driver)[..],
+        );
+        sql!(script, "UPDATE head SET revision = revision + 1");
+        sql!(
+            script,
+            "INSERT INTO revocations (driver, sequence, until_s, revision)
+             SELECT :driver, CASE WHEN :pick = 1 THEN :now + :zero ELSE :sequence END, :until, revision FROM head WHERE true
+             ON CONFLICT (driver) DO UPDATE SET until_s = excluded.until_s, revision = excluded.revision,
+                 sequence = CASE WHEN :pick = 1 AND revocations.sequence >= excluded.sequence
+                            THEN revocations.sequence + 1 ELSE excluded.sequence END
+             WHERE (:pick = 1 AND revocations.sequence < :highest)
+                OR (excluded.sequence, excluded.until_s) > (revocations.sequence, revocations.until_s)",
+            driver = &self.driver,
+            pick = self.sequence.is_none(),
+            zero = wide(0),
+            highest = wide(u64::MAX),
+            sequence = wide(self.sequence.unwrap_or(0)),
+            until = wide(self.until_s),
+        );
+        sql!(
+            script,
+            "SELECT sequence, until_s, revision FROM revocations WHERE driver = :driver",
+            driver = &self.driver
+        );
+        select_roll(script, None);
+    }
+
+    fn read(&self, results: &mut Results) -> Revoked {
+        results.skip(3);
+        let mut row = results.one();
+        let standing = Revocation {
+            driver: self.driver.clone(),
+            sequence: row.wide(),
+            until_s: row.wide(),
+        };
+        Revoked {
+            superseded: standing.until_s != self.until_s
+                || self
+                    .sequence
+                    .is_some_and(|asked| asked != standing.sequence),
+            standing,
+            revision: row.count(),
+            roll: read_roll(results, None).0.expect("no version was known"),
+        }
+    }
+}
+
+/// Gives the revocations and lifts that changed after a revision, in order.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadRevocations {
+    /// 0 reads from the start.
+    pub after: u64,
+    /// The epoch that `after` belongs to. In any other, the reading is from the start.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RevocationPage {
+    pub revocations: Vec<Revocation>,
+    /// With this page, the reader has everything up to this revision of this epoch.
+    pub revision: u64,
+    pub epoch: u64,
+    /// More are waiting, so read on from `revision`.
+    pub more: bool,
+}
+
+const PAGE: usize = 500;
+
+impl Operation for ReadRevocations {
+    type Output = RevocationPage;
+
+    fn write(&self, script: &mut Script) {
+        // The head is read first, so that the page has all that its revision covers.
+        sql!(script, "SELECT revision, epoch FROM head");
+        sql!(
+            script,
+            "SELECT driver, sequence, until_s, revision FROM revocations
+             WHERE revision > (SELECT CASE WHEN epoch = :epoch THEN :after ELSE 0 END FROM head)
+             ORDER BY revision LIMIT :limit",
+            after = self.after,
+            epoch = self.epoch,
+            limit = PAGE as u64,
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> RevocationPage {
+        let mut head = results.one();
+        let (latest, epoch) = (head.count(), head.count());
+        let mut last = 0;
+        let revocations: Vec<_> = (results.rows())
+            .map(|mut row| {
+                let revocation = Revocation {
+                    driver: row.text(),
+                    sequence: row.wide(),
+                    until_s: row.wide(),
+                };
+                last = row.count();
+                revocation
+            })
+            .collect();
+        let more = revocations.len() == PAGE;
+        RevocationPage {
+            revocations,
+            revision: if more { last } else { latest.max(last) },
+            epoch,
+            more,
+        }
+    }
+}

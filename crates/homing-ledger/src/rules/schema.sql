@@ -1,0 +1,100 @@
+-- Times are microseconds since 1970. Names are bytes. A column marked "wide" holds an unsigned number less 2^63.
+
+-- One row, which says what this ledger is.
+CREATE TABLE head (
+    format BIGINT NOT NULL,
+    id BYTEA NOT NULL,
+    part BIGINT NOT NULL,
+    parts BIGINT NOT NULL,
+    state BIGINT NOT NULL DEFAULT 0, -- 0 importing, 1 open, 2 restored
+    epoch BIGINT NOT NULL DEFAULT 1,
+    label BYTEA NOT NULL,
+    label_written BYTEA NOT NULL,
+    bucket BYTEA NOT NULL,
+    endpoints BYTEA NOT NULL,
+    roll BIGINT NOT NULL DEFAULT 0, -- rises when a backend joins or leaves the roll
+    revision BIGINT NOT NULL DEFAULT 0 -- rises with each change to revocations
+);
+
+CREATE TABLE drivers (
+    id BYTEA PRIMARY KEY, -- the start of the name's SHA-256
+    receipts BIGINT NOT NULL DEFAULT 0, -- never falls, so that a restore shows
+    stored_bytes BIGINT NOT NULL DEFAULT 0,
+    day BIGINT NOT NULL DEFAULT 0,
+    day_bytes BIGINT NOT NULL DEFAULT 0,
+    verdict BIGINT NOT NULL DEFAULT 0 -- passes a decision between one transaction's statements
+);
+
+CREATE TABLE photos (
+    driver BYTEA NOT NULL,
+    delivery BYTEA NOT NULL,
+    digest BYTEA NOT NULL, -- empty until an imported photo is read
+    bytes BIGINT NOT NULL,
+    object BYTEA NOT NULL,
+    at_us BIGINT NOT NULL,
+    erased BIGINT NOT NULL DEFAULT 0,
+    PRIMARY KEY (driver, delivery)
+);
+CREATE INDEX photos_by_time ON photos (at_us);
+
+-- Keys that no photo may ever take, by the start of their SHA-256.
+CREATE TABLE barred (id BYTEA PRIMARY KEY);
+
+-- Events wait here for their numbers, because IDs are committed out of order and with gaps.
+CREATE TABLE pending (
+    id SERIAL PRIMARY KEY,
+    driver BYTEA NOT NULL,
+    delivery BYTEA NOT NULL,
+    digest BYTEA NOT NULL,
+    bytes BIGINT NOT NULL,
+    object BYTEA NOT NULL,
+    at_us BIGINT NOT NULL,
+    backend BIGINT NOT NULL, -- wide
+    note BYTEA NOT NULL
+);
+
+CREATE TABLE events (
+    number BIGINT PRIMARY KEY,
+    epoch BIGINT NOT NULL,
+    pending_id BIGINT NOT NULL,
+    backend_number BIGINT NOT NULL,
+    driver BYTEA NOT NULL,
+    delivery BYTEA NOT NULL,
+    digest BYTEA NOT NULL,
+    bytes BIGINT NOT NULL,
+    object BYTEA NOT NULL,
+    at_us BIGINT NOT NULL,
+    backend BIGINT NOT NULL, -- wide
+    note BYTEA NOT NULL
+);
+
+-- How many events of each backend have been numbered.
+CREATE TABLE origins (backend BIGINT PRIMARY KEY, numbered BIGINT NOT NULL);
+
+-- One row. The first three columns are events' numbers, and trimmed <= published <= numbered.
+CREATE TABLE relay (
+    trimmed BIGINT NOT NULL DEFAULT 0,
+    published BIGINT NOT NULL DEFAULT 0,
+    numbered BIGINT NOT NULL DEFAULT 0,
+    version BIGINT NOT NULL DEFAULT 0,
+    note BYTEA NOT NULL
+);
+
+CREATE TABLE revocations (
+    driver BYTEA PRIMARY KEY,
+    sequence BIGINT NOT NULL, -- wide
+    until_s BIGINT NOT NULL, -- wide
+    revision BIGINT NOT NULL
+);
+CREATE INDEX revocations_by_revision ON revocations (revision);
+
+CREATE TABLE leases (
+    backend BIGINT PRIMARY KEY, -- wide
+    name BYTEA NOT NULL,
+    state BIGINT NOT NULL, -- 0 held, 1 lapsed, 2 ended by a goodbye
+    note BIGINT NOT NULL DEFAULT 0,
+    applied BIGINT NOT NULL DEFAULT 0, -- the revision that the backend has
+    renewals BIGINT NOT NULL,
+    joined BIGINT NOT NULL, -- the roll's version when it last joined
+    at_us BIGINT NOT NULL -- its last renewal, or when it ended
+);

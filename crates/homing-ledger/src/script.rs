@@ -1,0 +1,188 @@
+//! How a rule is written: as SQL statements that both databases understand, with no branch
+//! between them. So a whole transaction can be sent at once, and each rule exists only once.
+//!
+//! SQLite runs one transaction at a time. PostgreSQL gives each statement a new snapshot, so a
+//! script starts by writing the row that guards what it will read. Rows are locked in the order
+//! of lease, driver and head.
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+/// Something that a ledger can do in one transaction.
+pub trait Operation {
+    type Output;
+
+    #[doc(hidden)]
+    fn write(&self, script: &mut Script);
+
+    /// Takes the rows of each statement that `write` added.
+    #[doc(hidden)]
+    fn read(&self, results: &mut Results) -> Self::Output;
+
+    /// The driver whose part of a split ledger runs this. Without one, the first part does.
+    #[doc(hidden)]
+    fn driver(&self) -> Option<&str> {
+        None
+    }
+}
+
+/// One transaction of several operations. In a split ledger they must belong to one part.
+impl<T: Operation> Operation for Vec<T> {
+    type Output = Vec<T::Output>;
+
+    fn write(&self, script: &mut Script) {
+        self.iter().for_each(|operation| operation.write(script));
+    }
+
+    fn read(&self, results: &mut Results) -> Self::Output {
+        self.iter()
+            .map(|operation| operation.read(results))
+            .collect()
+    }
+
+    fn driver(&self) -> Option<&str> {
+        self.first()?.driver()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Value {
+    Int(i64),
+    Bytes(Vec<u8>),
+}
+
+impl From<i64> for Value {
+    fn from(number: i64) -> Self {
+        Self::Int(number)
+    }
+}
+
+/// A count, size or time. None comes near the limit, except to mean that there is none.
+impl From<u64> for Value {
+    fn from(number: u64) -> Self {
+        Self::Int(number.try_into().unwrap_or(i64::MAX))
+    }
+}
+
+impl From<bool> for Value {
+    fn from(flag: bool) -> Self {
+        Self::Int(flag.into())
+    }
+}
+
+impl From<&[u8]> for Value {
+    fn from(bytes: &[u8]) -> Self {
+        Self::Bytes(bytes.to_vec())
+    }
+}
+
+/// Text is kept as bytes, since PostgreSQL's text refuses NUL and sorts by locale.
+impl From<&String> for Value {
+    fn from(text: &String) -> Self {
+        text.as_bytes().into()
+    }
+}
+
+/// Keeps all 64 bits of a number, and its order, in the databases' signed integers.
+pub(crate) fn wide(number: u64) -> Value {
+    Value::Int(number.cast_signed() ^ i64::MIN)
+}
+
+/// Stands for a name in a row that outlives it.
+pub(crate) fn fingerprint(name: &str) -> [u8; 16] {
+    let hash = digest(&SHA256, name.as_bytes());
+    *hash.as_ref().first_chunk().expect("SHA-256 is longer")
+}
+
+#[derive(Clone, Debug)]
+pub struct Statement {
+    /// `:now` is the ledger's clock, in microseconds since 1970. Other names are in `values`.
+    pub sql: &'static str,
+    pub values: Vec<(&'static str, Value)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Script {
+    pub(crate) statements: Vec<Statement>,
+    /// The drivers that the script concerns, which must all belong to the part that runs it.
+    pub(crate) drivers: Vec<[u8; 16]>,
+}
+
+impl Script {
+    pub(crate) fn of(operation: &impl Operation) -> Self {
+        let mut script = Self::default();
+        operation.write(&mut script);
+        script
+    }
+}
+
+/// Adds a statement to a script: `sql!(script, "SELECT :a", a = 1)`.
+macro_rules! sql {
+    ($script:expr, $sql:expr $(, $name:ident = $value:expr)* $(,)?) => {
+        $script.statements.push($crate::script::Statement {
+            sql: $sql,
+            values: vec![$((concat!(":", stringify!($name)), $value.into())),*],
+        })
+    };
+}
+pub(crate) use sql;
+
+pub type Rows = Vec<Vec<Value>>;
+
+/// The rows of each statement, in order. Their shape follows from our own SQL.
+#[derive(Debug)]
+pub struct Results(std::vec::IntoIter<Rows>);
+
+impl Results {
+    pub(crate) fn new(statements: Vec<Rows>) -> Self {
+        Self(statements.into_iter())
+    }
+
+    pub(crate) fn rows(&mut self) -> impl Iterator<Item = Row> + use<> {
+        let rows = self.0.next().expect("a result for each statement");
+        rows.into_iter().map(|row| Row(row.into_iter()))
+    }
+
+    pub(crate) fn optional(&mut self) -> Option<Row> {
+        self.rows().next()
+    }
+
+    pub(crate) fn one(&mut self) -> Row {
+        self.optional()
+            .expect("a statement that always gives a row")
+    }
+
+    pub(crate) fn skip(&mut self, statements: usize) {
+        self.0.by_ref().take(statements).for_each(drop);
+    }
+}
+
+/// Gives its columns from left to right.
+pub(crate) struct Row(std::vec::IntoIter<Value>);
+
+impl Row {
+    pub(crate) fn int(&mut self) -> i64 {
+        match self.0.next() {
+            Some(Value::Int(number)) => number,
+            other => panic!("the schema has a number here, not {other:?}"),
+        }
+    }
+
+    pub(crate) fn count(&mut self) -> u64 {
+        self.int().max(0).cast_unsigned()
+    }
+
+    pub(crate) fn wide(&mut self) -> u64 {
+        (self.int() ^ i64::MIN).cast_unsigned()
+    }
+
+    pub(crate) fn bytes(&mut self) -> Vec<u8> {
+        match self.0.next() {
+            Some(Value::Bytes(bytes)) => bytes,
+            other => panic!("the schema has bytes here, not {other:?}"),
+        }
+    }
+
+    pub(crate) fn text(&mut self) -> String {
+        String::from_utf8_lossy(&self.bytes()).into_owned()
+    }
+}

@@ -1,0 +1,729 @@
+//! The same tests, run on the model and on each database.
+
+use homing_ledger::*;
+
+const LABEL: &str = "label";
+
+enum Subject {
+    Model(Model, u64),
+    Real(
+        Ledger,
+        #[expect(dead_code, reason = "it is kept for its drop")] Option<tempfile::TempDir>,
+    ),
+}
+
+impl Subject {
+    async fn model() -> Self {
+        Self::Model(Model::new(LedgerId([1; 16])), 1_800_000_000_000_000)
+            .opened()
+            .await
+    }
+
+    async fn sqlite() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::new(Location::File(folder.path().join("ledger")));
+        ledger.create().await.unwrap();
+        Self::Real(ledger, Some(folder)).opened().await
+    }
+
+    async fn opened(mut self) -> Self {
+        let head = self.run(ReadHead).await;
+        assert_eq!((head.state, head.site), (State::Importing, None));
+        self.run(SetSite(site(LABEL))).await;
+        self.run(SetState(State::Open)).await;
+        self
+    }
+
+    async fn run<T: Operation>(&mut self, operation: T) -> T::Output {
+        match self {
+            Self::Model(model, now_us) => {
+                *now_us += 1000;
+                model.run(*now_us, &operation)
+            }
+            Self::Real(ledger, _) => ledger.run(&operation).await.unwrap(),
+        }
+    }
+
+    async fn events(&mut self) -> Vec<Event> {
+        self.run(NumberEvents { limit: 1000 }).await;
+        self.run(ReadEvents {
+            after: 0,
+            limit: 1000,
+        })
+        .await
+        .events
+    }
+}
+
+fn site(label: &str) -> Site {
+    Site {
+        label: label.into(),
+        label_written: "then".into(),
+        bucket: "photos".into(),
+        endpoints: vec!["http://a".into(), "http://b".into()],
+    }
+}
+
+fn claim(delivery: &str, digest: u8, key: &str) -> Claim {
+    Claim {
+        driver: "ann".into(),
+        delivery: delivery.into(),
+        digest: [digest; 32],
+        bytes: 100,
+        key: key.into(),
+        label: LABEL.into(),
+        token_expiry_s: 1000,
+        ..Claim::default()
+    }
+}
+
+fn at(delivery: &str, key: &str) -> PhotoKey {
+    PhotoKey {
+        driver: "ann".into(),
+        delivery: delivery.into(),
+        key: key.into(),
+    }
+}
+
+fn old_photo(driver: &str, delivery: &str, at_us: u64) -> Photo {
+    Photo {
+        driver: driver.into(),
+        delivery: delivery.into(),
+        bytes: 100,
+        key: format!("v1/{driver}/{delivery}"),
+        at_us,
+        ..Photo::default()
+    }
+}
+
+fn revoke(sequence: Option<u64>, until_s: u64) -> Revoke {
+    Revoke {
+        driver: "ann".into(),
+        sequence,
+        until_s,
+    }
+}
+
+fn renew(backend: u64) -> Renew {
+    Renew {
+        backend,
+        name: format!("backend {backend}"),
+        ..Renew::default()
+    }
+}
+
+fn members(roll: &Roll) -> Vec<u64> {
+    roll.members.iter().map(|member| member.backend).collect()
+}
+
+async fn a_delivery_takes_one_photo_and_one_event(mut ledger: Subject) {
+    let origin = Origin {
+        backend: u64::MAX,
+        note: b"note".to_vec(),
+    };
+    let first = Claim {
+        origin: origin.clone(),
+        ..claim("d", 1, "k1")
+    };
+    let Claimed::New(photo) = ledger.run(first.clone()).await else {
+        panic!()
+    };
+    assert_eq!((photo.key.as_str(), photo.bytes), ("k1", 100));
+    assert!(photo.at_us > 1_700_000_000_000_000);
+    assert_eq!(ledger.run(first).await, Claimed::Repeat(photo.clone()));
+    assert_eq!(
+        ledger.run(claim("d", 1, "k2")).await,
+        Claimed::Repeat(photo.clone())
+    );
+    assert_eq!(ledger.run(claim("d", 2, "k3")).await, Claimed::Conflict);
+    let Photo {
+        driver,
+        delivery,
+        digest,
+        bytes,
+        key,
+        at_us,
+        ..
+    } = photo;
+
+    assert_eq!(
+        ledger.events().await,
+        [Event {
+            number: 1,
+            epoch: 1,
+            driver,
+            delivery,
+            digest,
+            bytes,
+            key,
+            at_us,
+            origin,
+            backend_number: 1
+        }]
+    );
+}
+
+async fn names_stay_text(mut ledger: Subject) {
+    for name in [
+        "",
+        "a\0b",
+        "'; DROP TABLE photos; --",
+        "\\x41",
+        ":now $1",
+        "12",
+        "é\n",
+    ] {
+        let odd = Claim {
+            driver: name.into(),
+            ..claim(name, 1, name)
+        };
+        assert!(matches!(ledger.run(odd).await, Claimed::New(_)), "{name:?}");
+        let listed = ledger
+            .run(List {
+                driver: Some(name.into()),
+                ..List::default()
+            })
+            .await;
+        assert_eq!(
+            listed
+                .iter()
+                .map(|photo| &photo.delivery)
+                .collect::<Vec<_>>(),
+            [name]
+        );
+    }
+}
+
+async fn only_an_open_ledger_of_this_store_gives_receipts(mut ledger: Subject) {
+    ledger.run(SetSite(site("moved"))).await;
+    assert_eq!(ledger.run(ReadHead).await.site, Some(site("moved")));
+    assert_eq!(ledger.run(claim("d", 1, "k")).await, Claimed::WrongStore);
+    ledger.run(SetSite(site(LABEL))).await;
+    for state in [State::Importing, State::Restored] {
+        ledger.run(SetState(state)).await;
+        assert_eq!(ledger.run(claim("d", 1, "k")).await, Claimed::Closed(state));
+    }
+    assert_eq!(ledger.run(SetState(State::Open)).await, State::Restored);
+    let epoch = ledger.run(AcceptLoss).await;
+    assert!(epoch > 1 && ledger.run(AcceptLoss).await > epoch);
+    assert_eq!(ledger.run(SetState(State::Open)).await, State::Open);
+    assert!(matches!(
+        ledger.run(claim("d", 1, "k")).await,
+        Claimed::New(_)
+    ));
+}
+
+async fn a_barred_key_is_never_claimed(mut ledger: Subject) {
+    assert!(ledger.run(Bar(at("d", "k1"))).await);
+    assert_eq!(ledger.run(claim("d", 1, "k1")).await, Claimed::Barred);
+    assert!(matches!(
+        ledger.run(claim("d", 1, "k2")).await,
+        Claimed::New(_)
+    ));
+    assert_eq!(
+        ledger
+            .run(vec![Bar(at("d", "k1")), Bar(at("d", "k2"))])
+            .await,
+        [true, false]
+    );
+    assert!(matches!(
+        ledger.run(claim("d", 1, "k2")).await,
+        Claimed::Repeat(_)
+    ));
+}
+
+async fn erasing_keeps_the_digest_and_frees_the_quota(mut ledger: Subject) {
+    let quota = Quota {
+        stored_bytes: 150,
+        ..Quota::default()
+    };
+    let limited = |delivery, key| Claim {
+        quota,
+        ..claim(delivery, 1, key)
+    };
+    assert!(matches!(
+        ledger.run(limited("a", "k1")).await,
+        Claimed::New(_)
+    ));
+    assert_eq!(ledger.run(limited("b", "k2")).await, Claimed::OverQuota);
+    assert!(matches!(
+        ledger.run(limited("a", "k3")).await,
+        Claimed::Repeat(_)
+    ));
+    let erase = |key, forget| Erase {
+        photo: at("a", key),
+        forget,
+    };
+    assert_eq!(
+        ledger
+            .run(vec![
+                erase("other", true),
+                erase("k1", false),
+                erase("k1", false)
+            ])
+            .await,
+        [false, true, false]
+    );
+    assert!(ledger.run(Bar(at("a", "k1"))).await);
+    assert!(
+        matches!(ledger.run(claim("a", 1, "k1")).await, Claimed::Repeat(photo) if photo.erased)
+    );
+    assert_eq!(ledger.run(claim("a", 2, "k4")).await, Claimed::Conflict);
+    assert!(matches!(
+        ledger.run(limited("b", "k2")).await,
+        Claimed::New(_)
+    ));
+
+    assert!(!ledger.run(erase("k1", true)).await);
+    assert_eq!(
+        ledger
+            .run(Get {
+                driver: "ann".into(),
+                delivery: "a".into()
+            })
+            .await,
+        None
+    );
+    assert_eq!(ledger.run(claim("a", 1, "k1")).await, Claimed::Barred);
+    assert_eq!(ledger.run(limited("a", "k4")).await, Claimed::OverQuota);
+    assert!(matches!(
+        ledger.run(claim("a", 2, "k4")).await,
+        Claimed::New(_)
+    ));
+}
+
+async fn an_import_can_be_repeated_and_is_hashed_later(mut ledger: Subject) {
+    let photo = old_photo("ann", "d", 5);
+    let import = Import {
+        photo: photo.clone(),
+        announce: false,
+    };
+    let rival = Import {
+        photo: Photo {
+            key: "rival".into(),
+            ..photo.clone()
+        },
+        announce: true,
+    };
+    assert_eq!(
+        ledger
+            .run(vec![import.clone(), import.clone(), rival])
+            .await,
+        vec![Some(photo.clone()); 3]
+    );
+    assert_eq!(
+        ledger.run(claim("d", 1, "k")).await,
+        Claimed::Undigested(photo.clone())
+    );
+    assert_eq!(ledger.events().await, []);
+    let set = |digest| SetDigest {
+        photo: photo.photo_key(),
+        digest: [digest; 32],
+        announce: Some(Origin::default()),
+    };
+    ledger.run(vec![set(1), set(2)]).await;
+    assert!(
+        matches!(ledger.run(claim("d", 1, "k")).await, Claimed::Repeat(held) if held.key == photo.key)
+    );
+    assert_eq!(ledger.events().await.len(), 1);
+    let quota = Quota {
+        stored_bytes: 200,
+        ..Quota::default()
+    };
+    assert!(matches!(
+        ledger
+            .run(Claim {
+                quota,
+                ..claim("e", 1, "k")
+            })
+            .await,
+        Claimed::New(_)
+    ));
+    assert_eq!(
+        ledger
+            .run(Claim {
+                quota,
+                ..claim("f", 1, "l")
+            })
+            .await,
+        Claimed::OverQuota
+    );
+    ledger
+        .run(Erase {
+            photo: photo.photo_key(),
+            forget: true,
+        })
+        .await;
+    assert_eq!(ledger.run(import).await, None);
+}
+
+async fn a_good_copy_replaces_a_missing_photo(mut ledger: Subject) {
+    ledger.run(claim("d", 1, "k1")).await;
+    ledger.run(Bar(at("d", "barred"))).await;
+    for (new_key, digest, held) in [
+        ("k2", 2, "k1"),
+        ("barred", 1, "k1"),
+        ("k2", 1, "k2"),
+        ("k3", 1, "k2"),
+    ] {
+        let replace = ReplaceKey {
+            old: at("d", "k1"),
+            new_key: new_key.into(),
+            digest: [digest; 32],
+            origin: Origin::default(),
+        };
+        assert_eq!(ledger.run(replace).await.unwrap().key, held);
+    }
+    assert_eq!(ledger.run(claim("d", 1, "k1")).await, Claimed::Barred);
+    let keys: Vec<_> = ledger
+        .events()
+        .await
+        .into_iter()
+        .map(|event| event.key)
+        .collect();
+    assert_eq!(keys, ["k1", "k2"]);
+}
+
+async fn pages_list_each_photo_once(mut ledger: Subject) {
+    let mut photos = Vec::new();
+    for driver in ["ann", "bob"] {
+        photos.extend((0..10).map(|n| old_photo(driver, &format!("d{n}"), n % 4)));
+    }
+    ledger
+        .run(
+            photos
+                .iter()
+                .map(|photo| Import {
+                    photo: photo.clone(),
+                    announce: false,
+                })
+                .collect::<Vec<_>>(),
+        )
+        .await;
+    for driver in [Some("bob".to_owned()), None] {
+        let mut list = List {
+            driver: driver.clone(),
+            since_us: 1,
+            before_us: 3,
+            after: None,
+            limit: 3,
+        };
+        let mut listed = Vec::new();
+        while let page @ [.., last] = &ledger.run(list.clone()).await[..] {
+            listed.extend_from_slice(page);
+            list.after = Some(last.clone());
+        }
+        let mut expected = photos.clone();
+        expected.retain(|photo| {
+            (1..3).contains(&photo.at_us)
+                && driver.as_ref().is_none_or(|name| *name == photo.driver)
+        });
+        if driver.is_none() {
+            expected.sort_by_key(|photo| photo.at_us);
+        }
+        assert_eq!(listed, expected);
+    }
+}
+
+async fn events_have_no_gap_and_stay_until_published(mut ledger: Subject) {
+    for n in 0..5 {
+        let origin = Origin {
+            backend: n % 2,
+            note: Vec::new(),
+        };
+        ledger
+            .run(Claim {
+                origin,
+                ..claim(&format!("d{n}"), 1, &format!("k{n}"))
+            })
+            .await;
+    }
+    let cursors = ledger.run(vec![NumberEvents { limit: 3 }; 2]).await;
+    assert!(
+        cursors
+            .iter()
+            .map(|cursor| (cursor.numbered, cursor.pending))
+            .eq([(3, true), (5, false)])
+    );
+    let mark = |epoch, version, published| MarkRelay {
+        epoch,
+        version,
+        published,
+        note: vec![version as u8],
+    };
+    let marks = vec![
+        mark(1, 0, 3),
+        mark(1, 0, 4),
+        mark(2, 1, 4),
+        mark(1, 1, 2),
+        mark(1, 2, 6),
+    ];
+    assert_eq!(ledger.run(marks).await, [true, false, false, true, true]);
+    let EventPage { events, cursor } = ledger.run(ReadEvents { after: 0, limit: 9 }).await;
+    assert_eq!(
+        (cursor.published, cursor.version, cursor.note),
+        (3, 3, vec![2])
+    );
+    let numbers = events
+        .iter()
+        .map(|event| (event.number, event.backend_number, event.delivery.clone()));
+    assert!(numbers.eq((0..5).map(|n| (n + 1, n / 2 + 1, format!("d{n}")))));
+    let trim = |before_us, limit| TrimEvents { before_us, limit };
+    let trims = vec![
+        trim(events[0].at_us, 9),
+        trim(u64::MAX, 1),
+        trim(u64::MAX, u64::MAX),
+        trim(u64::MAX, 9),
+    ];
+    assert_eq!(ledger.run(trims).await, [0, 1, 2, 0]);
+    let page = ledger.run(ReadEvents { after: 0, limit: 1 }).await;
+    assert_eq!((page.events[0].number, page.cursor.trimmed), (4, 3));
+
+    ledger.run(mark(1, 3, 5)).await;
+    assert_eq!(ledger.run(trim(u64::MAX, 9)).await, 2);
+    ledger.run(claim("last", 1, "last")).await;
+    ledger.run(SetState(State::Restored)).await;
+    assert_eq!(ledger.events().await, []);
+    let epoch = ledger.run(AcceptLoss).await;
+    assert!(
+        matches!(&ledger.events().await[..], [event] if (event.number, event.epoch) == (6, epoch))
+    );
+}
+
+async fn the_greatest_revocation_stands(mut ledger: Subject) {
+    ledger.run(claim("d", 1, "k")).await;
+    let first = ledger.run(revoke(Some(5), 1000)).await;
+    assert!(!first.superseded);
+    assert_eq!(ledger.run(revoke(Some(5), 1000)).await, first);
+    assert_eq!(ledger.run(claim("d", 1, "k")).await, Claimed::Revoked);
+    assert!(matches!(
+        ledger
+            .run(Claim {
+                token_expiry_s: 1001,
+                ..claim("e", 1, "l")
+            })
+            .await,
+        Claimed::New(_)
+    ));
+    for late in [revoke(Some(4), 0), revoke(Some(5), 0)] {
+        assert_eq!(
+            ledger.run(late).await,
+            Revoked {
+                superseded: true,
+                ..first.clone()
+            }
+        );
+    }
+    assert!(ledger.run(revoke(None, 0)).await.standing.sequence > 1_700_000_000_000_000);
+    assert!(matches!(
+        ledger
+            .run(Claim {
+                token_expiry_s: 0,
+                ..claim("f", 1, "m")
+            })
+            .await,
+        Claimed::New(_)
+    ));
+    ledger.run(revoke(Some(u64::MAX - 1), 0)).await;
+    let last = ledger.run(revoke(None, u64::MAX)).await;
+    assert_eq!((last.standing.sequence, last.superseded), (u64::MAX, false));
+    assert!(ledger.run(revoke(None, 0)).await.superseded);
+    assert_eq!(
+        ledger
+            .run(Claim {
+                token_expiry_s: u64::MAX,
+                ..claim("g", 1, "n")
+            })
+            .await,
+        Claimed::Revoked
+    );
+}
+
+async fn revocations_come_in_pages(mut ledger: Subject) {
+    let all = (0..600).map(|n| Revoke {
+        driver: format!("driver {n}"),
+        sequence: Some(1),
+        until_s: 1,
+    });
+    ledger.run(all.collect::<Vec<_>>()).await;
+    let first = ledger.run(renew(1)).await.revocations;
+    let rest = ledger
+        .run(ReadRevocations {
+            after: first.revision,
+            epoch: first.epoch,
+        })
+        .await;
+    assert_eq!(
+        (
+            first.more,
+            rest.more,
+            first.revocations.len() + rest.revocations.len()
+        ),
+        (true, false, 600)
+    );
+    let standing = ledger.run(revoke(Some(1), 7)).await.standing;
+    let caught_up = Renew {
+        epoch: rest.epoch,
+        revision: rest.revision,
+        ..renew(1)
+    };
+    assert_eq!(
+        ledger.run(caught_up.clone()).await.revocations.revocations,
+        [standing]
+    );
+    ledger.run(AcceptLoss).await;
+    assert_eq!(
+        ledger.run(caught_up).await.revocations.revocations,
+        first.revocations
+    );
+}
+
+async fn a_lease_lapses_only_at_the_count_that_was_watched(mut ledger: Subject) {
+    let first = ledger.run(renew(u64::MAX)).await;
+    let watcher = ledger.run(renew(2)).await;
+    let roll = watcher.roll.unwrap();
+    assert_eq!(
+        (members(&roll), first.joined, watcher.joined),
+        (vec![2, u64::MAX], Some(1), Some(2))
+    );
+    let steady = Renew {
+        epoch: 1,
+        roll_version: roll.version,
+        quiet_us: 3_600_000_000,
+        ..renew(u64::MAX)
+    };
+    let renewed = ledger.run(steady.clone()).await;
+    assert_eq!(
+        (renewed.roll, renewed.joined, renewed.quiet),
+        (None, Some(1), vec![])
+    );
+    assert!(!ledger.run(Lapse(watcher.quiet[0])).await);
+
+    let quiet = ledger.run(renew(2)).await.quiet[0];
+    assert_eq!(ledger.run(vec![Lapse(quiet); 2]).await, [true; 2]);
+    let roll = ledger.run(revoke(Some(1), 1)).await.roll;
+    assert_eq!(
+        (roll.version, members(&roll), roll.lapsed[0].backend),
+        (3, vec![2], u64::MAX)
+    );
+    let back = ledger.run(steady).await;
+    assert_eq!(
+        (
+            back.joined,
+            back.revocations.revocations.len(),
+            back.roll.unwrap().lapsed
+        ),
+        (Some(4), 1, vec![])
+    );
+    assert!(!ledger.run(Lapse(quiet)).await);
+}
+
+async fn renewals_tell_what_the_others_have(mut ledger: Subject) {
+    ledger.run(vec![renew(1), renew(2)]).await;
+    let revision = ledger.run(revoke(Some(1), 1)).await.revision;
+    let applied = |backend, epoch| Renew {
+        epoch,
+        revision,
+        ..renew(backend)
+    };
+    let renewals = ledger
+        .run(vec![applied(1, 1), applied(2, 9), applied(2, 1)])
+        .await;
+    assert!(
+        renewals
+            .iter()
+            .map(|renewed| renewed.least_applied)
+            .eq([0, 0, revision])
+    );
+    let noted = ledger
+        .run(Renew {
+            note: 7,
+            roll_version: 2,
+            ..applied(1, 1)
+        })
+        .await;
+    assert_eq!(
+        (noted.joined, noted.roll.unwrap().members[0].note),
+        (Some(1), 7)
+    );
+}
+
+async fn a_goodbye_is_final(mut ledger: Subject) {
+    ledger.run(renew(1)).await;
+    ledger
+        .run(vec![Goodbye { backend: 1 }, Goodbye { backend: 2 }])
+        .await;
+    for backend in [1, 2] {
+        let late = ledger.run(renew(backend)).await;
+        let roll = late.roll.unwrap();
+        assert_eq!(
+            (late.joined, roll.members, roll.lapsed),
+            (None, vec![], vec![])
+        );
+    }
+}
+
+macro_rules! suite {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            use super::Subject;
+
+            #[tokio::test]
+            async fn model() {
+                super::$test(Subject::model().await).await;
+            }
+
+            #[tokio::test]
+            async fn sqlite() {
+                super::$test(Subject::sqlite().await).await;
+            }
+        }
+    )*};
+}
+
+suite!(
+    a_delivery_takes_one_photo_and_one_event,
+    names_stay_text,
+    only_an_open_ledger_of_this_store_gives_receipts,
+    a_barred_key_is_never_claimed,
+    erasing_keeps_the_digest_and_frees_the_quota,
+    an_import_can_be_repeated_and_is_hashed_later,
+    a_good_copy_replaces_a_missing_photo,
+    pages_list_each_photo_once,
+    events_have_no_gap_and_stay_until_published,
+    the_greatest_revocation_stands,
+    revocations_come_in_pages,
+    a_lease_lapses_only_at_the_count_that_was_watched,
+    renewals_tell_what_the_others_have,
+    a_goodbye_is_final,
+);
+
+#[test]
+fn the_daily_quota_starts_again_each_day() {
+    const DAY_US: u64 = 86_400_000_000;
+    let mut ledger = Model::open(LedgerId([1; 16]), LABEL);
+    let quota = Quota {
+        daily_bytes: 200,
+        ..Quota::default()
+    };
+    let accepted = [0, 1, DAY_US - 1, DAY_US, DAY_US + 1, DAY_US + 2].map(|now_us| {
+        let name = now_us.to_string();
+        ledger.run(
+            now_us,
+            &Claim {
+                quota,
+                ..claim(&name, 1, &name)
+            },
+        ) != Claimed::OverQuota
+    });
+    assert_eq!(accepted, [true, true, false, true, true, false]);
+}
+
+#[test]
+fn a_clone_of_the_model_is_a_backup() {
+    let mut ledger = Model::open(LedgerId([1; 16]), LABEL);
+    ledger.run(0, &claim("a", 1, "k1"));
+    let mut backup = ledger.clone();
+    ledger.run(0, &claim("b", 1, "k2"));
+    assert_eq!(backup.run(0, &List::default()).len(), 1);
+}
