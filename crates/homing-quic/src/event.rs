@@ -66,7 +66,8 @@ pub enum Event {
     Path(PathEvent),
     /// The server asks the client to move to a new session. Both ends get it.
     Draining,
-    /// Client: nothing has answered for about a second, by any port or path. The session stays open.
+    /// Client: nothing has answered for about a second, by any port or path, or an answer is overdue
+    /// and a balancer cannot reach the backend. The session stays open.
     Silent,
     /// Client: a silent session's server has answered again.
     Heard,

@@ -4,7 +4,7 @@ use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Fate, SentFrame, Settled};
 use crate::wire::retry::RETRY_REQUEST;
-use crate::{Load, Path, Time};
+use crate::{Load, Path, ResetToken, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
 const FULL_FRAME: u16 = 1100;
@@ -49,9 +49,34 @@ impl Connection {
             .unwrap_or(false)
     }
 
-    /// Client: a silent session sends only what `check_by` asks, until its server is heard.
+    /// Client: challenges from a few more ports of this path, or from many if it is the `last` search.
+    pub(crate) fn check_ports(&mut self, now: Time, path: Path, is_last: bool) {
+        self.with_client_paths(now, |paths, context| match is_last {
+            true => paths.check_last_ports(path, context),
+            false => paths.check_further_ports(path, context),
+        });
+    }
+
+    /// Client: whether a datagram that ends in `tail` is a balancer's doubt about this session's backend.
+    pub(crate) fn take_doubt(&mut self, now: Time, tail: &ResetToken) -> bool {
+        let is_doubt = self.closing.is_none() && self.peer_ids.is_doubt(tail);
+        if is_doubt {
+            self.with_client_paths(now, ClientPaths::on_doubt);
+            self.review_paths(now);
+        }
+        is_doubt
+    }
+
+    /// Client: a balancer has said that it cannot reach the backend, which has not answered since.
+    pub(crate) fn is_doubted(&self) -> bool {
+        let paths = self.paths.as_client();
+        paths.and_then(ClientPaths::wait_in_doubt).is_some()
+    }
+
+    /// Client: once it has searched for another balancer, a silent session sends only the checks
+    /// that it is asked for, until its server is heard.
     pub(crate) fn supersede(&mut self, now: Time) {
-        if let Some(paths) = self.paths.client() {
+        if let Some(paths) = self.paths.client().filter(|it| it.has_searched(now)) {
             paths.supersede(now);
         }
     }

@@ -20,7 +20,7 @@ use crate::paths::Choice;
 use crate::recovery::Networks;
 use crate::{
     ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
-    Route, Time, Transmit,
+    ResetToken, Route, Time, Transmit,
 };
 
 /// Names one of a dialer's sessions or handshakes. Later ones have higher numbers.
@@ -42,7 +42,8 @@ pub enum DialerEvent {
 /// Give it a path with [`migrate`](Self::migrate) and call [`dial`](Self::dial). After a session's
 /// `Closed`, read what is left, [`release`](Self::release) it and `dial` again.
 ///
-/// When the current session goes silent, the dialer opens a second one and keeps the first. That
+/// When the current session goes silent, the dialer opens a second one and keeps the first. A
+/// balancer's doubt about the backend makes it do so as soon as an answer is overdue. The first
 /// goes on if its backend wakes, and otherwise ends with [`CloseReason::Superseded`] or a reset.
 ///
 /// A session is announced only once its handshake is confirmed, since it could not survive a move
@@ -61,6 +62,8 @@ pub struct Dialer {
     goal: Goal,
     /// Since when the current session has been silent, if that is why another is wanted.
     silent_since: Option<Time>,
+    /// A doubt has hastened a dial during this silence, so further failures back off as usual.
+    is_doubt_heeded: bool,
     false_alarms: FalseAlarms,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
@@ -73,7 +76,7 @@ struct Dialled {
     connection: Box<Connection>,
     number: SessionNumber,
     role: Role,
-    /// It is set while a former session is silent.
+    /// It is set while a session is silent, and has been doubted or followed by a newer one.
     vigil: Option<Vigil>,
 }
 
@@ -101,6 +104,7 @@ impl Dialer {
             false_winners: Vec::new(),
             goal: Goal::Satisfied,
             silent_since: None,
+            is_doubt_heeded: false,
             false_alarms: FalseAlarms::default(),
             next_number: 0,
             failure: None,
@@ -272,7 +276,9 @@ impl Dialer {
         ecn: Ecn,
         datagram: &mut [u8],
     ) -> Result<SessionNumber, DropReason> {
+        let tail = datagram.last_chunk().copied();
         let index = self.offer(now, route, ecn, datagram);
+        let index = index.or_else(|reason| self.offer_doubt(now, tail).ok_or(reason));
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
             self.on_handshake_answered(now, number);
@@ -378,6 +384,18 @@ impl Dialer {
         Ok(0)
     }
 
+    /// A datagram that no session could read may be a balancer's doubt about one of them.
+    fn offer_doubt(&mut self, now: Time, tail: Option<ResetToken>) -> Option<usize> {
+        let tail = tail?;
+        let takes = |slot: &mut Dialled| slot.is_held() && slot.connection.take_doubt(now, &tail);
+        let index = self.slots.iter_mut().position(takes)?;
+        let slot = &mut self.slots[index];
+        if slot.connection.is_silent() {
+            slot.vigil.get_or_insert(Vigil::new(now)).on_doubt(now);
+        }
+        Some(index)
+    }
+
     /// Does what the time and the state of the sessions call for.
     fn advance(&mut self, now: Time) {
         self.mind_silence(now);
@@ -392,10 +410,19 @@ impl Dialer {
 
     /// Dials a second session when the current one goes silent, and stops if it is heard again.
     fn mind_silence(&mut self, now: Time) {
+        self.is_doubt_heeded &= self.silent_since.is_some();
         let Some(current) = self.current().and_then(|number| self.session(number)) else {
             return;
         };
         match (current.is_silent(), self.silent_since, self.goal) {
+            // A doubt shows that the network works, so earlier silences and failures say nothing.
+            (true, _, Goal::Satisfied | Goal::DialAt(_))
+                if current.is_doubted() && !self.is_doubt_heeded =>
+            {
+                self.is_doubt_heeded = true;
+                self.backoff.forgive();
+                (self.goal, self.silent_since) = (Goal::DialAt(now), Some(now));
+            }
             (true, None, Goal::Satisfied) => {
                 let due = now + self.false_alarms.delay(now);
                 if !self.false_alarms.any(now) {
@@ -415,14 +442,18 @@ impl Dialer {
         let current = self.slots.iter().position(|it| it.role == Role::Current);
         for index in 0..self.slots.len() {
             let slot = &mut self.slots[index];
-            if slot.role != Role::Former || !slot.connection.is_silent() {
-                if slot.vigil.take().is_some() && slot.connection.is_established() {
+            let is_former = slot.role == Role::Former;
+            if !slot.connection.is_silent() {
+                if slot.vigil.take().is_some() && is_former && slot.connection.is_established() {
                     self.false_alarms.record(now);
                 }
                 continue;
             }
-            slot.connection.supersede(now);
-            if slot.vigil.get_or_insert(Vigil::new(now)).due > now {
+            if is_former {
+                slot.connection.supersede(now);
+                slot.vigil.get_or_insert(Vigil::new(now));
+            }
+            if slot.vigil.is_none_or(|vigil| vigil.due > now) {
                 continue;
             }
             let (older, newer) = self.slots.split_at_mut(index + 1);

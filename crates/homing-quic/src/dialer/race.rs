@@ -14,10 +14,11 @@ pub(super) const FIRST_CLAIM: Duration = Duration::from_millis(350);
 /// A silence that has lasted is probably lost coverage, which the silent session will notice the
 /// end of. So a second is dialled only after as long again, up to this.
 const LONGEST_SILENT_PAUSE: Duration = Duration::from_secs(30);
-/// A client's very first race tries this many ports quickly, and five within half a second. With one of four
-/// balancers hung, all five lead there once in a thousand races. The rest allow for an uneven hash.
-const QUICK_RACERS: u8 = 8;
-pub(super) const QUICK_GAP: Duration = Duration::from_millis(110);
+/// The gaps in a client's very first race, in ms. The first outlasts a cellular round trip and a
+/// backend's signature, since any handshake that follows an answered one is wasted. The next make
+/// five ports within half a second: with one of four balancers hung, all five lead there once in a
+/// thousand races. The rest allow for an uneven hash.
+const QUICK_GAPS_MS: [u64; 7] = [200, 80, 80, 80, 110, 110, 110];
 /// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
 const REPEAT_GAP: Duration = Duration::from_millis(375);
 /// A handshake that is to be repeated has this long at least.
@@ -181,8 +182,11 @@ impl Dialer {
             return;
         };
         let port = (path, self.port_for_dial(path, race));
-        // A session that is open and not silent is draining, and may have little time left.
-        let urgent = self.current().is_some() && self.silent_since.is_none();
+        // A session that is open and not silent is draining, and may have little time left. After a
+        // doubt the network is known to work, so a second copy is not wasted on lost coverage.
+        let is_draining = self.current().is_some() && self.silent_since.is_none();
+        let follows_doubt = self.is_doubt_heeded && !self.backoff.has_failed();
+        let urgent = is_draining || (follows_doubt && !self.is_crowded(now));
         // On a slow path the first handshake is about to be answered, and this one will be dropped.
         let stagger = self.silent_stagger(now);
         let plain_racers = match self.is_first_redial() {
@@ -285,15 +289,12 @@ impl Dialer {
         if !is_quick && self.choice.for_dials().count() == 1 {
             return None;
         }
-        let hurried = if is_quick { QUICK_RACERS } else { 1 };
-        let least = match racers.checked_sub(hurried) {
-            Some(repeats) => REPEAT_GAP * (1 << repeats.min(4)),
-            None => QUICK_GAP,
-        };
-        let least = if is_quick {
-            least
-        } else {
-            least.max(REPEATED_GAP)
+        let earlier = usize::from(racers - 1);
+        let repeat_gap = |repeats: usize| REPEAT_GAP * (1 << repeats.min(4));
+        let least = match QUICK_GAPS_MS.get(earlier) {
+            _ if !is_quick => repeat_gap(earlier).max(REPEATED_GAP),
+            Some(&gap) => Duration::from_millis(gap),
+            None => repeat_gap(earlier - QUICK_GAPS_MS.len()),
         };
         Some(self.backoff.answer_wait(least))
     }

@@ -7,9 +7,11 @@
 
 use std::time::Duration;
 
-use super::race::{FIRST_CLAIM, Goal, QUICK_GAP, Race};
+use super::race::{FIRST_CLAIM, Goal, Race};
 use super::{Dialer, Role};
 use crate::{Path, Time};
+
+const SCOUT_GAP: Duration = Duration::from_millis(110);
 
 impl Dialer {
     /// The path of each scout in a race. Those on which the session has tried least come first.
@@ -68,6 +70,6 @@ impl Dialer {
     }
 
     fn scout_gap(&self) -> Duration {
-        self.backoff.answer_wait(QUICK_GAP)
+        self.backoff.answer_wait(SCOUT_GAP)
     }
 }

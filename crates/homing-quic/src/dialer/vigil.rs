@@ -1,7 +1,9 @@
-//! The watch over a silent session that a newer one has replaced.
+//! The watch over a silent session, which closes it if its backend is gone.
 //!
-//! Silence alone cannot tell a dead backend from lost coverage. Silence while another session is
-//! answered on the same port can, once it has outlasted any pause that a backend may take (P3).
+//! Silence alone cannot tell a dead backend from lost coverage. It can while the fleet is heard, in
+//! balancers' doubts or in a newer session's answers on the same port, once it has outlasted any
+//! pause that a backend may take (P3). The fault may also be one balancer's, so every check goes
+//! by other ports too. See `journal/doubts.md`.
 
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use crate::{Connection, Time};
 const CHECK_EVERY: Duration = Duration::from_millis(900);
 /// The longest that a living backend may be silent, and a margin.
 const LONGEST_PAUSE: Duration = Duration::from_millis(8300);
-/// After that, the newer session must answer this many times while the old one does not.
+/// After that, the fleet must be heard this many times while the session's backend is not.
 const STRIKES: u8 = 3;
 
 #[derive(Clone, Copy)]
@@ -19,8 +21,9 @@ pub(super) struct Vigil {
     pub due: Time,
     /// Since when the network is known to have worked.
     since: Time,
-    /// When both sessions were last asked by the same port.
-    paired_at: Option<Time>,
+    /// When the latest check that may draw a strike was sent, and whether the witness was asked too.
+    asked: Option<(Time, bool)>,
+    last_doubt: Option<Time>,
     strikes: u8,
 }
 
@@ -29,20 +32,27 @@ impl Vigil {
         Self {
             due: now + CHECK_EVERY,
             since: now,
-            paired_at: None,
+            asked: None,
+            last_doubt: None,
             strikes: 0,
         }
+    }
+
+    pub fn on_doubt(&mut self, now: Time) {
+        self.last_doubt = Some(now);
     }
 
     /// Challenges `silent` again or closes it. `witness` is the newer session, if that is open.
     pub fn check(&mut self, now: Time, silent: &mut Connection, witness: Option<&mut Connection>) {
         self.due = now + CHECK_EVERY;
-        let paired_at = self.paired_at.take();
-        let heard = witness.as_ref().map(|witness| witness.last_answer());
-        let is_strike = paired_at.is_some_and(|asked| heard > Some(asked));
-        // A lost ping proves nothing either way. A witness that is silent too may mean lost coverage,
-        // during which the backend may have woken and paused again.
-        if witness.as_ref().is_none_or(|witness| witness.is_silent()) {
+        let answer = witness.as_ref().map(|witness| witness.last_answer());
+        let is_strike = self.asked.take().is_some_and(|(at, is_paired)| {
+            self.last_doubt > Some(at) || (is_paired && answer > Some(at))
+        });
+        // A lost packet proves nothing either way. A fleet that is not heard at all may mean lost
+        // coverage, during which the backend may have woken and paused again.
+        let is_doubted = self.last_doubt.is_some_and(|at| now < at + 2 * CHECK_EVERY);
+        if !is_doubted && witness.as_ref().is_none_or(|witness| witness.is_silent()) {
             (self.since, self.strikes) = (now, 0);
         }
         self.strikes += u8::from(is_strike);
@@ -53,14 +63,20 @@ impl Vigil {
         if let Some(witness) = &witness {
             silent.learn_load(now, witness);
         }
-        let port = witness.as_ref().and_then(|witness| witness.active_port());
-        let is_paired = port.is_some_and(|port| silent.check_by(now, port));
-        if !is_paired && let Some(own) = silent.active_port() {
-            silent.check_by(now, own);
+        let shared = witness.as_ref().and_then(|witness| witness.active_port());
+        let shared = shared.filter(|&port| silent.check_by(now, port));
+        let own = silent.active_port().filter(|_| shared.is_none());
+        if let Some(port) = own {
+            silent.check_by(now, port);
         }
-        if let Some(witness) = witness.filter(|_| is_paired && now >= self.since + LONGEST_PAUSE) {
-            witness.ping();
-            self.paired_at = Some(now);
+        if let Some((path, _)) = shared.or(own).filter(|_| is_doubted || witness.is_some()) {
+            silent.check_ports(now, path, is_strike);
+        }
+        if now >= self.since + LONGEST_PAUSE {
+            self.asked = Some((now, shared.is_some()));
+            if let Some(witness) = witness.filter(|_| shared.is_some()) {
+                witness.ping();
+            }
         }
     }
 }

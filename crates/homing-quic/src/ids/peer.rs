@@ -7,7 +7,7 @@ use crate::range_set::{RangeSet, RareRanges};
 use crate::recovery::{Fate, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
-use crate::{ConnectionId, ErrorCode, ResetToken, TransportError};
+use crate::{ConnectionId, ErrorCode, ResetToken, TransportError, doubt_token};
 
 /// Gaps in the retired numbers, beyond those that held IDs leave, that reordering could explain.
 const MAX_GAPS: usize = 64;
@@ -193,16 +193,18 @@ impl PeerIds {
         Ok(())
     }
 
-    /// Only the tokens of IDs that are in use count (RFC 9000 §10.3.1).
     pub fn is_reset(&self, tail: &ResetToken) -> bool {
-        let tokens = self
-            .held
-            .iter()
-            .filter(|held| held.used)
-            .filter_map(|held| held.token);
-        tokens.fold(false, |found, token| {
-            found | verify_slices_are_equal(&token, tail).is_ok()
-        })
+        is_among(tail, self.tokens())
+    }
+
+    pub fn is_doubt(&self, tail: &ResetToken) -> bool {
+        is_among(tail, self.tokens().map(|token| doubt_token(&token)))
+    }
+
+    /// Only the tokens of IDs that are in use count (RFC 9000 §10.3.1).
+    fn tokens(&self) -> impl Iterator<Item = ResetToken> {
+        let used = self.held.iter().filter(|held| held.used);
+        used.filter_map(|held| held.token)
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -239,6 +241,13 @@ impl PeerIds {
             Fate::Lost => self.to_retire.insert(sequence..sequence + 1),
         }
     }
+}
+
+/// It takes the same time whichever token matches.
+fn is_among(tail: &ResetToken, tokens: impl Iterator<Item = ResetToken>) -> bool {
+    tokens.fold(false, |found, token| {
+        found | verify_slices_are_equal(&token, tail).is_ok()
+    })
 }
 
 #[cfg(test)]

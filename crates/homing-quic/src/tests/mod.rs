@@ -5,6 +5,7 @@ mod any_way;
 mod attacks;
 mod congestion;
 mod crowd;
+mod doubts;
 mod endurance;
 mod full_worker;
 mod handshake;

@@ -95,6 +95,15 @@ fn a_dial_tries_five_ports_within_half_a_second_and_eight_within_one() {
 }
 
 #[test]
+fn a_first_dial_on_a_cellular_path_makes_one_handshake() {
+    let mut fleet = Fleet::dial();
+    fleet.one_way = Duration::from_millis(90);
+    let has_two = |fleet: &Fleet| fleet.dialer.connections().count() > 1;
+    assert_eq!(fleet.run_until(2000, has_two), None);
+    assert_eq!(fleet.dialer.current(), FIRST);
+}
+
+#[test]
 fn the_next_dial_begins_on_the_port_that_got_round_a_dead_balancer() {
     let mut fleet = Fleet::connect();
     fleet.loses = Box::new(|port, _| port == WIFI);

@@ -6,6 +6,8 @@
 //! While the fleet is full a search is patient: it tries one port at a time, ever more seldom.
 //! See `journal/another-port.md`.
 
+mod checks;
+
 use std::time::Duration;
 
 use super::leg::Leg;
@@ -43,6 +45,9 @@ const IDS_KEPT_FOR_MOVES: u32 = 18;
 /// A session is silent once nothing has answered for this long, and for this many waits.
 const SILENCE: Duration = Duration::from_millis(900);
 const SILENT_WAITS: u32 = 3;
+/// A doubt is heeded once an answer is this much later than a round trip, which covers a delayed
+/// acknowledgement. The balancer may be wrong, and it forwards the packet all the same.
+const DOUBT_GRACE: Duration = Duration::from_millis(30);
 /// How long a needless search makes the client more patient, and by how much at most.
 const CAUTION_LASTS: Duration = Duration::from_secs(20);
 const LONGEST_CAUTION: Duration = Duration::from_secs(1);
@@ -58,6 +63,8 @@ pub(super) struct Search {
     rounds: u8,
     /// It began when the fleet was known to be full.
     is_patient: bool,
+    /// When a balancer last said that it cannot reach the backend, and how long an answer then had.
+    doubt: Option<(Time, Duration)>,
 }
 
 /// What a needless search has taught: answers are slow by every way, and more packets will not help.
@@ -133,6 +140,7 @@ impl Leg {
             next_round: now + wait,
             rounds: 0,
             is_patient: context.crowded,
+            doubt: None,
         });
     }
 }
@@ -221,30 +229,33 @@ impl ClientPaths {
         search.is_some_and(|it| now >= it.since + it.wait)
     }
 
-    /// Nothing has answered for about a second, by any port or path.
+    /// Nothing has answered by any port or path, for about a second or since a balancer's doubt.
     pub fn is_silent(&self) -> bool {
         self.silent
     }
 
-    /// Challenges once from this port, which another session has found to work. Returns false if
-    /// no ID can be spared for it.
-    pub fn check_by(&mut self, path: Path, local: u32, context: &mut Context<'_>) -> bool {
-        (self.trials).retain(|trial| trial.id.is_some() || trial.local != local);
-        let legs = [&mut self.active, &mut self.next, &mut self.standby].into_iter();
-        if let Some(leg) = (legs.flatten().chain(&mut self.trials)).find(|leg| leg.local == local) {
-            leg.challenge_by(context.now);
-            leg.is_called_off = false;
-            return leg.id.is_some();
-        }
-        // The IDs that other ports must leave are kept for finding a way that works, and this is one.
-        let affordable = self.may_move && context.ids.spare() > 0;
-        if affordable {
-            if self.trials.len() >= MAX_TRIALS {
-                self.trials.remove(0).abandon(context);
+    /// A balancer cannot reach the backend. That makes an overdue answer a silence, and since
+    /// another balancer may, the first further ports are tried as soon.
+    pub fn on_doubt(&mut self, context: &mut Context<'_>) {
+        if let Some(search) = self.active.as_mut().and_then(|leg| leg.search.as_mut()) {
+            let wait = context.rtt + DOUBT_GRACE;
+            search.doubt = Some((context.now, wait));
+            if search.rounds == 0 {
+                search.next_round = search.next_round.min(search.since + wait);
             }
-            self.open_trial(Leg::new(context.now, path, local), context);
         }
-        affordable
+    }
+
+    /// How long the backend has to answer, if a balancer has doubted it since its last answer.
+    pub fn wait_in_doubt(&self) -> Option<Duration> {
+        let (at, wait) = self.active.as_ref()?.search?.doubt?;
+        (at > self.last_answer).then_some(wait)
+    }
+
+    /// Whether the quick rounds have had time to find another balancer.
+    pub fn has_searched(&self, now: Time) -> bool {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        search.is_none_or(|it| now >= it.since + SILENCE)
     }
 
     /// Whether it has the IDs to search a new path for itself.
@@ -379,7 +390,7 @@ impl ClientPaths {
     fn silence_deadline(&self) -> Time {
         let search = self.active.as_ref().and_then(|leg| leg.search);
         search.filter(|_| !self.silent).map_or(Time::NEVER, |it| {
-            it.since.max(self.last_answer) + it.silence()
+            it.since.max(self.last_answer) + self.wait_in_doubt().unwrap_or(it.silence())
         })
     }
 

@@ -23,6 +23,12 @@ pub struct Fleet {
     pub cut_off: [bool; 2],
     /// It sends, and receives nothing.
     pub deaf: [bool; 2],
+    /// Says whether the balancer that this port leads to cannot reach backend 0.
+    pub misses_first: Fault,
+    /// Balancers answer what cannot reach its backend with doubts.
+    pub doubts: bool,
+    /// They doubt what does reach it, too.
+    pub doubts_all: bool,
     /// It applies in both directions, and the next two in one each.
     pub loses: Fault,
     pub loses_up: Fault,
@@ -75,6 +81,9 @@ impl Fleet {
             placed_on: 0,
             cut_off: [false; 2],
             deaf: [false; 2],
+            misses_first: Box::new(|_, _| false),
+            doubts: false,
+            doubts_all: false,
             loses: Box::new(|_, _| false),
             loses_up: Box::new(|_, _| false),
             loses_down: Box::new(|_, _| false),
@@ -154,9 +163,20 @@ impl Fleet {
         })
     }
 
+    /// What a balancer answers to this datagram while it cannot reach the owner.
+    fn doubt(&self, owner: usize, datagram: &[u8]) -> Option<Vec<u8>> {
+        let issuer = self.backends[owner].issuer();
+        let id = datagram.get(1..)?.first_chunk()?;
+        let (_, token) = issuer.mint(issuer.recognise(id)?)?;
+        let mut doubt = [0; MAX_DATAGRAM];
+        let len = stateless_reset(datagram.len(), &doubt_token(&token), &[7; 32], &mut doubt)?;
+        Some(doubt[..len].to_vec())
+    }
+
     fn step(&mut self) {
         self.now += Duration::from_millis(1);
         let (now, mut buffer) = (self.now, [0; MAX_DATAGRAM]);
+        let mut leaving = Vec::new();
         while let Some((_, port, up, mut bytes)) = self.wire.pop_front_if(|it| it.0 <= now) {
             let (remote, local) = match up {
                 true => (SocketAddr::from((port.to_be_bytes(), 5000)), port),
@@ -167,9 +187,15 @@ impl Fleet {
                 // The number of the phone's connection comes first, in place of a routable ID.
                 let number = u32::from(bytes.remove(0));
                 let owner = *self.owners.entry(number).or_insert(self.placed_on);
+                let is_missed = owner == 0 && (self.misses_first)(port, bytes.len());
+                let is_unreached = is_missed || self.cut_off[owner];
+                if self.doubts_all || (self.doubts && is_unreached) {
+                    let doubt = self.doubt(owner, &bytes);
+                    leaving.extend(doubt.map(|doubt| (doubt.len(), port, false, doubt)));
+                }
                 if (self.misleads)(port, bytes.len()) {
                     self.stranger.receive(now, route, Ecn::NotEct, &mut bytes);
-                } else if !self.cut_off[owner] && !self.deaf[owner] {
+                } else if !is_unreached && !self.deaf[owner] {
                     self.backends[owner].receive(now, route, Ecn::NotEct, &mut bytes);
                 }
             } else if self.dialer.uses_path(port) {
@@ -180,7 +206,6 @@ impl Fleet {
             self.dialer.handle_timeout(now);
         }
         (self.events).extend(std::iter::from_fn(|| self.dialer.poll_event()));
-        let mut leaving = Vec::new();
         while let Some((number, sent)) = self.dialer.poll_transmit(now, &mut buffer) {
             let (port, datagram) = (sent.route.local, &buffer[..sent.len]);
             self.sent += 1;
@@ -195,12 +220,14 @@ impl Fleet {
             }
         }
         let backends = self.backends.iter_mut().zip(self.cut_off);
-        for (backend, cut_off) in backends.chain([(&mut self.stranger, false)]) {
+        for (index, (backend, cut_off)) in backends.chain([(&mut self.stranger, false)]).enumerate()
+        {
             backend.handle_timeout(now);
             while backend.poll_event().is_some() {}
             while let Some(Transmit { route, len }) = backend.poll_transmit(now, &mut buffer) {
                 let loses = |fault: &Fault| fault(route.local, len);
-                if !cut_off && !loses(&self.loses) && !loses(&self.loses_down) {
+                let is_missed = index == 0 && loses(&self.misses_first);
+                if !cut_off && !is_missed && !loses(&self.loses) && !loses(&self.loses_down) {
                     let bytes = buffer[..len].to_vec();
                     leaving.push((len, route.local, false, bytes));
                 }

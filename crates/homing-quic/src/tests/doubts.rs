@@ -1,0 +1,149 @@
+//! What a phone makes of a balancer's word that it cannot reach the backend, on a path of 40 ms.
+
+use std::cell::RefCell;
+
+use super::world::fleet::Fleet;
+use crate::dialer::SessionNumber;
+use crate::*;
+
+const FIRST: Option<SessionNumber> = Some(SessionNumber(0));
+
+fn doubting() -> Fleet {
+    let mut fleet = Fleet::connect();
+    fleet.doubts = true;
+    fleet
+}
+
+fn has_second(fleet: &Fleet) -> bool {
+    fleet.dialer.current() > FIRST
+}
+
+/// The first `count` ports that are used lead to balancers that cannot reach backend 0.
+fn miss_by_ports(fleet: &mut Fleet, count: usize) {
+    let seen = RefCell::new(Vec::new());
+    fleet.misses_first = Box::new(move |port, _| {
+        let mut missing = seen.borrow_mut();
+        if missing.len() < count && !missing.contains(&port) {
+            missing.push(port);
+        }
+        missing.contains(&port)
+    });
+}
+
+#[test]
+fn a_doubt_brings_a_second_session_as_soon_as_the_answer_is_overdue() {
+    let mut fleet = doubting();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    assert!(fleet.run_until(160, has_second).is_some());
+    assert!(fleet.first().is_silent() && fleet.first().is_established());
+}
+
+#[test]
+fn earlier_false_alarms_do_not_delay_the_dial_after_a_doubt() {
+    let mut fleet = doubting();
+    fleet.deaf[1] = true;
+    for _ in 0..2 {
+        fleet.loses = Box::new(|_, _| true);
+        let finished = fleet.write(200);
+        fleet.run(1000);
+        fleet.loses = Box::new(|_, _| false);
+        assert!(fleet.await_event(3000, finished).is_some());
+    }
+    fleet.deaf[1] = false;
+    fleet.run(1000);
+    assert_eq!(fleet.dialer.current(), FIRST);
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    assert!(fleet.run_until(400, has_second).is_some());
+}
+
+#[test]
+fn doubts_beside_answers_cost_nothing() {
+    let mut fleet = doubting();
+    fleet.doubts_all = true;
+    for len in [1, 200, 60_000, 200] {
+        let finished = fleet.write(len);
+        assert!(fleet.await_event(1000, finished).is_some());
+        fleet.run(500);
+    }
+    assert!(!fleet.has_raised(Event::Silent));
+    assert_eq!(fleet.dialer.connections().count(), 1);
+    assert_eq!(fleet.first().stats().ports_tried, 0);
+}
+
+#[test]
+fn a_datagram_that_only_looks_like_a_doubt_is_ignored() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    fleet.run(100);
+    let (route, mut forged) = (fleet.first().route(), [0x40; 43]);
+    let taken = (fleet.dialer).receive(fleet.now, route, Ecn::NotEct, &mut forged);
+    assert!(taken.is_err());
+    assert_eq!(fleet.run_until(700, has_second), None);
+}
+
+#[test]
+fn another_port_outruns_the_second_session_if_one_balancer_is_at_fault() {
+    let mut fleet = doubting();
+    miss_by_ports(&mut fleet, 1);
+    let finished = fleet.write(200);
+    assert!(fleet.await_event(175, finished).is_some());
+    fleet.run(1000);
+    assert_eq!(fleet.dialer.current(), FIRST);
+}
+
+#[test]
+fn doubts_alone_close_a_session_after_about_twelve_seconds() {
+    let mut fleet = doubting();
+    fleet.cut_off = [true; 2];
+    fleet.write(200);
+    let closed = fleet.await_event(14_000, Event::Closed).unwrap();
+    assert!(closed > 11_000, "{closed}");
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
+}
+
+#[test]
+fn a_doubted_backend_that_is_silent_for_eight_seconds_at_a_time_keeps_its_session() {
+    for other_is_cut_off in [false, true] {
+        let mut fleet = doubting();
+        fleet.cut_off[1] = other_is_cut_off;
+        for silence in [500, 3000, 8000, 8000, 8000] {
+            fleet.cut_off[0] = true;
+            let finished = fleet.write(200);
+            fleet.run(silence);
+            fleet.cut_off[0] = false;
+            fleet.run(1000);
+            assert!(fleet.has_raised(finished), "{silence}");
+        }
+    }
+}
+
+#[test]
+fn lost_coverage_between_doubts_starts_their_count_again() {
+    let mut fleet = doubting();
+    fleet.cut_off = [true; 2];
+    let finished = fleet.write(200);
+    fleet.run(7000);
+    fleet.loses = Box::new(|_, _| true);
+    fleet.run(30_000);
+    fleet.loses = Box::new(|_, _| false);
+    fleet.run(8000);
+    fleet.cut_off[0] = false;
+    assert!(fleet.await_event(1000, finished).is_some());
+}
+
+#[test]
+fn no_session_is_closed_before_many_ports_have_been_tried() {
+    for doubts in [false, true] {
+        for count in [1, 4, 9, 15] {
+            let mut fleet = Fleet::connect();
+            fleet.doubts = doubts;
+            miss_by_ports(&mut fleet, count);
+            let finished = fleet.write(200);
+            let found = fleet.await_event(14_000, finished);
+            assert!(found.is_some(), "{count} ports, doubts: {doubts}");
+        }
+    }
+}
