@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import subprocess
 import sys
 import tempfile
 import time
@@ -11,32 +10,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.cases import CASES
+from rig import sandbox
 
 KNOWN: dict[str, str] = tomllib.loads(
     Path(__file__).with_name("known.toml").read_text()
 )
-LIMIT = ["timeout", "--signal=KILL", "900"]
-NAMESPACES = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
 
 
 def play(name: str, control: bool) -> tuple[str | None, str]:
     """Gives the broken promise, and the logs. It is empty if none broke, and None if the case itself did."""
     with tempfile.TemporaryDirectory(prefix="homing-fault-") as folder:
-        player = [sys.executable, "-B", "-m", "faults.play", folder, name]
-        story = subprocess.run(
-            [*LIMIT, *NAMESPACES, *player, *(["--control"] if control else [])],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            check=False,
-        )
-        logs = ""
-        for log in sorted(Path(folder).glob("*.log"))[-12:]:
-            tail = log.read_text(errors="replace").splitlines(keepends=True)[-12:]
-            logs += f"-- {log.name}\n{''.join(tail)}"
-        verdict = None if story.returncode else Path(folder, "verdict").read_text()
-        return verdict, f"{logs}-- {name}\n{story.stdout}"
+        player = ["-m", "faults.play", name, *(["--control"] if control else [])]
+        story = Path(folder, "story")
+        with story.open("a") as output:
+            has_ended = sandbox.run(player, folder, 900, output)
+        verdict = Path(folder, "verdict").read_text() if has_ended else None
+        return verdict, f"{sandbox.ends_of_logs(folder)}-- {name}\n{story.read_text()}"
 
 
 def judge(verdict: str | None, reason: str | None) -> tuple[bool, str]:

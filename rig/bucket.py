@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from rig import config, network
-from rig.process import Server, Word, conda_program, run
+from rig.process import Server, Word, as_group, run, tool
 
 # Garage takes keys of this form only.
 KEY_ID, SECRET = "GK" + "ab" * 12, "cd" * 32
@@ -52,7 +52,7 @@ class Minio(Bucket):
         (self.folder / "photos").mkdir()
         login = f"MINIO_ROOT_USER={KEY_ID}", f"MINIO_ROOT_PASSWORD={SECRET}"
         quiet = "MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CI_CD=1", "GOMAXPROCS=2"
-        self.argv = ["env", *login, *quiet, conda_program("minio", "minio-server")]
+        self.argv = ["env", *login, *quiet, tool("minio")]
         self.argv += ["server", self.folder, "--address", f"{host}:{self.port}"]
         self.argv += ["--config-dir", f"{self.folder}-config"]
 
@@ -88,7 +88,7 @@ class GarageNode(Bucket):
             s3_region = "{REGION}"
             api_bind_addr = "{host}:{self.port}"
         """)
-        self.garage: list[Word] = [conda_program("garage", "garage"), "-c", settings]
+        self.garage: list[Word] = [tool("garage"), "-c", settings]
         quiet = "env", "RUST_LOG=warn", "TOKIO_WORKER_THREADS=4"
         self.argv = [*enter, *quiet, *self.garage, "server"]
 
@@ -107,7 +107,7 @@ class GarageNode(Bucket):
 class Garage:
     """It runs once it is made. Every node holds a copy of every photo, and syncs it.
 
-    With `groups`, node N runs as group `groups + N`, by which a firewall can tell its connections.
+    With `groups`, node N runs as group `groups + N`.
     """
 
     def __init__(
@@ -116,9 +116,7 @@ class Garage:
         self.nodes: list[GarageNode] = []
         self.layout = 0
         for n in range(size):
-            group = (
-                ["setpriv", "--clear-groups", f"--regid={groups + n}"] if groups else []
-            )
+            group = as_group(groups + n) if groups else []
             self.nodes.append(GarageNode(n, size, host, group).start())
             self.admit(self.nodes[n])
         self.apply()

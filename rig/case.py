@@ -55,5 +55,9 @@ def until(test: Callable[[], object], seconds: float) -> bool:
     return met
 
 
+def expect_soon(test: Callable[[], object], what: str, seconds: float = 60) -> None:
+    expect(until(test, seconds), f"gave up waiting for {what}")
+
+
 def say(*what: object) -> None:
     print(f"[{time.monotonic() - STARTED:6.2f}]", *what, flush=True)

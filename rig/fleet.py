@@ -23,26 +23,48 @@ def setting(*pairs: str) -> list[str]:
     return [word for pair in pairs for word in ("--set", pair)]
 
 
+def total(metrics: str, name: str) -> float:
+    """The sum of the series that start with `name`."""
+    lines = metrics.splitlines()
+    return sum(float(it.split()[-1]) for it in lines if it.startswith(name))
+
+
 class Node(Server):
-    """It has files of its own, as on its own machine. Only the store is shared."""
+    """Unless it `shares_files`, it has its own, as on its own machine, and only the store is shared."""
 
-    admin_ip = "127.0.0.1"
-
-    def __init__(self, home: Path, name: str, tunnel: str, *argv: Word) -> None:
-        self.ip, self.admin = tunnel.split(":")[0], next(ADMIN_PORTS)
+    def __init__(
+        self,
+        home: Path,
+        name: str,
+        tunnel: str,
+        *argv: Word,
+        admin_ip: str = "127.0.0.1",
+        threads: int = 1,
+        shares_files: bool = False,
+    ) -> None:
+        self.ip, self.admin_ip = tunnel.split(":")[0], admin_ip
+        self.admin = next(ADMIN_PORTS)
         self.folder = home.with_name(f"{home.name}-{name}")
-        shutil.copytree(home, self.folder, ignore=shutil.ignore_patterns("photos"))
-        (self.folder / "photos").symlink_to(home / "photos")
-        self.config = self.folder / "homing.toml"
-        super().__init__(name, *argv, "--config", self.config, "--threads", 1)
-        self.argv += ["--tunnel", tunnel, "--admin", f"127.0.0.1:{self.admin}"]
+        self.config = (home if shares_files else self.folder) / "homing.toml"
+        self.state = self.folder / "state"
+        if shares_files:
+            argv = *argv, "--state", self.state
+        else:
+            shutil.copytree(home, self.folder, ignore=shutil.ignore_patterns("photos"))
+            (self.folder / "photos").symlink_to(home / "photos")
+        super().__init__(name, *argv, "--config", self.config, "--threads", threads)
+        self.argv += ["--tunnel", tunnel, "--admin", f"{admin_ip}:{self.admin}"]
+
+    def set_option(self, option: str, value: Word) -> None:
+        """Changes one of its options, for its next start."""
+        self.argv[self.argv.index(option) + 1] = value
 
     def is_up(self) -> bool:
         """It has bound its sockets. Balancers that do so at once can collide."""
         return "started" in self.process.log()
 
     def lose_state(self) -> None:
-        shutil.rmtree(self.folder / "state")
+        shutil.rmtree(self.state)
 
     def get(self, path: str) -> tuple[int, str]:
         link = http.client.HTTPConnection(self.admin_ip, self.admin, timeout=10)
@@ -57,9 +79,7 @@ class Node(Server):
         return self.get("/ready")[0] == 200
 
     def metric(self, name: str) -> float:
-        """The sum of the series that start with `name`."""
-        lines = self.get("/metrics")[1].splitlines()
-        return sum(float(it.split()[-1]) for it in lines if it.startswith(name))
+        return total(self.get("/metrics")[1], name)
 
 
 def addresses(nodes: Iterable[Node]) -> list[str]:
@@ -79,15 +99,21 @@ def drain(*nodes: Node) -> None:
 
 
 class Fleet:
-    """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N."""
+    """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N.
+
+    For nodes elsewhere, give the balancers' tunnel addresses as `seeds`, and the backends' `network`.
+    `endpoints` are those of a bucket that runs already.
+    """
 
     def __init__(
         self,
-        seeds: int = 1,
+        seeds: int | Sequence[str] = 1,
         name: str = "fleet",
         on_minio: bool = False,
         on_service: bool = False,
         ledger: postgres.Ledger | None = None,
+        network: str = "127.0.1.0/24",
+        endpoints: Sequence[str] = (),
     ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
@@ -95,19 +121,25 @@ class Fleet:
         self.backends: list[Node] = []
         # A second fleet has the same addresses, on other ports.
         self.port = 4434 if name == "fleet" else 4435
-        init: list[Word] = ["--dir", self.home, "--backend-network", "127.0.1.0/24"]
-        for n in range(1, seeds + 1):
-            init += ["--balancer", f"127.0.0.{n}:{self.port}"]
+        if isinstance(seeds, int):
+            seeds = [f"127.0.0.{n}:{self.port}" for n in range(1, seeds + 1)]
+        init: list[Word] = ["--dir", self.home, "--backend-network", network]
+        for seed in seeds:
+            init += ["--balancer", seed]
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
         run(HOMING, "init", *init)
-        self.ledger = ledger
-        if ledger:
-            config.put(self.config, "courier.ledger", ledger.url())
         if on_minio:
             self.minio = bucket.start(self.config)
         if on_service:
             bucket.name_in(self.config)
+        if endpoints:
+            bucket.name_in(self.config, endpoints[0])
+        if on_minio or on_service or endpoints:
+            ledger = ledger or postgres.Ledger() if postgres.IS_USED else None
+        self.ledger = ledger
+        if ledger:
+            config.put(self.config, "courier.ledger", ledger.url())
         self.homing("photos", "create")
 
     @property

@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from rig.case import need, until
 from rig.process import Process, run, sh
@@ -57,9 +58,18 @@ def prepare() -> None:
     sh("sysctl -qw net.ipv4.icmp_ratelimit=0 net.ipv6.icmp.ratelimit=0")
 
 
-def drop(match: str, verdict: str = "drop") -> Mend:
+def resolve(hosts: str) -> None:
+    """From now on, names resolve by these lines of a hosts file alone."""
+    is_first = not Path("hosts").exists()
+    Path("hosts").write_text(f"127.0.0.1 localhost\n{hosts}\n")
+    if is_first:
+        Path("nsswitch.conf").write_text("passwd: files\nhosts: files\n")
+        sh("for file in hosts nsswitch.conf; do mount --bind $file /etc/$file; done")
+
+
+def drop(match: str, verdict: str = "drop", hook: str = "input") -> Mend:
     table = f"inet fault{next(TABLES)}"
-    chain = f"chain in {{ type filter hook input priority 0; {match} {verdict}; }}"
+    chain = f"chain in {{ type filter hook {hook} priority 0; {match} {verdict}; }}"
     run("nft", f"table {table} {{ {chain}; }}")
     return lambda: run("nft", f"delete table {table}")
 
@@ -84,12 +94,13 @@ def cut_tcp(ports: Iterable[int], host: str | None = None) -> Mend:
 
 
 class Device:
-    """A phone's own namespace. Its Nth link is 10.N.0.2, with a default route of metric N."""
+    """A phone's or a machine's own namespace. Its Nth link is 10.N.0.2, with a default route of metric N."""
 
     def __init__(self, *links: str, routed: bool = True) -> None:
         pid = Process("device", "unshare", "--net", "sleep", "infinity").child.pid
         space, own = f"/proc/{pid}/ns/net", os.readlink("/proc/self/ns/net")
         need(until(lambda: os.readlink(space) != own, 10), "there is no namespace")
+        self.pid, self.links = pid, links
         self.enter = ["nsenter", f"--net={space}"]
         self.sh("ip link set lo up")
         for n, name in enumerate(links, 1):
@@ -104,9 +115,37 @@ class Device:
             if routed:
                 self.sh(f"ip route add default via 10.{n}.0.1 dev {name} metric {n}")
 
-    def sh(self, script: str) -> None:
-        run(*self.enter, "sh", "-ec", script)
+    def sh(self, script: str) -> str:
+        return run(*self.enter, "sh", "-ec", script).stdout
+
+    def join(self, link: str, metric: int = 0) -> None:
+        via = f"10.{self.links.index(link) + 1}.0.1"
+        self.sh(
+            f"ip link set {link} up; ip route add default via {via} metric {metric}"
+        )
+
+    def leave(self, *links: str) -> None:
+        self.sh("; ".join(f"ip link set {it} down" for it in links))
 
     def silence(self, link: str) -> None:
         """Drops all that is sent to the device on this link."""
         sh(f"tc qdisc add dev to-{link} root pfifo limit 0")
+
+
+class Switch:
+    """A bridge in the sandbox's namespace, or in that of a `router`, which has the address `gateway` on it."""
+
+    def __init__(self, gateway: str, bits: int, router: Device | None = None) -> None:
+        self.gateway, self.bits = gateway, bits
+        self.sh = router.sh if router else sh
+        self.sh(f"""ip link add switch address 02:00:00:00:00:01 type bridge
+            ip address add {gateway}/{bits} dev switch; ip link set switch up""")
+
+    def plug(self, port: str, ip: str) -> Device:
+        """A new machine, whose link `eth0` leads to a port of this name."""
+        machine = Device()
+        self.sh(f"""ip link add name {port} type veth peer name eth0 netns {machine.pid}
+            ip link set {port} master switch up""")
+        machine.sh(f"""ip address add {ip}/{self.bits} dev eth0; ip link set eth0 up
+            sysctl -qw net.ipv4.icmp_ratelimit=0""")
+        return machine

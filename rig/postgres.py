@@ -10,11 +10,12 @@ from pathlib import Path
 
 from rig import network
 from rig.case import need, until
-from rig.process import Server, Word, run
+from rig.process import ROOT, Server, Word, run
 
 # The server refuses to run as root.
 UNPRIVILEGED = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 AS_USER = UNPRIVILEGED if os.geteuid() == 0 else []
+IS_USED = "homing-ledger" in (ROOT / "crates/homing-store/Cargo.toml").read_text()
 NUMBERS = itertools.count()
 SETTINGS = """
 unix_socket_directories = ''
@@ -146,8 +147,9 @@ class Ledger:
         hosts = ",".join(
             f"{f'127.0.3.{way}' if way else it.host}:{it.port}" for it in self.servers
         )
-        writable = "?target_session_attrs=read-write" * (len(self.servers) > 1)
-        return f"postgres://homing@{hosts}/homing{writable}"
+        is_pair = len(self.servers) > 1
+        rule = "target_session_attrs=read-write" if is_pair else "standby=none"
+        return f"postgres://homing@{hosts}/homing?sslmode=disable&{rule}"
 
     def sql(self, statement: str) -> str:
         return self.primary.sql(statement)

@@ -4,12 +4,13 @@ import itertools
 import os
 import shutil
 import subprocess
-import sys
 import threading
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from queue import Empty, Queue
 from signal import SIGCONT, SIGSTOP, SIGTERM
+from subprocess import PIPE
 from typing import Self
 
 from rig.case import need, say, until
@@ -23,8 +24,8 @@ NUMBERS = itertools.count(1)
 Word = str | Path | int
 
 
-def sh(script: str) -> None:
-    subprocess.run(["sh", "-ec", script], check=True)
+def sh(script: str) -> str:
+    return subprocess.check_output(["sh", "-ec", script], text=True).strip()
 
 
 def run(*argv: Word, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -35,29 +36,39 @@ def run(*argv: Word, check: bool = True) -> subprocess.CompletedProcess[str]:
     return done
 
 
-def conda_program(name: str, package: str) -> Path:
-    """A program from the PATH or from `.tools/`, where it is installed if need be."""
-    prefix = ROOT / ".tools" / name
-    if found := shutil.which(name) or shutil.which(prefix / "bin" / name):
-        return Path(found)
-    create = "micromamba", "create", "--yes", "--quiet", "-c", "conda-forge"
-    subprocess.run([*create, "-p", prefix, package], check=True, stdout=sys.stderr)
-    return prefix / "bin" / name
+def tool(name: str) -> Path:
+    """A program from the PATH, or else from where `rig/install` puts it."""
+    return Path(shutil.which(name) or ROOT / ".tools" / name / "bin" / name)
+
+
+def as_group(number: int) -> list[str]:
+    """Goes before a command, so that a firewall can tell its packets by `meta skgid`."""
+    return ["setpriv", "--clear-groups", f"--regid={number}"]
 
 
 class Process:
-    def __init__(self, name: str, *argv: Word) -> None:
-        self.log_file = Path(f"{next(NUMBERS):03}-{name}.log").absolute()
-        with self.log_file.open("w") as log:
+    """Its errors are added to the file `log`. Its output is added to `output`, or else read by `line`."""
+
+    def __init__(
+        self,
+        name: str,
+        *argv: Word,
+        log: Path | None = None,
+        output: Path | None = None,
+    ) -> None:
+        self.log_file = (log or Path(f"{next(NUMBERS):03}-{name}.log")).absolute()
+        with self.log_file.open("a") as errors, ExitStack() as files:
+            self.log_start = errors.tell()
             self.child = subprocess.Popen(
                 list(map(str, argv)),
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=log,
+                stdin=PIPE,
+                stdout=files.enter_context(output.open("a")) if output else PIPE,
+                stderr=errors,
                 text=True,
             )
         self.lines: Queue[str] = Queue()
-        threading.Thread(target=self.read, daemon=True).start()
+        if not output:
+            threading.Thread(target=self.read, daemon=True).start()
 
     def read(self) -> None:
         assert self.child.stdout
@@ -77,7 +88,7 @@ class Process:
         print(line, file=self.child.stdin, flush=True)
 
     def log(self) -> str:
-        return self.log_file.read_text()
+        return self.log_file.read_bytes()[self.log_start :].decode(errors="replace")
 
     def is_running(self) -> bool:
         return self.child.poll() is None
@@ -101,6 +112,8 @@ class Server:
     """A program that can be started again. `enter` is a `Device`'s, for one in another namespace."""
 
     process: Process
+    # If set, every run adds to this one log.
+    log_file: Path | None = None
 
     def __init__(self, name: str, *argv: Word, enter: Sequence[str] = ()) -> None:
         self.name, self.argv = name, [*enter, *argv]
@@ -110,7 +123,7 @@ class Server:
 
     def launch(self, *more: Word) -> None:
         """Starts it without waiting."""
-        self.process = Process(self.name, *self.argv, *more)
+        self.process = Process(self.name, *self.argv, *more, log=self.log_file)
 
     def start(self, *more: Word) -> Self:
         self.launch(*more)

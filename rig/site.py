@@ -36,7 +36,7 @@ class Machine:
     def __init__(self, fleet: Fleet, n: int, table: str) -> None:
         device = Device()
         self.fleet, self.n, self.sh = fleet, n, device.sh
-        pid = device.enter[1].split("/")[2]
+        pid = device.pid
         self.sh(
             "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0"
         )

@@ -1,16 +1,16 @@
-#!/usr/bin/env python3
-"""A driver's time to each receipt while another floods the backend with one-byte photos, and every fsync takes 50 ms."""
+"""A driver's time to each receipt while another floods the backend with one-byte photos, and every fsync takes 50 ms.
+
+Run it with `rig/run`.
+"""
 
 import argparse
 import os
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-sys.path.insert(0, str(ROOT / "crates/homing-store/e2e"))
-from fleet import Fleet  # type: ignore[import-not-found]
+from rig.load import logins
+from rig.up import Up
 
 SLOW_FSYNC = "#include <unistd.h>\nint fsync(int file) { usleep(50000); return 0; }"
 
@@ -27,9 +27,11 @@ def main() -> None:
         subprocess.run(build, input=SLOW_FSYNC, text=True, env=env, check=True)
         for number, homing in enumerate(args.homing):
             shape = ["--backends=1", "--balancers=1"]
-            with Fleet(homing, Path(scratch) / str(number), shape, 2) as fleet:
-                print(homing, flush=True)
-                subprocess.run([args.load, "greedy", *fleet.phones()[2:]], check=True)
+            fleet = Up(*shape, name=f"fleet{number}", program=homing)
+            print(homing, flush=True)
+            phones = logins(fleet, fleet.public, 2)
+            subprocess.run([args.load, "greedy", *phones], check=True)
+            fleet.stop()
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
-#!/usr/bin/env python3
 """One backend's photos a second, CPU and memory with each kind of store, beside a bare client of that store.
 
 Photos are 100 to 400 kB. The bare client and the phones take turns, with as many writers as phones.
+
+    cargo build --release -p homing-cli -p homing-store --bins --examples
+    HOMING=target/release/homing rig/run bench/store/run.py
 """
 
 import argparse
@@ -9,17 +11,14 @@ import os
 import resource
 import statistics
 import subprocess
-import sys
-import tempfile
 import time
 from collections import defaultdict
-from contextlib import ExitStack
+from contextlib import ExitStack, chdir
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
-ROOT = Path(__file__).resolve().parents[2]
-sys.path.insert(0, str(ROOT / "crates/homing-store/e2e"))
-from fleet import Fleet  # type: ignore[import-not-found]
-from services import Garage, Minio  # type: ignore[import-not-found]
+from rig import bucket, load
+from rig.up import Up
 
 
 def cpu_seconds(pid: int | None) -> float:
@@ -47,28 +46,33 @@ def measure(argv: list[str], pid: int | None) -> tuple[float, float]:
     return photos / (time.monotonic() - start), (cpu_seconds(pid) - cpu) * 1000 / photos
 
 
-def compare(kind: str, homing: Path, args: argparse.Namespace) -> None:
+def compare(kind: str, args: argparse.Namespace) -> None:
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        options, store = [], [str(folder)]
+        stack.enter_context(chdir(stack.enter_context(TemporaryDirectory())))
+        nodes: list[bucket.Bucket] = []
+        store = [str(Path.cwd())]
         if kind != "folder":
-            service = stack.enter_context(
-                (Garage if kind == "garage" else Minio)(folder / kind)
+            nodes += (
+                bucket.Garage().nodes if kind == "garage" else [bucket.Minio().start()]
             )
-            service.create()
-            options, store = (
-                service.options(),
-                [f"http://127.0.0.1:{service.ports[0]}", str(service.keys)],
-            )
+            store = [nodes[0].endpoint, str(bucket.write_keys(Path("keys")))]
         shape = ["--backends=1", "--balancers=1", f"--threads={args.threads}"]
-        fleet = stack.enter_context(
-            Fleet(homing, folder / "fleet", shape + options, args.phones)
-        )
-        backend = fleet.backends[0]["pid"]
-        bare = [fleet.load, "write", *store, f"--writers={args.phones}"]
+        fleet = Up(*shape, bucket=nodes[0] if nodes else None)
+        for node in nodes:
+            stack.callback(node.kill)
+        if fleet.ledger:
+            stack.callback(fleet.ledger.kill)
+        stack.callback(fleet.stop)
+        backend = fleet.backends[0].pid
+        phones = [
+            str(load.LOAD),
+            "phones",
+            *load.logins(fleet, fleet.public, args.phones),
+        ]
+        bare = [str(load.LOAD), "write", *store, f"--writers={args.phones}"]
         clients = {
             "bare client": ([*bare, "--writes=put"], None),
-            "backend": (fleet.phones(), backend),
+            "backend": (phones, backend),
         }
         if kind == "folder":
             clients["the backend's writes alone"] = ([*bare, "--writes=homing"], None)
@@ -112,28 +116,11 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=6)
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
-    build = [
-        "cargo",
-        "build",
-        "--quiet",
-        "--release",
-        "-p",
-        "homing-cli",
-        "-p",
-        "homing-store",
-        "--bins",
-        "--examples",
-    ]
-    subprocess.run(build, cwd=ROOT, check=True)
-    homing = (
-        Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
-        / "release/homing"
-    )
     print(
         "| Store | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|"
     )
     for kind in args.kinds:
-        compare(kind, homing, args)
+        compare(kind, args)
 
 
 if __name__ == "__main__":

@@ -1,19 +1,15 @@
-#!/usr/bin/env python3
 """Tries the BIRD and BFD recipe against a Linux ECMP router, in network namespaces of its own.
 
 Stock clients (aioquic) echo through three balancers while one after another fails. It fails unless
 every session survives with every byte right, and it prints the longest that any of them waited.
-It needs root. Usage: deploy/router/trial.py HOMING
+Run it with `rig/run`. It needs Debian's bird2 and socat.
 """
 
 import asyncio
 import json
-import os
 import random
 import signal
-import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
@@ -21,6 +17,10 @@ from pathlib import Path
 
 from aioquic.asyncio.client import connect
 from aioquic.quic.configuration import QuicConfiguration
+
+from rig.fleet import Fleet, Node, setting, total
+from rig.network import Device, Switch
+from rig.process import HOMING, Process, sh
 
 HERE = Path(__file__).resolve().parent
 PUBLIC = "203.0.113.7"
@@ -31,91 +31,57 @@ PATIENCE_S = 60
 ECHO_SERVICE = "socat TCP-LISTEN:7,bind=127.0.0.1,fork,backlog=64,nodelay PIPE"
 
 
-def run(command: str, host: str | None = None) -> str:
-    prefix = ["ip", "netns", "exec", host] if host else []
-    return subprocess.check_output(prefix + command.split(), text=True)
+class Site:
+    """The sandbox is the phones' namespace, and a router lies between it and the fleet's machines."""
 
-
-def wire() -> None:
-    """Makes this namespace the phones', with a router between it and the fleet's machines."""
-    run("mount -t tmpfs none /run")
-    run("ip netns add router")
-    run("ip link add uplink type veth peer name phones netns router")
-    run("ip address add 198.51.100.2/24 dev uplink")
-    run("ip link set uplink up")
-    run("ip route add default via 198.51.100.1")
-    run("ip link add fleet up type bridge", "router")
-    run("ip address add 10.0.0.254/24 dev fleet", "router")
-    run("ip address add 198.51.100.1/24 dev phones", "router")
-    run("ip link set phones up", "router")
-    run("sysctl net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1", "router")
-    for host, ip in (BALANCERS | {"backend": BACKEND}).items():
-        run(f"ip netns add {host}")
-        run(
-            f"ip link add {host} up master fleet type veth peer eth0 netns {host}",
-            "router",
+    def __init__(self) -> None:
+        self.router = Device("phones")
+        self.router.sh(
+            "sysctl -q net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1"
         )
-        run(f"ip address add {ip}/24 dev eth0", host)
-        run("ip link set eth0 up", host)
-        run("ip link set lo up", host)
-        run("ip route add default via 10.0.0.254", host)
-    for host in BALANCERS:
-        run(f"ip address add {PUBLIC}/32 dev lo", host)
-
-
-class Fleet:
-    """The processes. They all end with this one, which is the first of their PID namespace."""
-
-    def __init__(self, homing: str, folder: Path) -> None:
-        self.homing, self.folder = homing, folder
-        self.balancers: dict[str, subprocess.Popen[bytes]] = {}
-        seeds = " ".join(f"--balancer {ip}:4434" for ip in BALANCERS.values())
-        run(f"{homing} init --dir {folder} {seeds} --backend-network 10.0.0.0/24")
-        self.start_bird("router", (HERE / "router.conf").read_text())
-        self.start(ECHO_SERVICE, "backend")
-        forward = "--set forward.to=127.0.0.1:7 --set forward.anonymous=true"
-        self.start_node("backend", f"backend --tunnel {BACKEND}:5000 {forward}")
+        sh("ip route add default via 10.1.0.2")
+        self.switch = Switch("10.0.0.254", 24, self.router)
+        seeds = [f"{ip}:4434" for ip in BALANCERS.values()]
+        self.fleet = Fleet(seeds, network="10.0.0.0/24")
+        self.machines: dict[str, Device] = {}
+        self.nodes: dict[str, Node] = {}
+        start_bird("router", self.router, (HERE / "router.conf").read_text())
+        forward = setting("forward.to=127.0.0.1:7", "forward.anonymous=true")
+        machine = self.start_node("backend", f"{BACKEND}:5000", "backend", *forward)
+        Process("echo", *machine.enter, *ECHO_SERVICE.split())
         for host, ip in BALANCERS.items():
+            drain = setting("balancer.drain=2s")
+            machine = self.start_node(host, f"{ip}:4434", "balancer", *drain)
+            machine.sh(f"ip address add {PUBLIC}/32 dev lo")
             recipe = (HERE / "balancer.conf").read_text()
-            self.start_bird(host, recipe.replace("OWN = 10.0.0.1", f"OWN = {ip}"))
-            self.start(
-                f"{HERE}/homing-announce 127.0.0.1:9464 -s {folder}/{host}.ctl", host
-            )
-            self.start_balancer(host)
+            start_bird(host, machine, recipe.replace("OWN = 10.0.0.1", f"OWN = {ip}"))
+            announce = HERE / "homing-announce", f"127.0.0.1:{self.nodes[host].admin}"
+            Process("announce", *machine.enter, *announce, "-s", f"{host}.ctl")
 
-    def start(self, command: str, host: str) -> subprocess.Popen[bytes]:
-        with (self.folder / "log").open("a") as log:
-            argv = ["ip", "netns", "exec", host, *command.split()]
-            return subprocess.Popen(argv, stdout=log, stderr=log)
+    def start_node(self, host: str, tunnel: str, *words: str) -> Device:
+        machine = self.machines[host] = self.switch.plug(host, tunnel.split(":")[0])
+        machine.sh(f"ip route add default via {self.switch.gateway}")
+        node = Node(self.fleet.home, host, tunnel, *machine.enter, HOMING, *words)
+        self.nodes[host] = node.start()
+        return machine
 
-    def start_bird(self, host: str, config: str) -> None:
-        name = self.folder / host
-        name.with_suffix(".conf").write_text(config)
-        self.start(f"bird -f -c {name}.conf -s {name}.ctl", host)
+    def forwarded(self, host: str) -> float:
+        url = f"http://127.0.0.1:{self.nodes[host].admin}/metrics"
+        metrics = self.machines[host].sh(f"curl --silent --noproxy '*' {url}")
+        return total(metrics, 'homing_forwarded_packets_total{to="backend"} ')
 
-    def start_node(self, host: str, arguments: str) -> subprocess.Popen[bytes]:
-        files = f"--config {self.folder}/homing.toml --state {self.folder}/{host}"
-        return self.start(f"{self.homing} {arguments} {files} --threads 1", host)
+    def next_hops(self) -> set[str]:
+        routes = json.loads(self.router.sh(f"ip -json route show {PUBLIC}"))
+        return {hop["gateway"] for it in routes for hop in it.get("nexthops", [it])}
 
-    def start_balancer(self, host: str) -> None:
-        arguments = f"balancer --tunnel {BALANCERS[host]}:4434 --set balancer.drain=2s"
-        self.balancers[host] = self.start_node(host, arguments)
-
-    def forwarded(self, host: str) -> int:
-        metrics = run("curl --silent --noproxy * http://127.0.0.1:9464/metrics", host)
-        counter = 'homing_forwarded_packets_total{to="backend"} '
-        return int(metrics.split(counter)[1].split()[0])
+    def is_withdrawn(self, ip: str) -> bool:
+        return ip not in self.next_hops()
 
 
-def next_hops() -> set[str]:
-    routes = json.loads(run(f"ip -json route show {PUBLIC}", "router"))
-    return {
-        hop["gateway"] for route in routes for hop in route.get("nexthops", [route])
-    }
-
-
-def is_withdrawn(ip: str) -> bool:
-    return ip not in next_hops()
+def start_bird(name: str, machine: Device, settings: str) -> None:
+    Path(f"{name}.conf").write_text(settings)
+    files = "-c", f"{name}.conf", "-s", f"{name}.ctl"
+    Process("bird", *machine.enter, "bird", "-f", *files)
 
 
 async def until(what: str, holds: Callable[[], bool]) -> None:
@@ -161,41 +127,39 @@ async def all_echo(phones: list[Phone]) -> float:
     return longest
 
 
-async def trial(fleet: Fleet) -> None:
+async def trial(site: Site) -> None:
     everyone = set(BALANCERS.values())
-    await until("all are announced", lambda: next_hops() == everyone)
+    await until("all are announced", lambda: site.next_hops() == everyone)
     phones = [Phone() for _ in range(SESSIONS)]
-    talks = [
-        asyncio.create_task(phone.talk(fleet.folder / "ca.pem")) for phone in phones
-    ]
+    talks = [asyncio.create_task(phone.talk(site.fleet.ca)) for phone in phones]
     await all_echo(phones)
-    if not all(fleet.forwarded(host) for host in BALANCERS):
+    if not all(site.forwarded(host) for host in BALANCERS):
         sys.exit("the ports of one address were not spread over all the balancers")
 
     def send(number: signal.Signals) -> Callable[[str], object]:
-        return lambda host: fleet.balancers[host].send_signal(number)
+        return lambda host: site.nodes[host].signal(number)
 
     def plug(state: str) -> Callable[[str], object]:
-        return lambda host: run(f"ip link set {host} {state}", "router")
+        return lambda host: site.router.sh(f"ip link set {host} {state}")
 
     def restart(host: str) -> None:
-        fleet.balancers[host].wait()
-        fleet.start_balancer(host)
+        site.nodes[host].process.child.wait()
+        site.nodes[host].start()
 
     faults = {
         "killed": (send(signal.SIGKILL), restart),
         "frozen": (send(signal.SIGSTOP), send(signal.SIGCONT)),
-        "machine lost": (plug("nomaster"), plug("master fleet")),
+        "machine lost": (plug("nomaster"), plug("master switch")),
         "drained": (send(signal.SIGTERM), restart),
     }
     for name, (make, mend) in faults.items():
         waits = []
         for host, ip in BALANCERS.items():
             make(host)
-            await until(f"{host} is withdrawn", partial(is_withdrawn, ip))
+            await until(f"{host} is withdrawn", partial(site.is_withdrawn, ip))
             waits.append(await all_echo(phones))
             await asyncio.to_thread(mend, host)
-            await until(f"{host} is announced", lambda: next_hops() == everyone)
+            await until(f"{host} is announced", lambda: site.next_hops() == everyone)
             await all_echo(phones)
         print(
             f"{name}: the longest waits were",
@@ -206,25 +170,5 @@ async def trial(fleet: Fleet) -> None:
         sys.exit("a session ended")
 
 
-def main(homing: str) -> None:
-    if os.getpid() != 1:
-        isolate = [
-            "unshare",
-            "--net",
-            "--pid",
-            "--fork",
-            "--mount-proc",
-            "--kill-child",
-        ]
-        os.execvp("unshare", [*isolate, sys.executable, __file__, homing])
-    wire()
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-        try:
-            asyncio.run(trial(Fleet(str(Path(homing).resolve()), Path(folder))))
-        except BaseException:
-            print((Path(folder) / "log").read_text()[-4000:], file=sys.stderr)
-            raise
-
-
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    asyncio.run(trial(Site()))

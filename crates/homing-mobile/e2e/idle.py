@@ -1,19 +1,22 @@
 """Measures an idle courier: its memory, and its wake-ups and traffic scaled to an hour.
 
     cargo build --profile mobile -p homing-mobile --lib --example idle
-    unshare -rnpf --mount-proc python3 idle.py HOMING target/mobile/examples/idle SECONDS wifi [cell]
+    rig/run crates/homing-mobile/e2e/idle.py $PWD/target/mobile/examples/idle SECONDS wifi [cell]
 
 Its timers repeat every minute, so give a whole number of minutes.
 """
 
 import re
 import sys
-import tempfile
 import time
 from pathlib import Path
 
-from rig import check, shell, start_fleet
-from roaming import PUBLIC_IP, Laptop
+from rig.case import expect
+from rig.network import Device
+from rig.process import Process, sh
+from rig.up import Up
+
+PUBLIC_IP = "192.0.2.1"
 
 
 def status(path: Path, field: str) -> int:
@@ -41,19 +44,14 @@ def counters(process: Path) -> dict[str, int]:
     }
 
 
-def main(folder: Path, homing: str, app: str, seconds: str, *networks: str) -> None:
-    shell(f"ip link set lo up; ip address add {PUBLIC_IP} dev lo")
-    start_fleet(homing, folder, "--listen", f"{PUBLIC_IP}:443")
-    token = shell(f"'{homing}' token ann --config {folder}/homing.toml")
-    device = Laptop()
-    for metric, name in enumerate(networks):
-        device.join(name, metric)
-    phone = device.start(
-        f"'{app}' {PUBLIC_IP}:443 {folder}/ca.pem {token} {folder}/phone {' '.join(networks)}"
-    )
-    assert phone.stdout
-    check(b"refusal: None" in phone.stdout.readline(), "the photo got no receipt")
-    process = Path(f"/proc/{phone.pid}")
+def main(app: str, seconds: str, *networks: str) -> None:
+    sh(f"ip address add {PUBLIC_IP} dev lo")
+    fleet = Up("--threads=1", "--listen", f"{PUBLIC_IP}:443")
+    device = Device(*networks)
+    login = fleet.public, fleet.ca, fleet.token()
+    phone = Process("phone", *device.enter, app, *login, "phone", *networks)
+    expect("refusal: None" in (phone.line(60) or ""), "the photo got no receipt")
+    process = Path(f"/proc/{phone.child.pid}")
     # By then the threads that wrote the photo have ended.
     time.sleep(32)
     before = counters(process)
@@ -65,5 +63,4 @@ def main(folder: Path, homing: str, app: str, seconds: str, *networks: str) -> N
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        main(Path(scratch), *sys.argv[1:])
+    main(*sys.argv[1:])

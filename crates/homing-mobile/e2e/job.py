@@ -1,35 +1,36 @@
 """A phone and the Python dispatcher do the courier's whole job while things go wrong.
 
-    job.py HOMING APP...
+    rig/run job.py APP...
 
-The fleet is the stock binary, with NATS and Garage. The app takes commands on its input and prints
-what happens, in whichever language it is written. `run` builds it, and gives this its namespaces.
+The fleet is the stock binary, with NATS, Garage and PostgreSQL. The app takes commands on its input and prints
+what happens, in whichever language it is written. `run` builds it, and starts this.
 """
 
 import asyncio
 import json
 import os
 import random
-import re
-import shlex
 import signal
-import socketserver
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
-from http.client import HTTPConnection
+from contextlib import suppress
 from pathlib import Path
 
 import nats
 from nats.aio.client import Client
-from rig import check, shell, start_fleet, wait_until
-from roaming import PUBLIC_IP, SUBNETS, Laptop
 
-ROOT = Path(__file__).resolve().parents[3]
+from rig import gateway
+from rig.bucket import Garage
+from rig.case import expect, expect_soon
+from rig.nats import Nats
+from rig.network import Device, resolve
+from rig.process import ROOT, sh
+from rig.up import Up
+
+PUBLIC_IP = "192.0.2.1"
 NATS = "nats://127.0.0.1:4222"
 DRIVER = "ann"
 ROUTE = f"route for {DRIVER}"
@@ -65,18 +66,12 @@ class Program:
         return [line.removeprefix(f"{prefix} ") for line in lines]
 
     def expect(self, line: str, since: int = 0) -> None:
-        wait_until(lambda: line in self.lines[since:], f"{self.name} to say {line!r}")
+        expect_soon(lambda: line in self.lines[since:], f"{self.name} to say {line!r}")
 
     def ask(self, command: str, answer: str) -> None:
         since = len(self.lines)
         self.tell(command)
         self.expect(answer, since)
-
-
-class Echo(socketserver.BaseRequestHandler):
-    def handle(self) -> None:
-        while data := self.request.recv(65536):
-            self.request.sendall(data)
 
 
 async def settle(client: Client, driver: str, update: str, sequence: int) -> bool:
@@ -121,17 +116,9 @@ async def push_bursts(driver: str, has_ended: Callable[[], bool]) -> list[str]:
     return read
 
 
-def sessions_of(admin: str) -> int:
-    with closing(HTTPConnection(admin)) as connection:
-        connection.request("GET", "/metrics")
-        metrics = connection.getresponse().read().decode()
-    (sessions,) = re.findall(r"^homing_sessions (\d+)$", metrics, re.MULTILINE)
-    return int(sessions)
-
-
 class Job:
-    def __init__(self, homing: str, app: list[str], folder: Path) -> None:
-        self.homing, self.folder, self.files = homing, folder, folder / "fleet"
+    def __init__(self, app: list[str]) -> None:
+        self.folder = folder = Path.cwd()
         self.is_kotlin, self.may_repeat = "PhoneKt" in app, 0
         self.updates: list[str] = []
         self.pings: list[str] = []
@@ -140,49 +127,28 @@ class Job:
         self.token = folder / "token"
         self.token.write_text("not a token")
         # The courier is given no roots, so it must find the fleet's among the platform's.
-        launch = f"{self.make_networks()} env SSL_CERT_FILE={self.files}/ca.pem"
+        launch = *self.make_networks(), "env", f"SSL_CERT_FILE={self.fleet.ca}"
         arguments = ["fleet.test:443", str(folder / "phone"), str(self.token), DRIVER]
-        self.phone = Program("phone", *shlex.split(launch), *app, *arguments)
+        self.phone = Program("phone", *launch, *app, *arguments)
 
     def start_services(self) -> None:
-        (self.folder / "hosts").write_text(
-            f"127.0.0.1 localhost\n{PUBLIC_IP} fleet.test\n"
-        )
-        shell(f"""
-            ip link set lo up
-            ip address add {PUBLIC_IP} dev lo
-            mount --bind {self.folder}/hosts /etc/hosts
-        """)
-        subprocess.Popen(["nats-server", "--addr", "127.0.0.1"])
-        store = [sys.executable, str(ROOT / "crates/homing-store/e2e/services.py")]
-        subprocess.Popen([*store, "garage", self.folder / "store", "--nodes", "1"])
-        options = self.folder / "store/options"
-        wait_until(options.exists, "the store")
-        self.store = options.read_text().split()
-        service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Echo)
-        service.daemon_threads = True
-        threading.Thread(target=service.serve_forever, daemon=True).start()
-        forward = f"--forward=127.0.0.1:{service.server_address[1]}"
-        listen = f"--listen={PUBLIC_IP}:443"
-        start_fleet(
-            self.homing, self.files, listen, forward, f"--nats={NATS}", *self.store
-        )
+        resolve(f"{PUBLIC_IP} fleet.test")
+        sh(f"ip address add {PUBLIC_IP} dev lo")
+        Nats().start()
+        ways = f"--listen={PUBLIC_IP}:443", f"--forward={gateway.serve(gateway.Echo)}"
+        [store] = Garage(1).nodes
+        self.fleet = Up("--threads=1", *ways, f"--nats={NATS}", bucket=store)
+        self.files = self.fleet.home
         dispatcher = str(ROOT / "examples/dispatcher.py")
         self.dispatcher = Program("dispatcher", sys.executable, dispatcher, NATS)
         self.dispatcher.expect("listening")
 
-    def make_networks(self) -> str:
-        self.device = Laptop()
-        for metric, name in enumerate(SUBNETS):
-            shell(
-                f"{self.device.enter} tc qdisc add dev {name} root tbf rate {UPLINK} burst 32k latency 100ms"
-            )
-            self.device.join(name, metric)
+    def make_networks(self) -> list[str]:
+        self.device = Device("wifi", "cell")
+        for link in self.device.links:
+            shaper = f"tbf rate {UPLINK} burst 32k latency 100ms"
+            self.device.sh(f"tc qdisc add dev {link} root {shaper}")
         return self.device.enter
-
-    def command(self, *words: str) -> bytes:
-        config = f"--config={self.files}/homing.toml"
-        return subprocess.check_output([self.homing, *words, config, *self.store])
 
     def file(self, data: bytes) -> Path:
         path = self.folder / os.urandom(8).hex()
@@ -219,10 +185,10 @@ class Job:
     def log_in(self) -> None:
         self.phone.tell("up wifi 2", "up cell 1")
         self.phone.expect("token")
-        self.token.write_bytes(self.command("token", DRIVER))
+        self.token.write_text(self.fleet.token(DRIVER))
         self.dispatcher.expect(f"route {DRIVER} read")
         # The app reads events and updates side by side, so it may tell of either first.
-        wait_until(lambda: self.phone.said("connected"), "the phone's session")
+        expect_soon(lambda: self.phone.said("connected"), "the phone's session")
 
     def wifi_is_lost(self) -> None:
         self.device.leave("wifi")
@@ -234,18 +200,13 @@ class Job:
 
     def wifi_goes_silent(self) -> None:
         since = len(self.phone.lines)
-        shell("tc qdisc add dev to-wifi root pfifo limit 0")
+        sh("tc qdisc add dev to-wifi root pfifo limit 0")
         self.phone.expect("moved cell", since)
 
     def backend_is_killed(self) -> None:
         """Another backend takes over, and this one stays dead."""
-        nodes = json.loads((self.files / "fleet.json").read_text())["nodes"]
-        sessions = {
-            node["pid"]: sessions_of(node["argv"][node["argv"].index("--admin") + 1])
-            for node in nodes
-            if node["role"] == "backend"
-        }
-        os.kill(max(sessions, key=lambda pid: sessions[pid]), signal.SIGKILL)
+        busiest = max(self.fleet.backends, key=lambda it: it.metric("homing_sessions "))
+        os.kill(busiest.pid, signal.SIGKILL)
 
     def app_is_killed(self) -> None:
         self.phone.process.kill()
@@ -265,7 +226,7 @@ class Job:
         taken = next(iter(self.photos))
         self.phone.ask(f"photo {taken} {data}", f"refused {taken} conflict")
         if self.is_kotlin:
-            token = self.command("token", "bob").decode().strip()
+            token = self.fleet.token("bob")
             self.phone.ask(f"cancel bob {token}", "cancelled bob")
             self.push_through_shutdowns("bob")
 
@@ -274,7 +235,7 @@ class Job:
         bursts = push_bursts(driver, lambda: "shown end" in self.phone.lines)
         read = asyncio.run(asyncio.wait_for(bursts, 120))
         shown = [update for update in self.phone.said("shown") if update.isdigit()]
-        check(shown == read, f"{read} were read, but {shown} were shown")
+        expect(shown == read, f"{read} were read, but {shown} were shown")
         print(
             f"shutdowns: {len(read)} updates were shown and read in {time.monotonic() - started:.1f} s"
         )
@@ -284,18 +245,18 @@ class Job:
         since = len(self.dispatcher.lines)
         assert self.phone.process.stdin
         self.phone.process.stdin.close()
-        check(self.phone.process.wait(60) == 0, "the app did not shut down cleanly")
+        expect(self.phone.process.wait(60) == 0, "the app did not shut down cleanly")
         self.dispatcher.expect(f"departed {DRIVER}", since)
 
         updates = self.phone.said("update")
         own = [update for update in updates if update != ROUTE]
-        check(own == self.updates, f"updates were not read once and in order: {own}")
+        expect(own == self.updates, f"updates were not read once and in order: {own}")
         routes = self.dispatcher.said(f"route {DRIVER}").count("read")
-        check(
+        expect(
             updates.count(ROUTE) == routes, "a route was not read as often as reported"
         )
         pings = self.dispatcher.said(f"ping {DRIVER}")
-        check(
+        expect(
             list(dict.fromkeys(pings)) == self.pings,
             f"pings were lost or out of order: {pings}",
         )
@@ -303,30 +264,29 @@ class Job:
         last, following = (receipts + [""])[self.may_repeat - 1 :][:2]
         if last == following and last.startswith("app_is_killed"):
             del receipts[self.may_repeat]
-        check(receipts == list(self.photos), "a receipt came twice or out of turn")
+        expect(receipts == list(self.photos), "a receipt came twice or out of turn")
         for delivery, photo in self.photos.items():
-            stored = self.command("photos", "read", DRIVER, delivery)
-            check(stored == photo, f"the store has other bytes for {delivery}")
+            stored = self.fleet.homing("photos", "read", DRIVER, delivery)
+            expect(stored == photo, f"the store has other bytes for {delivery}")
         print(
             f"phone: {len(own)} updates and {routes} routes were read once, {len(self.pings)} pings arrived"
             f" ({len(pings) - len(self.pings)} twice), and {len(self.photos)} photos are in the store"
         )
 
 
-def main(homing: str, app: list[str], folder: Path) -> None:
-    job = Job(homing, app, folder)
+def main(app: list[str]) -> None:
+    job = Job(app)
     job.log_in()
     session = job.phone.said("connected")[-1]
     for move in job.wifi_is_lost, job.wifi_returns, job.wifi_goes_silent:
         job.work_through(move)
-    shell("tc qdisc del dev to-wifi root")
+    sh("tc qdisc del dev to-wifi root")
     job.work_through(job.backend_is_killed)
-    check(job.phone.said("connected")[-1] != session, "the wrong backend was killed")
+    expect(job.phone.said("connected")[-1] != session, "the wrong backend was killed")
     job.work_through(job.app_is_killed)
     job.try_streams_and_mistakes()
     job.check_everything()
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        main(sys.argv[1], sys.argv[2:], Path(scratch))
+    main(sys.argv[1:])

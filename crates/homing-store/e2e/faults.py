@@ -1,113 +1,89 @@
-#!/usr/bin/env python3
 """Kills, pauses, cuts off and wipes backends and Garage nodes while phones upload, and race, photos.
 
 Passes if every photo with a receipt reads back whole from every Garage node, and every delivery has exactly one receipt.
-Needs root, nft, and `cargo build -p homing-cli -p homing-store --bins --examples`. It runs in a network namespace of its own.
+Run it with `rig/run`, after `cargo build --workspace --bins --examples`.
 """
 
 import argparse
-import ctypes
-import os
 import random
-import shutil
-import signal
 import subprocess
-import sys
-import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
-from fleet import Fleet
-from services import Garage, until
+from rig import bucket, load, network
+from rig.bucket import Garage, GarageNode
+from rig.case import expect
+from rig.fleet import PUBLIC, Fleet, Node, setting, wait_ready
+from rig.process import HOMING, Process, as_group
 
 BACKENDS = 4
-CLONE_NEWNET = 0x4000_0000
 # A firewall rule picks out a node's packets by the group that it runs as.
 STORE_GROUP, BACKEND_GROUP = 61000, 61100
+Target = Node | GarageNode
 
 
-class GroupedGarage(Garage):
-    def group(self, node: int) -> int | None:
-        return STORE_GROUP + node
+class Site:
+    """Three Garage nodes, and a fleet whose backends use different ones."""
+
+    def __init__(self) -> None:
+        self.garage = Garage(groups=STORE_GROUP)
+        self.fleet = Fleet(2, endpoints=[it.endpoint for it in self.garage.nodes])
+        self.groups: dict[Target, int] = {
+            it: STORE_GROUP + n for n, it in enumerate(self.garage.nodes)
+        }
+        for _ in range(2):
+            self.fleet.balancer(*setting("balancer.shared=true"), listen=PUBLIC).start()
+        for n in range(BACKENDS):
+            own = setting(f"courier.s3.endpoint={self.garage.nodes[n % 3].endpoint}")
+            backend = self.fleet.backend(*own, program=HOMING)
+            self.groups[backend] = BACKEND_GROUP + n
+            backend.argv[:0] = as_group(BACKEND_GROUP + n)
+            backend.start()
+        wait_ready(*self.fleet.nodes)
 
 
-def end(pid: int) -> None:
-    """Kills a node of `homing up`, and waits until it has let go of its ports."""
-    os.kill(pid, signal.SIGKILL)
-    until("a killed node to end", lambda: not os.path.exists(f"/proc/{pid}"))
-
-
-class Backends:
-    """The fleet's backends, started again so that they use different Garage nodes."""
-
-    def __init__(self, fleet: Fleet, garage: Garage) -> None:
-        self.fleet, self.garage = fleet, garage
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        for number, node in enumerate(fleet.backends):
-            end(node["pid"])
-            self.start(number)
-
-    def start(self, number: int) -> None:
-        argv = [
-            *self.fleet.backends[number]["argv"],
-            *self.garage.options(number % 3),
-            f"--state={self.disk(number)}",
-        ]
-        with (self.fleet.folder / f"backend-{number}.log").open("ab") as log:
-            self.processes[number] = subprocess.Popen(
-                argv, stderr=log, group=BACKEND_GROUP + number
-            )
-
-    def disk(self, number: int) -> Path:
-        return self.fleet.folder / f"disk-{number}"
-
-    def kill(self, number: int) -> None:
-        process = self.processes.pop(number)
-        assert process.poll() is None, f"backend {number} ended by itself"
-        process.kill()
-        process.wait()
-
-    def wipe(self, number: int) -> None:
-        self.kill(number)
-        shutil.rmtree(self.disk(number))
-        self.start(number)
+def kill(node: Target) -> None:
+    expect(node.process.is_running(), f"{node.name} ended by itself")
+    node.kill()
 
 
 @contextmanager
-def killed(nodes: Backends | Garage, number: int) -> Iterator[None]:
-    nodes.kill(number)
+def killed(site: Site, node: Target) -> Iterator[None]:
+    kill(node)
     yield
-    nodes.start(number)
+    node.start()
 
 
 @contextmanager
-def paused(nodes: Backends | Garage, number: int) -> Iterator[None]:
-    nodes.processes[number].send_signal(signal.SIGSTOP)
+def paused(site: Site, node: Target) -> Iterator[None]:
+    node.pause()
     yield
-    nodes.processes[number].send_signal(signal.SIGCONT)
+    node.resume()
 
 
 @contextmanager
-def cut(nodes: Backends | Garage, number: int) -> Iterator[None]:
+def cut(site: Site, node: Target) -> Iterator[None]:
     """Nothing that the node sends arrives, so no connection to it works either."""
-    group = (BACKEND_GROUP if isinstance(nodes, Backends) else STORE_GROUP) + number
-    rule = f"table inet cut{group} {{ chain out {{ type filter hook output priority 0; meta skgid {group} drop; }}; }}"
-    subprocess.run(["nft", rule], check=True)
+    mend = network.drop(f"meta skgid {site.groups[node]}", hook="output")
     yield
-    subprocess.run(["nft", f"delete table inet cut{group}"], check=True)
+    mend()
 
 
 @contextmanager
-def wiped(nodes: Backends | Garage, number: int) -> Iterator[None]:
-    nodes.wipe(number)
+def wiped(site: Site, node: Target) -> Iterator[None]:
+    if isinstance(node, GarageNode):
+        site.garage.wipe(node)
+    else:
+        kill(node)
+        node.lose_state()
+        node.start()
     yield
 
 
-Fault = Callable[[Backends | Garage, int], AbstractContextManager[None]]
-FAULTS: list[Fault] = [killed, paused, cut, wiped]
+FAULTS = [killed, paused, cut, wiped]
 
 
 def judge(outcomes: list[list[str]], stored: dict[tuple[str, str], str]) -> list[str]:
@@ -123,53 +99,41 @@ def judge(outcomes: list[list[str]], stored: dict[tuple[str, str], str]) -> list
 
 
 def read_back(
-    fleet: Fleet, garage: Garage, node: int, outcomes: list[list[str]]
+    node: GarageNode, outcomes: list[list[str]]
 ) -> dict[tuple[str, str], str]:
     asked = "".join({f"{driver} {delivery}\n" for driver, delivery, *_ in outcomes})
-    read = [
-        fleet.load,
-        "read",
-        f"http://127.0.0.1:{garage.ports[node]}",
-        str(garage.keys),
-    ]
+    read = [str(load.LOAD), "read", node.endpoint, str(bucket.write_keys(Path("keys")))]
     found = map(
         str.split, subprocess.check_output(read, input=asked, text=True).splitlines()
     )
     return {(driver, delivery): variant for driver, delivery, variant in found}
 
 
-def run(
-    args: argparse.Namespace, fleet: Fleet, garage: Garage, backends: Backends
-) -> bool:
-    rng = random.Random(args.seed)
-    record = fleet.folder / "outcomes"
+def play(args: argparse.Namespace, site: Site) -> None:
+    rng, record = random.Random(args.seed), Path("outcomes")
     seconds = (
         args.rounds * len(FAULTS) * (args.fault_seconds + args.calm_seconds)
         + 2 * args.calm_seconds
     )
-    with record.open("w") as output:
-        phones = subprocess.Popen(
-            [*fleet.phones(), f"--seconds={seconds}", "--race-every=2"], stdout=output
-        )
-    try:
-        time.sleep(args.calm_seconds)
-        for _ in range(args.rounds):
-            for store_fault, backend_fault in zip(
-                FAULTS, rng.sample(FAULTS, len(FAULTS)), strict=True
-            ):
-                node, backend = rng.choice([1, 2]), rng.randrange(BACKENDS)
-                with store_fault(garage, node), backend_fault(backends, backend):
-                    time.sleep(args.fault_seconds)
-                time.sleep(args.calm_seconds)
-                receipts = record.read_text().count("receipt")
-                faults = f"store node {node} {store_fault.__name__}, backend {backend} {backend_fault.__name__}"
-                print(f"{faults}: {receipts} receipts so far", flush=True)
-        assert phones.wait(120) == 0, "the phones failed"
-    finally:
-        phones.kill()
+    logins = load.logins(site.fleet, PUBLIC, args.drivers)
+    work = f"--seconds={seconds}", "--race-every=2"
+    phones = Process("phones", load.LOAD, "phones", *logins, *work, output=record)
+    time.sleep(args.calm_seconds)
+    for _ in range(args.rounds):
+        shuffled = rng.sample(FAULTS, len(FAULTS))
+        for store_fault, backend_fault in zip(FAULTS, shuffled, strict=True):
+            node = site.garage.nodes[rng.choice([1, 2])]
+            backend = site.fleet.backends[rng.randrange(BACKENDS)]
+            with store_fault(site, node), backend_fault(site, backend):
+                time.sleep(args.fault_seconds)
+            time.sleep(args.calm_seconds)
+            receipts = record.read_text().count("receipt")
+            faults = f"{node.name} {store_fault.__name__}, {backend.name} {backend_fault.__name__}"
+            print(f"{faults}: {receipts} receipts so far", flush=True)
+    expect(phones.child.wait(120) == 0, "the phones failed")
 
     outcomes = [line.split() for line in record.read_text().splitlines()]
-    copies = [read_back(fleet, garage, node, outcomes) for node in range(3)]
+    copies = [read_back(node, outcomes) for node in site.garage.nodes]
     wrong = [fault for stored in copies for fault in judge(outcomes, stored)]
     conflicts = sum(outcome[3] == "conflict" for outcome in outcomes)
     print(
@@ -185,43 +149,17 @@ def run(
     assert judge(outcomes, copies[0] | {(loser[0], loser[1]): "missing"}), (
         "a lost photo went unnoticed"
     )
-    return not wrong
+    expect(not wrong, "a receipt is wrong")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("homing", type=Path)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--drivers", type=int, default=32)
     parser.add_argument("--fault-seconds", type=int, default=14)
     parser.add_argument("--calm-seconds", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
-    args = parser.parse_args()
-    folder = Path(tempfile.mkdtemp(prefix="homing-store-"))
-    print(f"The logs are in {folder}, which stays if the test fails.", flush=True)
-
-    # Garage is installed while the network is still in reach.
-    garage = GroupedGarage(folder / "garage")
-    # Python has os.unshare only from 3.12.
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, (
-        "cannot make a network namespace"
-    )
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with garage:
-        garage.create()
-        options = [f"--backends={BACKENDS}", "--threads=1", *garage.options()]
-        with Fleet(
-            args.homing.resolve(), folder / "fleet", options, args.drivers
-        ) as fleet:
-            backends = Backends(fleet, garage)
-            try:
-                passed = run(args, fleet, garage, backends)
-            finally:
-                for process in backends.processes.values():
-                    process.kill()
-    if not passed:
-        sys.exit(1)
-    shutil.rmtree(folder)
+    play(parser.parse_args(), Site())
 
 
 if __name__ == "__main__":

@@ -1,24 +1,19 @@
-#!/usr/bin/env python3
 """Slows a fleet's store, makes it come and go, and then cuts one backend off from it, while phones upload.
 
 Passes if no session ends for the trouble that all backends share, and the one that is cut off hands its phones over.
-Needs `cargo build -p homing-cli -p homing-store --bins --examples`.
+Run it with `rig/run`, after `cargo build --workspace --bins --examples`.
 """
 
 import argparse
 import asyncio
 import contextlib
-import os
-import signal
-import subprocess
-import sys
-import tempfile
 import time
-import urllib.request
-from pathlib import Path
 
-from fleet import Fleet
-from services import Minio
+from rig import load
+from rig.bucket import Minio
+from rig.case import expect
+from rig.fleet import PUBLIC, Fleet, Node, setting
+from rig.process import HOMING, Process
 
 BACKENDS, DRIVERS = 4, 96
 
@@ -77,73 +72,56 @@ class Way:
         await asyncio.sleep(seconds - 10)
 
 
-def metric(argv: list[str], name: str) -> float:
-    url = f"http://{argv[argv.index('--admin') + 1]}/metrics"
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with contextlib.suppress(OSError), direct.open(url) as answer:
-        samples = (line.split() for line in answer.read().decode().splitlines())
-        return sum(float(it[-1]) for it in samples if it[0] == name)
-    return float("nan")
+def start_fleet(endpoints: list[str]) -> Fleet:
+    fleet = Fleet(2, endpoints=endpoints)
+    for _ in range(2):
+        fleet.balancer(*setting("balancer.shared=true"), listen=PUBLIC).start()
+    for endpoint in endpoints:
+        own = setting(f"courier.s3.endpoint={endpoint}")
+        fleet.backend(*own, program=HOMING).start()
+    return fleet
 
 
-async def run(fleet: Fleet, way: Way, seconds: float) -> bool:
-    argvs: list[list[str]] = [node["argv"] for node in fleet.backends]
+async def run(way: Way, seconds: float) -> None:
+    endpoints = [f"http://127.0.0.1:{await way.entrance(n)}" for n in range(BACKENDS)]
+    fleet = await asyncio.to_thread(start_fleet, endpoints)
+    backends = fleet.backends
 
-    async def becomes(name: str, value: float, backends: list[list[str]]) -> None:
+    def total(name: str, among: list[Node] = backends) -> float:
+        return sum(it.metric(f"homing_{name} ") for it in among)
+
+    async def becomes(name: str, value: float, among: list[Node]) -> None:
         async with asyncio.timeout(60):
-            while sum(metric(argv, name) for argv in backends) != value:
+            while total(name, among) != value:
                 await asyncio.sleep(0.2)
 
-    def total(name: str) -> float:
-        return sum(metric(argv, f"homing_{name}") for argv in argvs)
+    await becomes("photo_store_ready", BACKENDS, backends)
+    logins = await asyncio.to_thread(load.logins, fleet, PUBLIC, DRIVERS)
+    Process("phones", load.LOAD, "phones", *logins, "--seconds=3600")
+    await becomes("sessions", DRIVERS, backends)
 
-    with contextlib.ExitStack() as processes:
+    moved = 0.0
+    for trouble in way.slow, way.flap, way.lose_requests:
+        names = "sessions_started_total", 'photos_total{outcome="stored"}'
+        before = [total(name) for name in names]
+        await trouble(seconds)
+        sessions, photos = (total(it) - was for it, was in zip(names, before))
+        figures = f"{sessions:.0f} sessions replaced, {photos:.0f} photos stored"
+        print(f"{trouble.__name__}: {figures}", flush=True)
+        moved += sessions
 
-        def start(argv: list[str]) -> None:
-            log = processes.enter_context((fleet.folder / "log").open("ab"))
-            process = subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=log)
-            processes.enter_context(process)
-            processes.callback(process.kill)
-
-        for number, node in enumerate(fleet.backends):
-            os.kill(node["pid"], signal.SIGKILL)
-            await asyncio.sleep(0.5)
-            endpoint = f"http://127.0.0.1:{await way.entrance(number)}"
-            start([*node["argv"], f"--set=courier.s3.endpoint={endpoint}"])
-        await becomes("homing_photo_store_ready", BACKENDS, argvs)
-        start([*fleet.phones(), "--seconds=3600"])
-        await becomes("homing_sessions", DRIVERS, argvs)
-
-        moved = 0.0
-        for trouble in way.slow, way.flap, way.lose_requests:
-            names = "sessions_started_total", 'photos_total{outcome="stored"}'
-            before = [total(name) for name in names]
-            await trouble(seconds)
-            sessions, photos = (total(it) - was for it, was in zip(names, before))
-            figures = f"{sessions:.0f} sessions replaced, {photos:.0f} photos stored"
-            print(f"{trouble.__name__}: {figures}", flush=True)
-            moved += sessions
-
-        busiest = max(argvs, key=lambda argv: metric(argv, "homing_sessions"))
-        way.cut_off, began = {argvs.index(busiest)}, time.monotonic()
-        await becomes("homing_sessions", 0, [busiest])
-        print(f"alone: its phones had left after {time.monotonic() - began:.0f} s")
-        return moved == 0
+    busiest = max(backends, key=lambda it: total("sessions", [it]))
+    way.cut_off, began = {backends.index(busiest)}, time.monotonic()
+    await becomes("sessions", 0, [busiest])
+    print(f"alone: its phones had left after {time.monotonic() - began:.0f} s")
+    expect(moved == 0, "phones were sent away for trouble that all backends shared")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("homing", type=Path)
     parser.add_argument("--seconds", type=int, default=40, help="of each trouble")
-    args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, Minio(Path(folder, "minio")) as minio:
-        minio.create()
-        options = [f"--backends={BACKENDS}", "--threads=1", *minio.options()]
-        place = Path(folder, "fleet")
-        with Fleet(args.homing.resolve(), place, options, DRIVERS) as fleet:
-            if not asyncio.run(run(fleet, Way(minio.ports[0]), args.seconds)):
-                print((place / "log").read_text())
-                sys.exit("Phones were sent away for trouble that all backends shared.")
+    seconds = parser.parse_args().seconds
+    asyncio.run(run(Way(Minio().start().port), seconds))
 
 
 if __name__ == "__main__":

@@ -5,15 +5,15 @@ import random
 import select
 import signal
 import socket
-import subprocess
-import sys
-import tempfile
 import threading
 import time
 from pathlib import Path
 from typing import ClassVar
 
-from rig import Fleet, Handler, check, shell, start_fleet, start_service, wait_until
+from rig import gateway
+from rig.case import case, expect, expect_soon, say
+from rig.process import Process, sh
+from rig.up import Up
 
 PHOTO = random.Random(1).randbytes(5_000_000)
 PAGE = b"""<!doctype html><script type="module">
@@ -28,7 +28,7 @@ REBIND_AT = (1_000_000, 2_000_000, 4_000_000)
 KILL_AT = 3_000_000
 
 
-class Service(Handler):
+class Service(gateway.Web):
     posts: ClassVar[list[tuple[str, dict[str, str], bytes]]] = []
 
     def do_GET(self) -> None:
@@ -46,8 +46,10 @@ class Service(Handler):
 class Nat:
     """A rebinding gives the browser a new IP address and port, and the old ones go dead."""
 
-    def __init__(self, fleet: Fleet) -> None:
-        self.fleet = fleet
+    def __init__(self, fleet: Up) -> None:
+        host, port = fleet.public.split(":")
+        self.public = host, int(port)
+        self.balancer_pids = [it.pid for it in fleet.balancers]
         self.inside = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.inside.bind(("127.0.0.1", 0))
         self.rebindings = 0
@@ -57,7 +59,7 @@ class Nat:
     def bind_outside(self) -> None:
         self.outside = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.outside.bind((f"127.0.9.{self.rebindings + 1}", 0))
-        self.work_before = {pid: cpu_ns(pid) for pid in self.fleet.balancer_pids}
+        self.work_before = {pid: cpu_ns(pid) for pid in self.balancer_pids}
 
     def run(self) -> None:
         browser, sent = None, 0
@@ -69,7 +71,7 @@ class Nat:
                 datagram, browser = self.inside.recvfrom(2048)
                 sent += len(datagram)
                 self.cause_trouble(sent)
-                self.outside.sendto(datagram, self.fleet.public)
+                self.outside.sendto(datagram, self.public)
 
     def cause_trouble(self, sent: int) -> None:
         if sum(sent >= at for at in REBIND_AT) > self.rebindings:
@@ -82,7 +84,7 @@ class Nat:
                 self.work_before, key=lambda pid: cpu_ns(pid) - self.work_before[pid]
             )
             os.kill(pid, signal.SIGKILL)
-            self.fleet.balancer_pids.remove(pid)
+            self.balancer_pids.remove(pid)
             self.killed = True
 
 
@@ -92,7 +94,7 @@ def cpu_ns(pid: int) -> int:
 
 
 def start_chromium(directory: Path, origin: str) -> None:
-    key_hash = shell(
+    key_hash = sh(
         f"openssl x509 -in '{directory}/server.pem' -pubkey -noout"
         " | openssl pkey -pubin -outform der | openssl dgst -sha256 -binary | base64"
     )
@@ -110,39 +112,36 @@ def start_chromium(directory: Path, origin: str) -> None:
         f"--ignore-certificate-errors-spki-list={key_hash}",
         f"https://{origin}/",
     ]
-    subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    Process("chromium", *command)
 
 
-def main(homing: str, directory: Path) -> None:
-    shell("ip link set lo up")
-    nat = Nat(start_fleet(homing, directory, "--http3", start_service(Service)))
+@case()
+def browser_uploads_through_rebindings(control: bool) -> None:
+    """It has no trigger to leave out."""
+    fleet = Up("--threads=1", "--http3", gateway.serve(Service))
+    nat = Nat(fleet)
     threading.Thread(target=nat.run, daemon=True).start()
-    start_chromium(directory, f"127.0.0.1:{nat.inside.getsockname()[1]}")
-    wait_until(lambda: nat.rebindings, "the upload to begin")
+    start_chromium(fleet.home, f"127.0.0.1:{nat.inside.getsockname()[1]}")
+    expect_soon(lambda: nat.rebindings, "the upload to begin")
     began = time.monotonic()
-    wait_until(
+    expect_soon(
         lambda: any(path == "/done" for path, _, _ in Service.posts), "the upload"
     )
 
     paths = [path for path, _, _ in Service.posts]
-    check(paths == ["/upload", "/done"], f"the service saw {paths}")
+    expect(paths == ["/upload", "/done"], f"the service saw {paths}")
     (_, first, photo), (_, last, outcome) = Service.posts
-    check(photo == PHOTO, "the service got other bytes")
-    check(outcome == b"stored", f"the page saw {outcome!r}")
-    check(nat.rebindings == 3 and nat.killed, "the upload met too little trouble")
-    check(
+    expect(photo == PHOTO, "the service got other bytes")
+    expect(outcome == b"stored", f"the page saw {outcome!r}")
+    expect(nat.rebindings == 3 and nat.killed, "the upload met too little trouble")
+    expect(
         first["homing-session"] == last["homing-session"], "the session did not survive"
     )
     addresses = [first["x-forwarded-for"], last["x-forwarded-for"]]
-    check(
+    expect(
         addresses == ["127.0.9.1", "127.0.9.4"], f"the service was told of {addresses}"
     )
-    print(
+    say(
         "browser: one request with the right 5 MB, through 3 rebindings and a killed balancer,"
         f" {time.monotonic() - began:.2f} s after the first rebinding"
     )
-
-
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        main(sys.argv[1], Path(scratch))

@@ -4,12 +4,11 @@ import os
 import select
 import signal
 import socket
-import subprocess
-import sys
-import tempfile
-from pathlib import Path
 
-from rig import check, shell, start_fleet
+from rig import gateway
+from rig.case import case, expect, say
+from rig.process import sh
+from rig.up import Up
 
 CONNECTIONS = 50
 LOCAL_PORT = 8000
@@ -18,7 +17,7 @@ MEMORY_LIMIT_KB = 40_000
 
 
 def peak_kb(pid: int) -> int:
-    return int(shell(f"awk '/VmHWM/ {{ print $2 }}' /proc/{pid}/status"))
+    return int(sh(f"awk '/VmHWM/ {{ print $2 }}' /proc/{pid}/status"))
 
 
 def flood(sockets: list[socket.socket]) -> int:
@@ -26,7 +25,7 @@ def flood(sockets: list[socket.socket]) -> int:
     block, total = bytes(1 << 16), 0
     while writable := select.select([], sockets, [], 1)[1]:
         total += sum(each.send(block, socket.MSG_DONTWAIT) for each in writable)
-        check(total < 4_000_000_000, "there is no back-pressure")
+        expect(total < 4_000_000_000, "there is no back-pressure")
     return total
 
 
@@ -40,27 +39,14 @@ def ends_in_reset(connection: socket.socket) -> bool:
     return False
 
 
-def main(homing: str, directory: Path) -> None:
-    shell("ip link set lo up")
+@case()
+def stalled_readers_cost_bounded_memory(control: bool) -> None:
+    """It has no trigger to leave out."""
     service = socket.create_server(("127.0.0.1", 0))
     forward = f"127.0.0.1:{service.getsockname()[1]}"
     options = ["--backends", "1", "--anonymous", "--forward", forward]
-    fleet = start_fleet(homing, directory, *options)
-    server, local = f"127.0.0.1:{fleet.public[1]}", f"127.0.0.1:{LOCAL_PORT}"
-    command = [
-        homing,
-        "connect",
-        server,
-        "--listen",
-        local,
-        "--ca",
-        f"{directory}/ca.pem",
-    ]
-    connect = subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-    )
-    assert connect.stdout
-    connect.stdout.readline()
+    fleet = Up("--threads=1", *options)
+    connect = gateway.connect(fleet.home, fleet.public, anonymous=True).child
 
     ends = []
     for _ in range(CONNECTIONS + 1):
@@ -69,23 +55,20 @@ def main(homing: str, directory: Path) -> None:
             service.accept()[0],
         ]
     # The first pair stays idle: the kernel resets a socket with unread data in any case.
-    pids = [fleet.backend_pids[0], connect.pid]
+    pids = [fleet.backends[0].pid, connect.pid]
     before = [peak_kb(pid) for pid in pids]
     written = flood(ends[2:])
     growth = [peak_kb(pid) - earlier for pid, earlier in zip(pids, before, strict=True)]
-    check(max(growth) < MEMORY_LIMIT_KB, f"the backend and connect grew by {growth} kB")
+    expect(
+        max(growth) < MEMORY_LIMIT_KB, f"the backend and connect grew by {growth} kB"
+    )
 
-    os.kill(fleet.backend_pids[0], signal.SIGKILL)
-    check(
+    os.kill(fleet.backends[0].pid, signal.SIGKILL)
+    expect(
         all(map(ends_in_reset, reversed(ends))), "a cut-off connection ended in a FIN"
     )
-    print(
+    say(
         f"stalled: {CONNECTIONS} connections blocked both ways after {written // 10**6} MB;"
         f" the backend grew by {growth[0] // 1000} MB and connect by {growth[1] // 1000} MB;"
         " killing the backend reset every end"
     )
-
-
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        main(sys.argv[1], Path(scratch))

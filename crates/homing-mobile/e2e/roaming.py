@@ -1,1 +1,0 @@
-../../homing-gateway/e2e/roaming.py
