@@ -1,17 +1,36 @@
 //! A handle to a real ledger.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+
+use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
 use crate::database::worker::Queue;
 use crate::script::{Operation, Script};
-use crate::{Error, Head, LedgerId, Part, ReadHead, Revoke, Revoked};
+use crate::{Error, Head, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
 
 #[derive(Clone, Debug)]
 pub enum Location {
     /// A SQLite file. Every process that uses it must run on one machine.
     File(PathBuf),
+    /// A database for each part, in order. There must be at least one.
+    Postgres(Vec<PostgresUrl>),
+}
+
+impl Location {
+    /// Reads `courier.ledger`, which is one URL, or one for each part with white space between them.
+    pub fn postgres(setting: &str) -> Result<Self, Refusal> {
+        let urls: Vec<_> = setting
+            .split_whitespace()
+            .map(str::parse)
+            .collect::<Result<_, _>>()?;
+        match urls.is_empty() {
+            true => Err(Refusal::Setting("it is empty".into())),
+            false => Ok(Self::Postgres(urls)),
+        }
+    }
 }
 
 /// Clones share one connection to each part, so a process needs only one `Ledger`.
@@ -21,25 +40,47 @@ pub enum Location {
 #[derive(Clone, Debug)]
 pub struct Ledger {
     parts: Arc<[Queue]>,
+    id: Arc<Mutex<Option<LedgerId>>>,
 }
 
 impl Ledger {
     /// Does no I/O, and never creates a ledger.
     pub fn new(location: Location) -> Self {
-        let id = Arc::new(OnceLock::new());
+        let id = Arc::new(Mutex::new(None));
         let parts = match location {
-            Location::File(path) => vec![Queue::start(Sqlite::new(path), Part::WHOLE, id)],
+            Location::File(path) => vec![Queue::start(Sqlite::new(path), Part::WHOLE, id.clone())],
+            Location::Postgres(urls) => (urls.iter().enumerate())
+                .map(|(index, url)| {
+                    Queue::start(
+                        Postgres::new(url.clone()),
+                        Part {
+                            index,
+                            of: urls.len(),
+                        },
+                        id.clone(),
+                    )
+                })
+                .collect(),
         };
         Self {
             parts: parts.into(),
+            id,
         }
     }
 
+    /// Refuses any ledger but this one from now on, whichever was found first.
+    pub fn expect(&self, id: LedgerId) {
+        *self.id.lock() = Some(id);
+    }
+
     /// Makes whichever parts do not exist, in the state [`Importing`](crate::State::Importing), and
-    /// gives the head of the first. It is safe to repeat.
+    /// gives the head of the first. A new ledger takes the ID that is [expected](Self::expect), or a random
+    /// one. It is safe to repeat.
     pub async fn create(&self) -> Result<Head, Error> {
-        let mut id = LedgerId([0; 16]);
-        aws_lc_rs::rand::fill(&mut id.0).expect("the system has randomness");
+        let id = self
+            .id
+            .lock()
+            .unwrap_or_else(|| LedgerId(crate::database::random()));
         self.parts[0].found(id).await?;
         let head = self.run(&ReadHead).await?;
         for (index, part) in self.parts.iter().enumerate().skip(1) {

@@ -42,6 +42,7 @@ mod model;
 mod rules;
 mod script;
 
+pub use database::postgres::url::PostgresUrl;
 pub use error::{Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;

@@ -105,6 +105,8 @@ pub struct Script {
     pub(crate) statements: Vec<Statement>,
     /// The drivers that the script concerns, which must all belong to the part that runs it.
     pub(crate) drivers: Vec<[u8; 16]>,
+    /// It always writes, and a ledger that loses the commit counts as restored.
+    pub(crate) must_last: bool,
 }
 
 impl Script {

@@ -1,5 +1,7 @@
 //! The same tests, run on the model and on each database.
 
+mod support;
+
 use homing_ledger::*;
 
 const LABEL: &str = "label";
@@ -24,6 +26,12 @@ impl Subject {
         let ledger = Ledger::new(Location::File(folder.path().join("ledger")));
         ledger.create().await.unwrap();
         Self::Real(ledger, Some(folder)).opened().await
+    }
+
+    async fn postgres() -> Self {
+        let ledger = Ledger::new(Location::postgres(&support::new_database().await).unwrap());
+        ledger.create().await.unwrap();
+        Self::Real(ledger, None).opened().await
     }
 
     async fn opened(mut self) -> Self {
@@ -676,6 +684,12 @@ macro_rules! suite {
             #[tokio::test]
             async fn sqlite() {
                 super::$test(Subject::sqlite().await).await;
+            }
+
+            #[tokio::test]
+            #[ignore = "needs PostgreSQL, which e2e/run starts"]
+            async fn postgres() {
+                super::$test(Subject::postgres().await).await;
             }
         }
     )*};

@@ -1,10 +1,17 @@
 //! The databases, which know no rule, and the worker that feeds one of them.
 
+pub(crate) mod postgres;
 pub(crate) mod sqlite;
 pub(crate) mod worker;
 
 use crate::script::{Rows, Script};
 use crate::{Error, LedgerId, Part};
+
+pub(crate) fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    bytes
+}
 
 /// One connection. Its worker has a thread to itself, so a call may block.
 pub(crate) trait Database: Send + 'static {

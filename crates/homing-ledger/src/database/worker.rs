@@ -1,15 +1,17 @@
 //! Feeds one connection from a bounded queue, and checks the ledger whenever it connects.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Database;
 use crate::rules::FORMAT;
+use crate::rules::witness::{ReadTally, Tally, Witness};
 use crate::script::{Operation, Results, Rows, Script, sql};
-use crate::{Error, LedgerId, Part, ReadHead, Refusal};
+use crate::{Error, LedgerId, Part, ReadHead, Refusal, SetState, State};
 
 /// The longest that a caller waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -49,14 +51,21 @@ pub(crate) struct Queue {
 
 impl Queue {
     /// `id` is shared by a ledger's parts, and is set by the first to connect.
-    pub(crate) fn start(database: impl Database, part: Part, id: Arc<OnceLock<LedgerId>>) -> Self {
+    pub(crate) fn start(
+        database: impl Database,
+        part: Part,
+        id: Arc<Mutex<Option<LedgerId>>>,
+    ) -> Self {
         let (requests, queue) = mpsc::channel(QUEUE);
         let place = database.place().into();
         let worker = Worker {
             database,
             part,
             id,
+            found: None,
             failure: None,
+            process: u64::from_le_bytes(super::random()),
+            confirmed: Tally::default(),
         };
         let thread = std::thread::Builder::new()
             .name("ledger".into())
@@ -115,8 +124,12 @@ impl Queue {
 struct Worker<D> {
     database: D,
     part: Part,
-    id: Arc<OnceLock<LedgerId>>,
+    id: Arc<Mutex<Option<LedgerId>>>,
+    /// The ledger that the connection leads to.
+    found: Option<LedgerId>,
     failure: Option<(Instant, Error)>,
+    process: u64,
+    confirmed: Tally,
 }
 
 impl<D: Database> Worker<D> {
@@ -163,6 +176,7 @@ impl<D: Database> Worker<D> {
                 }
                 Task::Run(script) => {
                     callers.push((script.statements.len(), answer));
+                    whole.must_last |= script.must_last;
                     whole.statements.extend(script.statements);
                 }
             }
@@ -170,15 +184,15 @@ impl<D: Database> Worker<D> {
         if callers.is_empty() {
             return;
         }
-        let mut outcome = self.transact(&whole).await.map(Vec::into_iter);
+        let mut outcome = self.transact(whole).await.map(Vec::into_iter);
         for (statements, answer) in callers {
             let rows = outcome.as_mut().map(|rows| rows.take(statements).collect());
             let _ = answer.send(rows.map_err(|error| error.clone()));
         }
     }
 
-    async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
-        if !self.database.is_connected() {
+    async fn transact(&mut self, script: Script) -> Result<Vec<Rows>, Error> {
+        if !self.database.is_connected() || *self.id.lock() != self.found {
             if let Some((when, error)) = &self.failure
                 && when.elapsed() < RETRY
             {
@@ -194,11 +208,36 @@ impl<D: Database> Worker<D> {
                 return Err(error);
             }
         }
-        let rows = self.database.transact(script).await;
+        let rows = self.witnessed(script).await;
         if rows.is_err() {
             self.database.disconnect();
         }
         rows
+    }
+
+    async fn witnessed(&mut self, mut script: Script) -> Result<Vec<Rows>, Error> {
+        if !script.must_last {
+            return self.database.transact(&script).await;
+        }
+        let (witness, asked) = (
+            Witness {
+                process: self.process,
+            },
+            script.statements.len(),
+        );
+        witness.write(&mut script);
+        let mut rows = self.database.transact(&script).await?;
+        let [before, after] = witness.read(&mut Results::new(rows.split_off(asked)));
+        // Tables can be restored under an open connection. The next connection then finds the loss.
+        if self.confirmed.is_lost_in(before) {
+            self.confirmed = self.confirmed.and_one_more();
+            return Err(Error::Unknown(format!(
+                "{} has lost commits",
+                self.database.place()
+            )));
+        }
+        self.confirmed = after;
+        Ok(rows)
     }
 
     async fn connect(&mut self) -> Result<(), Error> {
@@ -221,7 +260,7 @@ impl<D: Database> Worker<D> {
             }
             .into());
         }
-        let expected = *self.id.get_or_init(|| head.id);
+        let expected = *self.id.lock().get_or_insert(head.id);
         if head.id != expected {
             return Err(Refusal::OtherLedger {
                 place,
@@ -230,6 +269,22 @@ impl<D: Database> Worker<D> {
             }
             .into());
         }
+        if self.found != Some(head.id) {
+            self.confirmed = Tally::default();
+        }
+        let tally = self
+            .run(&ReadTally {
+                process: self.process,
+            })
+            .await?;
+        if self.confirmed.is_lost_in(tally) {
+            self.run(&SetState(State::Restored)).await?;
+            tracing::error!(
+                ledger = place,
+                "the ledger has lost commits that it had confirmed, and gives no receipts until it is mended"
+            );
+        }
+        (self.found, self.confirmed) = (Some(head.id), tally);
         Ok(())
     }
 

@@ -137,6 +137,7 @@ impl Operation for NumberEvents {
     type Output = EventCursor;
 
     fn write(&self, script: &mut Script) {
+        script.must_last = true;
         sql!(script, "UPDATE relay SET numbered = numbered");
         // A restored ledger would give numbers that its epoch has used already.
         sql!(

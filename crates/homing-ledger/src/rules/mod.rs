@@ -6,6 +6,7 @@ pub(crate) mod leases;
 pub(crate) mod photos;
 pub(crate) mod receipts;
 pub(crate) mod revocations;
+pub(crate) mod witness;
 
 use crate::script::{Script, Value, fingerprint, sql};
 
@@ -22,6 +23,7 @@ pub(crate) fn schema(serial: &str) -> String {
 fn lock_driver(script: &mut Script, driver: &str) -> Value {
     let id = fingerprint(driver);
     script.drivers.push(id);
+    script.must_last = true;
     sql!(
         script,
         "INSERT INTO drivers (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET verdict = 0",

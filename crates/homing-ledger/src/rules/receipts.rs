@@ -74,7 +74,6 @@ impl Operation for Claim {
             script,
             "UPDATE drivers SET
                  verdict = decided.verdict,
-                 receipts = receipts + CASE decided.verdict WHEN 1 THEN 1 ELSE 0 END,
                  stored_bytes = stored_bytes + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
                  day_bytes = decided.today + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
                  day = :now / 86400000000

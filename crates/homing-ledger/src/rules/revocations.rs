@@ -41,6 +41,7 @@ impl Operation for Revoke {
     type Output = Revoked;
 
     fn write(&self, script: &mut Script) {
+        script.must_last = true;
         // Any part may keep any driver's revocation, so the driver is not listed in the script.
         sql!(
             script,

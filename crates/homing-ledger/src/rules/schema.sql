@@ -18,7 +18,6 @@ CREATE TABLE head (
 
 CREATE TABLE drivers (
     id BYTEA PRIMARY KEY, -- the start of the name's SHA-256
-    receipts BIGINT NOT NULL DEFAULT 0, -- never falls, so that a restore shows
     stored_bytes BIGINT NOT NULL DEFAULT 0,
     day BIGINT NOT NULL DEFAULT 0,
     day_bytes BIGINT NOT NULL DEFAULT 0,
@@ -98,3 +97,6 @@ CREATE TABLE leases (
     joined BIGINT NOT NULL, -- the roll's version when it last joined
     at_us BIGINT NOT NULL -- its last renewal, or when it ended
 );
+
+-- How many commits each process has made that must not be lost.
+CREATE TABLE witnesses (process BIGINT PRIMARY KEY, commits BIGINT NOT NULL);

@@ -1,0 +1,280 @@
+//! Finds the PostgreSQL server that can commit, and explains its errors.
+
+mod session;
+pub(crate) mod url;
+
+use std::error::Error as _;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::time::timeout;
+use tokio_postgres::Config;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::error::SqlState;
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use self::session::{Failure, Session};
+use self::url::PostgresUrl;
+use super::Database;
+use crate::rules::{head, schema};
+use crate::script::{Rows, Script};
+use crate::{Error, LedgerId, Part, Refusal};
+
+/// For a connection or a transaction. Nothing is ever cancelled: the connection is dropped.
+const PATIENCE: Duration = Duration::from_millis(4500);
+
+/// Updates find room in their page, and no vacuum takes a lock in order to shrink the queue.
+const TUNING: &str = "
+    ALTER TABLE drivers SET (fillfactor = 85);
+    ALTER TABLE leases SET (fillfactor = 50);
+    ALTER TABLE witnesses SET (fillfactor = 50);
+    ALTER TABLE pending SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0)";
+
+const LACKING_PRIVILEGES: &str = "
+    SELECT 1 FROM pg_class, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) AS privilege
+    WHERE relnamespace = to_regnamespace('homing') AND relkind = 'r'
+      AND NOT (has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, privilege))";
+
+const GRANT: &str = "The user needs CREATE on the database to make the ledger. To use it, it needs USAGE on the \
+    schema `homing`, and SELECT, INSERT, UPDATE and DELETE on all of its tables";
+
+pub(crate) struct Postgres {
+    url: PostgresUrl,
+    /// Tells this process's connections from all others.
+    tag: String,
+    attempts: u64,
+    session: Option<Session>,
+}
+
+impl Postgres {
+    pub(crate) fn new(url: PostgresUrl) -> Self {
+        Self {
+            url,
+            tag: hex::encode(super::random::<8>()),
+            attempts: 0,
+            session: None,
+        }
+    }
+
+    /// Tries every host at once, and takes the first that confirms a commit. A primary that has been
+    /// deposed may still be writable, but no standby confirms its commits.
+    async fn find_primary(&mut self) -> Result<Session, Error> {
+        self.attempts += 1;
+        let (tls, password) = (self.tls()?, self.password()?);
+        let this = &*self;
+        let mut attempts: FuturesUnordered<_> = (this.url.hosts.iter())
+            .map(|(host, config)| {
+                let (mut config, tls) = (config.clone(), tls.clone());
+                if let Some(password) = &password {
+                    config.password(password);
+                }
+                async move {
+                    match timeout(PATIENCE, this.open(config, tls)).await {
+                        Ok(opened) => opened.map_err(|failure| this.explain(host, failure)),
+                        Err(_) => Err(Error::Unknown(format!(
+                            "{host}: it is silent, or its standby is"
+                        ))),
+                    }
+                }
+            })
+            .collect();
+        let (mut refusal, mut causes) = (None, Vec::new());
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok(session) => return Ok(session),
+                Err(Error::Refused(refused)) => refusal = Some(refused),
+                Err(Error::Unknown(cause) | Error::Unavailable(cause)) => causes.push(cause),
+            }
+        }
+        causes.sort();
+        Err(refusal.map_or_else(|| Error::Unavailable(causes.join("; ")), Error::Refused))
+    }
+
+    async fn open(&self, mut config: Config, tls: MakeRustlsConnect) -> Result<Session, Failure> {
+        let (tag, attempt) = (&self.tag, self.attempts);
+        config.application_name(format!("homing {tag} {attempt:020}"));
+        let mut session = Session::open(&config, tls, self.url.needs_standby).await?;
+        if attempt > 1 {
+            // A server that waits for its standby never notices that the client has gone. Without
+            // this, each retry would use up one of its connections.
+            let end_earlier = format!(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = session_user
+                 AND application_name LIKE 'homing {tag} %' AND application_name < 'homing {tag} {attempt:020}'"
+            );
+            session.query(&end_earlier).await?;
+        }
+        session.transact(&Script::default()).await?;
+        Ok(session)
+    }
+
+    fn tls(&self) -> Result<MakeRustlsConnect, Refusal> {
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(path) = &self.url.root_certificates {
+            let certificates = CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            let certificates = certificates.map_err(|error| {
+                Refusal::Setting(format!("sslrootcert cannot be read: {error}"))
+            })?;
+            roots.add_parsable_certificates(certificates);
+        } else if (self.url.hosts.iter())
+            .any(|(_, config)| config.get_ssl_mode() != SslMode::Disable)
+        {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        }
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let config = (rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions())
+        .expect("the provider has the default versions");
+        Ok(MakeRustlsConnect::new(
+            config.with_root_certificates(roots).with_no_client_auth(),
+        ))
+    }
+
+    fn password(&self) -> Result<Option<String>, Refusal> {
+        let text = self
+            .url
+            .password_file
+            .as_ref()
+            .map(std::fs::read_to_string)
+            .transpose();
+        let text = text
+            .map_err(|error| Refusal::Setting(format!("password_file cannot be read: {error}")))?;
+        Ok(text.map(|text| {
+            text.trim_start_matches('\u{feff}')
+                .trim_end_matches(['\r', '\n'])
+                .to_owned()
+        }))
+    }
+
+    fn explain(&self, host: &str, failure: Failure) -> Error {
+        let place = self.place();
+        let error = match failure {
+            Failure::Client(error) => error,
+            Failure::Warning(warning) => {
+                return Error::Unknown(format!("{host} warned: {warning}"));
+            }
+            Failure::NotDurable(cause) => return Refusal::NotDurable { place, cause }.into(),
+        };
+        let cause = match (error.as_db_error(), error.source()) {
+            (Some(reported), _) => reported.message().to_owned(),
+            (None, Some(source)) => format!("{error}: {source}"),
+            (None, None) => error.to_string(),
+        };
+        let remedy = match error.code() {
+            Some(&SqlState::UNDEFINED_TABLE) => return Refusal::Missing(place).into(),
+            Some(&SqlState::INVALID_CATALOG_NAME) => "Correct the database's name, or create it",
+            Some(&SqlState::INSUFFICIENT_PRIVILEGE) => GRANT,
+            Some(&SqlState::INVALID_PASSWORD | &SqlState::INVALID_AUTHORIZATION_SPECIFICATION) => {
+                "Correct the user and password, or the server's pg_hba.conf"
+            }
+            _ if cause.contains("password missing") => "Give the URL a password or a password_file",
+            _ if cause.contains("does not support TLS") => {
+                "Turn on its TLS, or add `sslmode=disable` to the URL's parameters"
+            }
+            _ if cause.contains("invalid peer certificate") => {
+                "Use a name that its certificate has, and give its CA as `sslrootcert`"
+            }
+            _ => return Error::Unknown(format!("{host}: {cause}")),
+        };
+        Refusal::Denied {
+            place,
+            cause,
+            remedy,
+        }
+        .into()
+    }
+
+    async fn patiently<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Error> {
+        let place = self.place();
+        match timeout(PATIENCE, work).await {
+            Ok(outcome) => outcome.map_err(|failure| self.explain(&place, failure)),
+            Err(_) => Err(Error::Unknown(format!(
+                "{place} is silent, or its standby is"
+            ))),
+        }
+    }
+}
+
+impl Database for Postgres {
+    fn place(&self) -> String {
+        self.url.to_string()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.session.as_ref().is_some_and(Session::is_open)
+    }
+
+    async fn connect(&mut self) -> Result<(), Error> {
+        self.session = None;
+        let session = self.find_primary().await?;
+        if !self
+            .patiently(session.query(LACKING_PRIVILEGES))
+            .await?
+            .concat()
+            .is_empty()
+        {
+            let cause = "the user lacks a privilege".into();
+            return Err(Refusal::Denied {
+                place: self.place(),
+                cause,
+                remedy: GRANT,
+            }
+            .into());
+        }
+        self.session = Some(session);
+        Ok(())
+    }
+
+    fn disconnect(&mut self) {
+        self.session = None;
+    }
+
+    async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error> {
+        self.session = None;
+        let mut session = self.find_primary().await?;
+        self.patiently(async {
+            // The lock makes a second creator wait, and then find the tables.
+            let existing = "BEGIN; SELECT pg_advisory_xact_lock(1752132969);
+                SELECT 1 FROM pg_tables WHERE schemaname = 'homing' AND tablename = 'head';
+                SELECT 2 FROM pg_namespace WHERE nspname = 'homing'";
+            let existing = session.query(existing).await?;
+            if existing[2].is_empty() {
+                let create = if existing[3].is_empty() {
+                    "CREATE SCHEMA homing;"
+                } else {
+                    ""
+                };
+                let tables = schema("BIGINT GENERATED ALWAYS AS IDENTITY");
+                session
+                    .query(&format!("{create} {tables} {TUNING}"))
+                    .await?;
+                session.transact(&head::found(id, part)).await?;
+            }
+            session.query("COMMIT").await.map(drop)
+        })
+        .await
+    }
+
+    async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
+        let mut session = self.session.take().expect("connected first");
+        let rows = self
+            .patiently(session.transact(script))
+            .await
+            .map_err(|error| match error {
+                // This transaction was committed. The next one is refused when it connects.
+                Error::Refused(refusal @ Refusal::NotDurable { .. }) => {
+                    Error::Unknown(refusal.to_string())
+                }
+                other => other,
+            })?;
+        self.session = Some(session);
+        Ok(rows)
+    }
+}

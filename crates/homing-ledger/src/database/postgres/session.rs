@@ -1,0 +1,207 @@
+//! One connection to one PostgreSQL server.
+//!
+//! A script goes as a single message of `EXECUTE` statements. The server starts only when all of it
+//! has come, and runs it as one transaction, so neither a pause nor a cut can leave it half done.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use futures_util::future::try_join;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::script::{Rows, Script, Statement, Value};
+
+/// Overrides whatever the server, the database or the role has set. The rules reach every large table
+/// by an index, and plans that were made while it was small must do so too.
+const SETTINGS: &str = "
+    SET search_path = homing; SET synchronous_commit = on; SET client_min_messages = warning;
+    SET default_transaction_isolation = 'read committed'; SET standard_conforming_strings = on;
+    SET bytea_output = hex; SET statement_timeout = '4s'; SET tcp_user_timeout = '5s';
+    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET jit = off;
+    SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
+    SET enable_hashjoin = off; SET enable_mergejoin = off; SET max_parallel_workers_per_gather = 0";
+
+const NOW: &str = "(extract(epoch FROM statement_timestamp()) * 1000000)::bigint";
+
+/// A commit waits for the standby only if it wrote something. A reader must wait too, since it can
+/// see a commit whose own wait was cut short, and which a failover would lose.
+const WRITE_SOMETHING: &str = "SELECT 1 FROM pg_logical_emit_message(true, 'homing', '')";
+
+const DURABILITY: &str = "SELECT (current_setting('fsync') = 'on')::int, (current_setting('synchronous_standby_names') <> '')::int";
+
+#[derive(Debug)]
+pub(super) enum Failure {
+    Client(tokio_postgres::Error),
+    /// A commit whose wait for the standby is cancelled succeeds, with only a warning.
+    Warning(String),
+    NotDurable(&'static str),
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::Client(error)
+    }
+}
+
+pub(super) struct Session {
+    client: Client,
+    reader: JoinHandle<()>,
+    warning: Arc<Mutex<Option<String>>>,
+    needs_standby: bool,
+    /// The number in each prepared statement's name.
+    prepared: HashMap<&'static str, usize>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.reader.abort();
+    }
+}
+
+impl Session {
+    pub(super) async fn open(
+        config: &Config,
+        tls: MakeRustlsConnect,
+        needs_standby: bool,
+    ) -> Result<Self, Failure> {
+        let (client, mut connection) = config.connect(tls).await?;
+        let warning = Arc::new(Mutex::new(None));
+        let noted = warning.clone();
+        // A warning is noted before the rest of its answer is passed on.
+        let reader = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|cx| connection.poll_message(cx)).await {
+                if let AsyncMessage::Notice(notice) = message {
+                    *noted.lock() = Some(notice.message().to_owned());
+                }
+            }
+        });
+        let session = Self {
+            client,
+            reader,
+            warning,
+            needs_standby,
+            prepared: HashMap::new(),
+        };
+        session.query(SETTINGS).await?;
+        session.warning.lock().take();
+        Ok(session)
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        !self.client.is_closed()
+    }
+
+    /// Gives the rows of each statement, with no regard to warnings.
+    pub(super) async fn query(&self, text: &str) -> Result<Vec<Rows>, Failure> {
+        let (mut statements, mut rows) = (Vec::new(), Rows::new());
+        for message in self.client.simple_query(text).await? {
+            match message {
+                SimpleQueryMessage::Row(row) => {
+                    rows.push(
+                        (0..row.len())
+                            .filter_map(|column| parse(row.get(column)?))
+                            .collect(),
+                    );
+                }
+                SimpleQueryMessage::CommandComplete(_) => {
+                    statements.push(std::mem::take(&mut rows))
+                }
+                _ => {}
+            }
+        }
+        Ok(statements)
+    }
+
+    /// After an error, the session must be dropped.
+    pub(super) async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Failure> {
+        let (mut text, mut check) = (String::new(), String::new());
+        let [write_something, durability] = [WRITE_SOMETHING, DURABILITY].map(|sql| Statement {
+            sql,
+            values: Vec::new(),
+        });
+        let statements =
+            (script.statements.iter()).chain((!script.must_last).then_some(&write_something));
+        let known = self.prepared.len();
+        statements
+            .clone()
+            .for_each(|statement| self.prepare(statement, &mut text));
+        let preparations = self.prepared.len() - known;
+        statements.for_each(|statement| self.execute(statement, &mut text));
+        self.prepare(&durability, &mut check);
+        self.execute(&durability, &mut check);
+
+        // Clearing `synchronous_standby_names` releases waiting commits with no warning, and a session
+        // takes up new settings only between messages. So the check follows the commit, in the same round trip.
+        let (mut rows, checked) = try_join(self.query(&text), self.query(&check)).await?;
+        if let Some(warning) = self.warning.lock().take() {
+            return Err(Failure::Warning(warning));
+        }
+        match checked
+            .last()
+            .and_then(|rows| rows.first())
+            .map(Vec::as_slice)
+        {
+            Some([Value::Int(1), standby]) if *standby == Value::Int(1) || !self.needs_standby => {}
+            Some([Value::Int(1), _]) => {
+                return Err(Failure::NotDurable(
+                    "it waits for no standby. Set its synchronous_standby_names. If it has no standby, add \
+                     `standby=none` to the URL's parameters, or add `standby=asynchronous` to accept the risk",
+                ));
+            }
+            _ => return Err(Failure::NotDurable("its fsync is off. Turn that on")),
+        }
+        Ok(rows
+            .drain(preparations..)
+            .take(script.statements.len())
+            .collect())
+    }
+
+    fn prepare(&mut self, statement: &Statement, text: &mut String) {
+        if self.prepared.contains_key(statement.sql) {
+            return;
+        }
+        let mut names = Vec::from_iter(statement.values.iter().enumerate());
+        // One name can be the start of another.
+        names.sort_by_key(|(_, (name, _))| std::cmp::Reverse(name.len()));
+        let mut sql = statement.sql.to_owned();
+        for (index, (name, value)) in names {
+            let kind = match value {
+                Value::Int(_) => "bigint",
+                Value::Bytes(_) => "bytea",
+            };
+            sql = sql.replace(name, &format!("CAST(${} AS {kind})", index + 1));
+        }
+        let number = self.prepared.len();
+        self.prepared.insert(statement.sql, number);
+        let _ = write!(text, "PREPARE s{number} AS {};", sql.replace(":now", NOW));
+    }
+
+    /// Values are written only as digits, so none can be taken for SQL.
+    fn execute(&self, statement: &Statement, text: &mut String) {
+        let _ = write!(text, "EXECUTE s{}", self.prepared[statement.sql]);
+        for (index, (_, value)) in statement.values.iter().enumerate() {
+            text.push(if index == 0 { '(' } else { ',' });
+            let _ = match value {
+                Value::Int(number) => write!(text, "'{number}'"),
+                Value::Bytes(bytes) => write!(text, "'\\x{}'", hex::encode(bytes)),
+            };
+        }
+        text.push_str(if statement.values.is_empty() {
+            ";"
+        } else {
+            ");"
+        });
+    }
+}
+
+fn parse(column: &str) -> Option<Value> {
+    match column.strip_prefix("\\x") {
+        Some(digits) => hex::decode(digits).ok().map(Value::Bytes),
+        None => column.parse().ok().map(Value::Int),
+    }
+}

@@ -1,0 +1,75 @@
+//! Notices a restore. Nothing in a database shows that it was restored, so each process counts its own
+//! commits there, and remembers the count.
+
+use crate::script::{Operation, Results, Script, sql, wide};
+
+/// A process's count, and the epoch that it was read in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Tally {
+    epoch: u64,
+    commits: u64,
+}
+
+impl Tally {
+    pub(crate) fn and_one_more(self) -> Self {
+        Self {
+            commits: self.commits + 1,
+            ..self
+        }
+    }
+
+    /// Whether a ledger that shows `found` has lost commits that this tally was confirmed for. A later
+    /// epoch means that the operator knows.
+    pub(crate) fn is_lost_in(self, found: Self) -> bool {
+        found.epoch < self.epoch || (found.epoch == self.epoch && found.commits < self.commits)
+    }
+}
+
+/// Counts one commit, and gives the tally before it and after it.
+pub(crate) struct Witness {
+    pub process: u64,
+}
+
+impl Operation for Witness {
+    type Output = [Tally; 2];
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "INSERT INTO witnesses (process, commits) VALUES (:process, 1)
+             ON CONFLICT (process) DO UPDATE SET commits = witnesses.commits + 1
+             RETURNING (SELECT epoch FROM head), commits",
+            process = wide(self.process),
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> [Tally; 2] {
+        let mut row = results.one();
+        let (epoch, commits) = (row.count(), row.count());
+        [commits.saturating_sub(1), commits].map(|commits| Tally { epoch, commits })
+    }
+}
+
+pub(crate) struct ReadTally {
+    pub process: u64,
+}
+
+impl Operation for ReadTally {
+    type Output = Tally;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT epoch, coalesce((SELECT commits FROM witnesses WHERE process = :process), 0) FROM head",
+            process = wide(self.process),
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> Tally {
+        let mut row = results.one();
+        Tally {
+            epoch: row.count(),
+            commits: row.count(),
+        }
+    }
+}
