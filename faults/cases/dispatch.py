@@ -1,4 +1,4 @@
-"""Requests and events between a backend and NATS."""
+"""Requests between a backend and NATS."""
 
 import asyncio
 import contextlib
@@ -8,14 +8,12 @@ import signal
 import socket
 import time
 from pathlib import Path
-from typing import Any
 
 import nats
 from nats.aio.client import Client
 
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
-from rig.network import drop
 from rig.process import HOMING, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
@@ -74,58 +72,6 @@ def wide_space_drops_nats(control: bool) -> None:
 
 
 @case()
-def ping_over_nats_payload(control: bool) -> None:
-    """NATS takes 64 KiB, and a ping of that size has headers too. In the control NATS has its default."""
-
-    async def story() -> None:
-        Path("nats.conf").write_text(f"max_payload: {'1MB' if control else '64KB'}")
-        fleet, dispatcher = await start("-c", "nats.conf")
-        pings = await dispatcher.subscribe("homing.ping.ann")
-        await dispatcher.flush()
-        Probe("courier", PUBLIC, fleet.ca, fleet.token()).do("ping 65536", "ping")
-        first = await pings.next_msg(30)
-        expect(len(first.data) == 65536, "a confirmed ping is never published")
-
-    asyncio.run(story())
-
-
-@case()
-def denied_ping_is_lost(control: bool) -> None:
-    """The backends' user may not publish Ann's pings, and is then given that right. In the control it always has it."""
-
-    def deny(subject: str) -> None:
-        user = (
-            f'user: ann, password: any, permissions: {{publish: {{deny: "{subject}"}}}}'
-        )
-        settings = f"no_auth_user: ann\nauthorization {{ users: [{{{user}}}] }}"
-        Path("nats.conf").write_text(settings)
-
-    async def story() -> None:
-        deny("other" if control else "homing.ping.ann")
-        server = start_nats("-c", "nats.conf")
-        fleet, dispatcher = await join()
-        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
-        pings = await dispatcher.subscribe("homing.ping.ann")
-        others = await dispatcher.subscribe("homing.ping.bob")
-        await dispatcher.flush()
-        app.do("ping 1")
-        if not control:
-            is_denied = until(lambda: "Publish Violation" in server.log(), 30)
-            need(is_denied, "NATS refuses nothing")
-            # A later batch shows that the backend has finished with the refused one.
-            Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping")
-            await others.next_msg(30)
-            deny("other")
-            server.child.send_signal(signal.SIGHUP)
-            need(until(lambda: "Reloaded server" in server.log(), 30), "no reload")
-        app.do("ping 2")
-        first = await pings.next_msg(30)
-        expect(len(first.data) == 1, "a ping that NATS refused is never published")
-
-    asyncio.run(story())
-
-
-@case()
 def tls_hides_announced_servers(control: bool) -> None:
     """A backend lists one server of a cluster that demands TLS, and that server dies. The control has no TLS."""
     fleet = Fleet()
@@ -155,46 +101,6 @@ def tls_hides_announced_servers(control: bool) -> None:
     # It may be on the other server again before this has seen the gap.
     until(lambda: not is_connected(), 5)
     expect(until(is_connected, 30), "the backend does not move to the other server")
-
-
-async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
-    """A backend confirms a ping while it is cut from NATS."""
-    fleet, dispatcher = await start()
-    backend, app = fleet.backends[0], Probe("courier", PUBLIC, fleet.ca, fleet.token())
-    pings = await dispatcher.subscribe("homing.ping.ann")
-    await dispatcher.flush()
-    app.do("ping")
-    first = await pings.next_msg(30)
-    # The backend's packets are refused, so that its kernel sends nothing once it is dead.
-    mend = drop(f"ip daddr {BACKENDS_WAY} meta l4proto tcp", "reject with tcp reset")
-    app.do("ping")
-    if app_dies:
-        app.kill()
-    if backend_dies:
-        backend.process.kill()
-        backend.start()
-    mend()
-    ping = first
-    with contextlib.suppress(nats.errors.TimeoutError):
-        # The first may be published again, at another time.
-        while (ping.headers or {})["Nats-Msg-Id"] == (first.headers or {})[
-            "Nats-Msg-Id"
-        ]:
-            ping = await pings.next_msg(30)
-        return
-    expect(False, "a confirmed ping is never published")
-
-
-@case()
-def confirmed_ping_dies_with_a_node(control: bool) -> None:
-    """A backend is killed with a ping that NATS has yet to take. In the control it lives."""
-    asyncio.run(kill_with_a_ping(not control, False))
-
-
-@case()
-def confirmed_ping_dies_with_its_app(control: bool) -> None:
-    """The same, but the app is killed too. In the control only the app is."""
-    asyncio.run(kill_with_a_ping(not control, True))
 
 
 def restart_with_clock(fleet: Fleet, lead: str) -> None:
@@ -293,33 +199,6 @@ def first_update_is_a_retry(control: bool) -> None:
 
 
 @case()
-def arrival_dies_with_a_link(control: bool) -> None:
-    """A driver arrives, and the link to NATS breaks while that event is on its way. In the control it holds."""
-
-    async def story() -> None:
-        fleet, dispatcher = await start()
-        backend = fleet.backends[0]
-        arrivals = await dispatcher.subscribe("homing.arrived.*")
-        await dispatcher.flush()
-        # Only the event is large enough to be dropped, so the backend sees the link work just before.
-        large = f"ip daddr {BACKENDS_WAY} meta l4proto tcp meta length > 400"
-        mend = (lambda: None) if control else drop(large)
-        Probe("courier", PUBLIC, fleet.ca, fleet.token("~" * 64)).do("ping")
-        if not control:
-            is_lost = until(lambda: "lost NATS" in backend.process.log(), 30)
-            need(is_lost, "the link did not break")
-        mend()
-        try:
-            await arrivals.next_msg(30)
-        except nats.errors.TimeoutError:
-            dropped = backend.metric('homing_dispatch_dropped_total{kind="event"}')
-            need(dropped, "the loss is not counted")
-            expect(False, "an arrival is never published")
-
-    asyncio.run(story())
-
-
-@case()
 def copy_outlives_its_backend(control: bool) -> None:
     """One phone holds an unread update when the backend restarts, and another then reads a later one. In the control the backend lives."""
 
@@ -355,55 +234,6 @@ def copy_outlives_its_backend(control: bool) -> None:
         expect(
             not (result == "superseded" and is_shown), "a superseded update is shown"
         )
-
-    asyncio.run(story())
-
-
-@case()
-def cut_nats_server_keeps_events(control: bool) -> None:
-    """A ping goes to a NATS server that is cut from its cluster, which then heals. In the control there is no cut."""
-
-    def cluster(port: int) -> list[str]:
-        own = ["--cluster", f"nats://127.0.0.1:{port}"]
-        return ["--cluster_name", "test", *own, "--routes", "nats://127.0.0.1:6222"]
-
-    async def story() -> None:
-        fleet, near = await start(*cluster(6222))
-        other = start_nats("--port", "4223", *cluster(6223))
-        far = await nats.connect("nats://127.0.0.1:4223")
-        heard_near = await near.subscribe("homing.ping.ann")
-        heard_far = await far.subscribe("homing.ping.ann")
-        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
-
-        async def ping() -> object:
-            await asyncio.sleep(0.5)
-            app.do("ping")
-            return (await heard_near.next_msg(30)).headers
-
-        heard: list[object] = []
-
-        async def ping_until_one_crosses() -> None:
-            for _ in range(60):
-                sent = await ping()
-                with contextlib.suppress(nats.errors.TimeoutError):
-                    while sent not in heard:
-                        heard.append((await heard_far.next_msg(1)).headers)
-                    return
-            need(False, "the servers are not joined")
-
-        await ping_until_one_crosses()
-        if control:
-            during = await ping()
-        else:
-            ports = "{ 6222, 6223 }"
-            mend = drop(f"tcp dport {ports}", "reject with tcp reset")
-            await ping()
-            is_cut = until(lambda: "Router connection closed" in other.log(), 30)
-            need(is_cut, "the route is not cut")
-            during = await ping()
-            mend()
-        await ping_until_one_crosses()
-        expect(during in heard, "a ping reaches only one server's subscribers")
 
     asyncio.run(story())
 
@@ -468,102 +298,5 @@ def stray_overtakes_first_sequences(control: bool) -> None:
         result = await settle(dispatcher, first + count)
         expect(result != "superseded", "a dispatcher's next update is superseded")
         need(result == "read", f"the last is {result}")
-
-    asyncio.run(story())
-
-
-@case()
-def unanswered_listing_keeps_events(control: bool) -> None:
-    """JetStream is off for the backend's account, which has a leaf node, so NATS never lists its streams. In the control it has none."""
-
-    async def story() -> None:
-        Path("nats.conf").write_text(
-            """jetstream { store_dir: js }
-            accounts { H: { users: [{user: h, password: h}] }, J: { jetstream: enabled } }
-            no_auth_user: h
-            leafnodes { listen: "127.0.0.1:7422" }"""
-        )
-        Path("leaf.conf").write_text(
-            'leafnodes { remotes: [{url: "nats://h:h@127.0.0.1:7422"}] }'
-        )
-        hub = start_nats("-c", "nats.conf")
-        if not control:
-            start_nats("--port", "4223", "-c", "leaf.conf")
-            has_leaf = until(lambda: "Leafnode connection created" in hub.log(), 30)
-            need(has_leaf, "the leaf node has not joined")
-        fleet, dispatcher = await join()
-        pings = await dispatcher.subscribe("homing.ping.ann")
-        await dispatcher.flush()
-        Probe("courier", PUBLIC, fleet.ca, fleet.token()).do("ping")
-        await pings.next_msg(30)
-        backend = fleet.backends[0]
-        is_rid = until(lambda: not backend.metric("homing_dispatch_queued_bytes "), 60)
-        expect(is_rid, "events are kept for a stream that there is not")
-
-    asyncio.run(story())
-
-
-@case()
-def lost_stream_delays_another_account(control: bool) -> None:
-    """Two accounts each keep the pings in a stream, and the server of the backend's own is paused. In the control it runs."""
-
-    async def story() -> None:
-        accounts = """no_auth_user: h
-            accounts {
-              H: { jetstream: enabled, users: [{user: h, password: h}], exports: [{stream: "homing.ping.*"}] }
-              A: { jetstream: enabled, users: [{user: a, password: a}], imports: [{stream: {account: H, subject: "homing.ping.*"}}] }
-            }"""
-        servers = []
-        for it in range(3):
-            Path(f"{it}.conf").write_text(
-                f"""port: {4222 + it}, server_name: n{it}, server_tags: [n{it}]
-                jetstream {{ store_dir: js{it} }}
-                cluster {{ name: test, listen: "127.0.0.1:{6222 + it}", routes: ["nats://127.0.0.1:6222", "nats://127.0.0.1:6223"] }}
-                {accounts}"""
-            )
-            servers.append(start_nats("-c", f"{it}.conf"))
-        own = await nats.connect("nats://127.0.0.1:4222")
-        other = await nats.connect("nats://a:a@127.0.0.1:4222")
-
-        async def api(client: Client, call: str, body: object) -> Any:
-            for _ in range(60):
-                with contextlib.suppress(nats.errors.Error):
-                    question = json.dumps(body).encode()
-                    reply = await client.request(f"$JS.API.{call}", question, 2)
-                    if "error" not in (answer := json.loads(reply.data)):
-                        return answer
-                await asyncio.sleep(0.5)
-            need(False, f"JetStream does not answer {call}")
-
-        async def holds(client: Client, count: int, seconds: float) -> bool:
-            end = time.monotonic() + seconds
-            while (await api(client, "STREAM.INFO.E", {}))["state"]["messages"] < count:
-                if time.monotonic() > end:
-                    return False
-                await asyncio.sleep(0.1)
-            return True
-
-        for client, server in (own, "n2"), (other, "n0"):
-            place = {"cluster": "test", "tags": [server]}
-            stream = {"name": "E", "subjects": ["homing.ping.*"], "placement": place}
-            await api(client, "STREAM.CREATE.E", stream)
-        fleet, dispatcher = await join()
-        pings = await dispatcher.subscribe("homing.ping.ann")
-        await dispatcher.flush()
-        app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
-        app.do("ping")
-        await pings.next_msg(30)
-        # The arrival has no stream, so it is kept until the backend knows which there are.
-        queued = "homing_dispatch_queued_bytes "
-        need(until(lambda: not fleet.backends[0].metric(queued), 30), "no listing")
-        if not control:
-            pause(servers[2])
-        app.do("ping")
-        need(await holds(other, 2, 30), "the first ping of the outage is held")
-        app.do("ping")
-        is_prompt = await holds(other, 3, 30 if control else 3)
-        servers[2].child.send_signal(signal.SIGCONT)
-        need(await holds(other, 3, 60), "the other account's stream loses a ping")
-        expect(is_prompt, "another account's stream waits")
 
     asyncio.run(story())

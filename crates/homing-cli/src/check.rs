@@ -82,6 +82,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             }
             if let Some(table) = &config.dispatch {
                 lines.push(log_in(&config, table).await?);
+                lines.extend(streams(&config, table).await?);
             }
         }
     }
@@ -107,6 +108,17 @@ async fn log_in(config: &Config, table: &config::Dispatch) -> Result<String> {
     ensure!(faults.len() < table.nats.0.len(), fault);
     ensure!(faults.is_empty(), NotYet(fault));
     Ok("dispatch      every server of NATS takes the login".into())
+}
+
+async fn streams(config: &Config, table: &config::Dispatch) -> Result<Vec<String>> {
+    let nats = node::dispatch::settings(config, table)?;
+    let report = (nats.streams.check(nats.servers, nats.access, &nats.prefix)).await;
+    let at = config.origin.at("dispatch.streams");
+    let fault = |causes: &[String]| format!("{at}: {}", causes.join("; "));
+    ensure!(report.faults.is_empty(), fault(&report.faults));
+    ensure!(report.doubts.is_empty(), NotYet(fault(&report.doubts)));
+    let lines = report.lines.iter().map(|it| format!("streams       {it}"));
+    Ok(lines.collect())
 }
 
 /// Fails unless this user can write the path, or make it.

@@ -27,7 +27,7 @@ pub use protocol::{
 #[cfg(feature = "server")]
 pub use server::{
     Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
-    Relay, Visit,
+    Visit,
 };
 #[cfg(feature = "server")]
 pub use standing::Standing;

@@ -5,9 +5,7 @@
 //! so NATS holds a few subscriptions for each backend and none for a driver.
 
 mod agent;
-mod allowance;
 mod backlog;
-mod debts;
 mod events;
 mod follower;
 mod heirs;
@@ -17,14 +15,13 @@ mod message;
 mod nats;
 mod outbox;
 mod publisher;
-mod refusals;
 mod request;
 mod service;
 mod stranded;
-mod streams;
 mod subject;
 mod switchboard;
 
+pub use events::{EventStats, StreamReport, Streams};
 pub use follower::{Hold, follow};
 pub use ledger::Ledger;
 pub use nats::{Access, Login, ServerAddr};

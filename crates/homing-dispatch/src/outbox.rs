@@ -39,20 +39,10 @@ impl<T: Weigh> Lane<T> {
         self.trim();
     }
 
-    pub fn put_back(&mut self, item: T) {
-        self.bytes += item.weight();
-        self.items.push_front(item);
-        self.trim();
-    }
-
     pub fn pop(&mut self) -> Option<T> {
         let item = self.items.pop_front()?;
         self.bytes -= item.weight();
         Some(item)
-    }
-
-    pub fn len(&self) -> usize {
-        self.items.len()
     }
 
     fn trim(&mut self) {

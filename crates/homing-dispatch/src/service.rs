@@ -2,8 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use homing_courier::{ActivityKind, Courier, Presence};
@@ -13,16 +13,14 @@ use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 
 use crate::agent::{Agent, Figures};
-use crate::debts::Debts;
-use crate::events::Events;
+use crate::events::{EventStats, Events, Streams};
 use crate::link::Link;
 use crate::message::{BackendId, Verdict};
 use crate::nats::{Access, Client, Event, ServerAddr};
 use crate::outbox::Outbox;
 use crate::publisher::{self, Census};
-use crate::refusals::Refusals;
 use crate::switchboard::Switchboard;
-use crate::{Ledger, Prefix, streams};
+use crate::{Ledger, Prefix};
 
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
@@ -34,6 +32,7 @@ pub struct Settings {
     pub servers: Vec<ServerAddr>,
     pub access: Access,
     pub prefix: Prefix,
+    pub streams: Streams,
 }
 
 /// One backend's link to the dispatch system. Clones share it.
@@ -41,8 +40,7 @@ pub struct Settings {
 pub struct Dispatch(Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub events: Events,
-    pub debts: Mutex<Debts>,
+    pub events: Arc<Events>,
     pub outbox: Outbox,
     pub censuses: mpsc::Sender<Census>,
     pub answers: [AtomicU64; Verdict::ALL.len()],
@@ -53,9 +51,6 @@ pub(crate) struct Shared {
     stopped: watch::Sender<bool>,
     pub client: Client,
     pub overruns: AtomicU64,
-    pub refusals: Mutex<Refusals>,
-    /// NATS has refused the latest request for JetStream's streams.
-    pub may_not_list: AtomicBool,
 }
 
 #[derive(Clone, Debug)]
@@ -70,8 +65,11 @@ pub struct Stats {
     pub queued_bytes: usize,
     /// Answers given, by their result.
     pub answers: Vec<(&'static str, u64)>,
-    /// Messages dropped for lack of room, or that a broken connection may have lost, by kind.
+    /// Messages other than events that were dropped, by kind.
     pub dropped: Vec<(&'static str, u64)>,
+    /// What NATS has refused for lack of a permission.
+    pub denied: u64,
+    pub events: EventStats,
 }
 
 impl Dispatch {
@@ -88,21 +86,21 @@ impl Dispatch {
         aws_lc_rs::rand::fill(&mut id).map_err(io::Error::other)?;
         let backend = BackendId(u64::from_le_bytes(id));
         let (censuses, asked) = mpsc::channel(MAX_CENSUSES);
+        let client = Client::default();
+        let events = Events::new(backend, settings.prefix, settings.streams, client.clone());
+        events.serve(&courier);
         let shared = Arc::new(Shared {
             outbox: Outbox::default(),
             censuses,
-            debts: Mutex::new(Debts::new(settings.prefix.clone())),
-            events: Events::new(backend, settings.prefix, courier.relay()),
+            events,
             answers: Default::default(),
             figures: Mutex::default(),
             caught_up_until: watch::Sender::new(None),
             reconnected: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
-            client: Client::default(),
+            client,
             overruns: 0.into(),
-            refusals: Mutex::default(),
-            may_not_list: false.into(),
         });
 
         courier.serve_until(Some(Instant::now()));
@@ -112,7 +110,7 @@ impl Dispatch {
             if let ActivityKind::Arrived | ActivityKind::Departed { .. } = activity.kind {
                 let _ = moved.try_send(activity.driver.as_str().to_owned());
             }
-            observed.events.keep(activity);
+            observed.events.observe(activity);
         });
 
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -135,8 +133,7 @@ impl Dispatch {
             // What is ready to go must never wait behind what is coming in.
             let letters = publisher::letters(Arc::clone(&shared));
             tokio::spawn(unconstrained(letters));
-            let events = publisher::events(Arc::clone(&shared), has_spare);
-            tokio::spawn(unconstrained(events));
+            tokio::spawn(unconstrained(shared.events.clone().publish(has_spare)));
             tokio::spawn(publisher::online(Arc::clone(&shared), courier, asked));
             switchboard.run(moves).await;
             shared.published().await;
@@ -173,7 +170,7 @@ impl Dispatch {
     /// Waits until NATS and its streams have every event so far, however long they are away. Give
     /// this the rest of a drain's grace.
     pub async fn published(&self) {
-        if !self.0.client.is_connected() && self.0.events.kept.lock().len() > 0 {
+        if !self.0.client.is_connected() && !self.0.events.is_empty() {
             tracing::warn!("waiting for NATS, to publish the events that are kept");
         }
         self.0.published().await;
@@ -187,29 +184,13 @@ impl Dispatch {
         if self.0.client.is_connected() {
             let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
         }
-        let events = self.0.debts.lock().len();
-        if events > 0 {
-            tracing::error!(
-                events,
-                "stopping with events that JetStream has not acknowledged; `homing photos list --since` shows the photos"
-            );
-        }
-        let kept = self.0.events.kept.lock();
-        if kept.len() > 0 {
-            tracing::error!(
-                events = kept.events.len(),
-                pings = kept.pings.len(),
-                in_doubt = kept.lent,
-                "stopping with events that NATS has not taken; `homing photos list --since` shows the photos"
-            );
-        }
+        self.0.events.log_unsettled();
     }
 
     pub fn stats(&self) -> Stats {
         let (shared, figures) = (&self.0, *self.0.figures.lock());
         let (connected, oversized) = (self.is_connected(), shared.client.oversized());
-        let (letters, kept) = (shared.outbox.letters.lock(), shared.events.kept.lock());
-        let debts = shared.debts.lock();
+        let (events, letters) = (shared.events.stats(), shared.outbox.letters.lock());
         let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
         Stats {
             connected,
@@ -217,26 +198,22 @@ impl Dispatch {
             kept_drivers: figures.hints,
             revocations: figures.revocations,
             roll_calls: figures.roll_calls,
-            queued_bytes: letters.bytes + kept.events.bytes + kept.pings.bytes + debts.bytes(),
+            queued_bytes: letters.bytes + events.queued_bytes,
             answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
             dropped: vec![
                 ("request", letters.dropped),
-                ("event", kept.events.dropped),
-                ("ping", kept.pings.dropped),
-                ("stream", debts.unkept),
                 ("oversized", oversized),
-                ("denied", shared.refusals.lock().count),
                 ("incoming", shared.overruns.load(Relaxed)),
             ],
+            denied: shared.client.denied(),
+            events,
         }
     }
 }
 
 impl Shared {
     async fn published(&self) {
-        self.debts.lock().end(Instant::now());
-        let is_kept = || self.events.kept.lock().len() > 0;
-        while is_kept() || self.debts.lock().len() > 0 || self.outbox.bytes() > 0 {
+        while !self.events.is_empty() || self.outbox.bytes() > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
@@ -249,13 +226,7 @@ impl Shared {
             }
             Event::Lost(cause) => tracing::warn!(%cause, "lost NATS; dialling again"),
             Event::Overrun => _ = self.overruns.fetch_add(1, Relaxed),
-            Event::Trouble(cause) if cause.contains(streams::LIST) => {
-                self.may_not_list.store(true, Relaxed);
-            }
-            Event::Trouble(cause) => {
-                self.refusals.lock().hear(&cause);
-                tracing::warn!(cause, "trouble with NATS");
-            }
+            Event::Trouble(cause) => tracing::warn!(cause, "trouble with NATS"),
         }
     }
 }

@@ -22,8 +22,8 @@ pub(crate) fn unescape(tokens: &str) -> Result<Name, String> {
     name.parse().map_err(|error| format!("{error}"))
 }
 
-/// Whether a subject is among those that a pattern with wildcards names.
-pub(crate) fn matches(pattern: &str, subject: &str) -> bool {
+/// Whether a pattern with wildcards names all that `subject` does, which may have a `*` too.
+pub(crate) fn covers(pattern: &str, subject: &str) -> bool {
     let mut tokens = subject.split('.');
     for wanted in pattern.split('.') {
         match tokens.next() {
@@ -94,8 +94,8 @@ mod tests {
 
     #[test]
     fn a_stream_keeps_only_the_subjects_that_it_names() {
-        for kept in ["homing.ping.*", "homing.*.ann", "homing.ping.>", "homing.>"] {
-            assert!(matches(kept, "homing.ping.ann"), "{kept}");
+        for kept in ["homing.ping.*", "homing.*.*", "homing.ping.>", "homing.>"] {
+            assert!(covers(kept, "homing.ping.*"), "{kept}");
         }
         for other in [
             "homing.ping.bob",
@@ -103,7 +103,7 @@ mod tests {
             "homing.ping.ann.>",
             "*.photo.*",
         ] {
-            assert!(!matches(other, "homing.ping.ann"), "{other}");
+            assert!(!covers(other, "homing.ping.*"), "{other}");
         }
     }
 

@@ -24,6 +24,11 @@ pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outc
             }
             ["ping"] => _ = courier.ping_confirmed(b"here").await?,
             ["ping", len] => _ = courier.ping_confirmed(&vec![7; len.parse()?]).await?,
+            ["post", len] => courier.ping(&vec![7; len.parse()?]).await?,
+            ["saved", len] => {
+                let outcome = courier.ping_confirmed(&vec![7; len.parse()?]).await?;
+                assert_eq!(outcome, homing_courier::PingOutcome::Saved);
+            }
             ["upload", delivery] => courier.upload(delivery.parse()?, photo).await?,
             ["enqueue", delivery] => courier.enqueue(delivery.parse()?, photo).await?,
             ["update"] => drop(updates.recv().await),

@@ -172,6 +172,8 @@ pub struct Dispatch {
     pub nats: NatsServers,
     #[serde(default)]
     pub prefix: homing_dispatch::Prefix,
+    #[serde(default)]
+    pub streams: homing_dispatch::Streams,
     pub credentials: Option<PathBuf>,
     pub password_file: Option<PathBuf>,
     pub ca: Option<PathBuf>,

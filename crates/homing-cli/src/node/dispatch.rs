@@ -36,6 +36,7 @@ pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
             tls: Arc::new(move || tls().map_err(|error| io::Error::other(format!("{error:#}")))),
         },
         prefix: table.prefix.clone(),
+        streams: table.streams.clone(),
     })
 }
 
@@ -47,7 +48,7 @@ pub async fn try_servers(config: &Config, table: &config::Dispatch) -> Result<Ve
             Ok(Ok(LEAST_MAX_PAYLOAD..)) => return None,
             Ok(Ok(bytes)) => {
                 return Some(format!(
-                    "{server} would drop large events, since its max_payload is {bytes}: set that to 1MB or more"
+                    "{server} would refuse large pings, since its max_payload is {bytes}: set that to 1MB or more"
                 ));
             }
             Ok(Err(error)) => error.to_string(),
@@ -180,6 +181,27 @@ pub fn add_metrics(metrics: &mut Metrics, dispatch: &Dispatch) {
         "dispatch_roll_calls",
         "Questions put to every backend",
         stats.roll_calls,
+    );
+    metrics.counter(
+        "dispatch_denied",
+        "What NATS has refused for lack of a permission",
+        stats.denied,
+    );
+    metrics.gauge(
+        "dispatch_event_wait_seconds",
+        "How long the oldest event has waited for NATS or its stream",
+        stats.events.oldest.as_secs(),
+    );
+    metrics.counter(
+        "dispatch_event_repeats",
+        "Events that were published again",
+        stats.events.repeats,
+    );
+    metrics.counters(
+        "dispatch_events",
+        "Events, by what became of them",
+        "outcome",
+        stats.events.outcomes,
     );
     metrics.counters(
         "dispatch_answers",

@@ -4,7 +4,6 @@ mod activity;
 mod clerk;
 mod line;
 mod pings;
-mod relay;
 mod roster;
 mod task;
 mod vetting;
@@ -25,7 +24,6 @@ use self::line::Line;
 pub use self::line::PendingUpdate;
 use self::pings::Outlet;
 pub use self::pings::{Ping, PingOwner, PingTicket};
-pub use self::relay::Relay;
 use self::roster::Roster;
 use self::task::SessionTask;
 use self::vetting::Vetting;
@@ -105,11 +103,6 @@ impl Courier {
     /// ping counts as sent once the observer has had it.
     pub fn set_ping_owner(&self, owner: Arc<dyn PingOwner>) {
         self.0.outlet.store(Some(Arc::new(Outlet::new(owner))));
-    }
-
-    /// It does nothing. Use [`Self::set_ping_owner`].
-    pub fn relay(&self) -> Arc<Relay> {
-        Arc::default()
     }
 
     /// Notices from now on. A receiver that falls 4,096 behind is told how many it has lost.

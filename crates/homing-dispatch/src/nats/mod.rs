@@ -8,7 +8,7 @@ mod pump;
 mod servers;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -28,6 +28,8 @@ pub use self::wire::{Headers, Info, Message, Outgoing};
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// Messages that a subscriber has yet to take. More are dropped.
 const MAX_UNTAKEN: usize = 16_384;
+/// Far more than a batch's subjects take. Beyond it, the whole batch is in doubt.
+const MAX_DENIED_BYTES: usize = 8 << 20;
 
 /// Clones share the connection, which [`Client::run`] keeps.
 #[derive(Clone, Default)]
@@ -38,7 +40,7 @@ struct Shared {
     state: Mutex<State>,
     /// There is something to write.
     filled: Notify,
-    /// Something has been written, or the connection has ended.
+    /// Something has been written, a ping has been answered, or the connection has ended.
     emptied: Notify,
     leave: Notify,
 }
@@ -49,6 +51,12 @@ struct State {
     info: Option<Info>,
     connections: u64,
     oversized: u64,
+    denied: u64,
+    /// How many pings have been written on this connection, and how many answered.
+    pings: u64,
+    pongs: u64,
+    /// The subjects that the server has refused since the latest batch began, and their size.
+    denied_subjects: (HashSet<String>, usize),
     unsent: BytesMut,
     /// One PONG answers any number of pings, so a server that never reads cannot fill `unsent`.
     has_pong: bool,
@@ -85,7 +93,49 @@ impl Client {
     pub async fn publish(&self, message: Outgoing<'_>) -> bool {
         self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
             .await;
-        let state = &mut *self.0.state.lock();
+        self.write_message(&mut self.0.state.lock(), &message)
+    }
+
+    /// Writes a batch to one connection, and waits until the server has read it all. It gives the
+    /// subjects that were not taken, or `None` if the connection ends first. One may run at a time.
+    pub async fn deliver(
+        &self,
+        connection: u64,
+        batch: &[Outgoing<'_>],
+    ) -> Option<HashSet<String>> {
+        let is_lost = |state: &State| state.connections != connection || state.info.is_none();
+        self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
+            .await;
+        let ping = {
+            let state = &mut *self.0.state.lock();
+            if is_lost(state) {
+                return None;
+            }
+            state.denied_subjects = Default::default();
+            for message in batch {
+                if !self.write_message(state, message) {
+                    state.denied_subjects.0.insert(message.subject.to_owned());
+                }
+            }
+            // A server acts on a connection's lines in order, so any denial comes before the pong.
+            self.ping(state)
+        };
+        self.until(|state| state.pongs >= ping || is_lost(state))
+            .await;
+        let mut state = self.0.state.lock();
+        let is_answered = state.connections == connection && state.pongs >= ping;
+        let (denied, bytes) = std::mem::take(&mut state.denied_subjects);
+        (is_answered && bytes < MAX_DENIED_BYTES).then_some(denied)
+    }
+
+    /// Gives the ping's number.
+    fn ping(&self, state: &mut State) -> u64 {
+        self.command(state, "PING");
+        state.pings += 1;
+        state.pings
+    }
+
+    fn write_message(&self, state: &mut State, message: &Outgoing<'_>) -> bool {
         if let Some(info) = &state.info
             && let Err(error) = message.write(&mut state.unsent, info.max_payload)
         {
@@ -100,6 +150,11 @@ impl Client {
     /// How many messages were over their server's `max_payload`.
     pub fn oversized(&self) -> u64 {
         self.0.state.lock().oversized
+    }
+
+    /// How many messages and subscriptions a server has refused for lack of a permission.
+    pub fn denied(&self) -> u64 {
+        self.0.state.lock().denied
     }
 
     /// Waits until the socket has taken all that was published. The server may not have it yet.

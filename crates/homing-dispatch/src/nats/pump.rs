@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::login::{Access, Connection, next};
 use super::servers::{ServerAddr, Servers};
 use super::wire::Op;
-use super::{Client, Info, MAX_UNSENT_BYTES, State};
+use super::{Client, Info, MAX_DENIED_BYTES, MAX_UNSENT_BYTES, State};
 
 /// A silent server is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(700);
@@ -89,7 +89,7 @@ impl Client {
     fn begin(&self, info: Info) {
         let mut state = self.0.state.lock();
         state.info = Some(info);
-        state.has_pong = false;
+        (state.has_pong, state.pings, state.pongs) = (false, 0, 0);
         state.connections += 1;
         self.subscribe_again(&mut state, true);
     }
@@ -154,7 +154,7 @@ impl Client {
                 if pings > MAX_PINGS {
                     return Err(io::Error::other("the server is silent"));
                 }
-                self.command(&mut state, "PING");
+                self.ping(&mut state);
                 continue;
             };
             match op? {
@@ -169,23 +169,41 @@ impl Client {
                     state.has_pong = true;
                     self.command(&mut state, "PONG");
                 }
-                Op::Pong => pings = pings.saturating_sub(1),
+                Op::Pong => {
+                    pings = pings.saturating_sub(1);
+                    state.pongs = state.pings.min(state.pongs + 1);
+                    self.0.emptied.notify_waiters();
+                }
                 Op::Info(info) => {
                     learn(&info);
                     state.info = Some(info);
                 }
                 Op::Error(error) => {
-                    if error.starts_with("Permissions Violation for Subscription") {
-                        let refused = error.split('"').nth(1);
-                        for it in state.subscriptions.values_mut() {
-                            let subject = it.interest.as_ref().and_then(|it| it.split(' ').next());
-                            it.is_refused |= subject == refused;
-                        }
-                    }
+                    state.note_denial(&error);
                     hear(Event::Trouble(error));
                 }
                 Op::Ok => {}
             }
+        }
+    }
+}
+
+impl State {
+    /// Takes any error that the server sends.
+    fn note_denial(&mut self, error: &str) {
+        let Some(denial) = error.strip_prefix("Permissions Violation for ") else {
+            return;
+        };
+        self.denied += 1;
+        let denied = denial.split('"').nth(1).unwrap_or_default();
+        if denial.starts_with("Subscription") {
+            for it in self.subscriptions.values_mut() {
+                let subject = it.interest.as_ref().and_then(|it| it.split(' ').next());
+                it.is_refused |= subject == Some(denied);
+            }
+        } else if let (subjects, bytes @ ..MAX_DENIED_BYTES) = &mut self.denied_subjects {
+            *bytes += denied.len() + 32;
+            subjects.insert(denied.to_owned());
         }
     }
 }

@@ -21,10 +21,7 @@ const MAX_MESSAGE_BYTES: usize = 128 << 20;
 #[serde(default)]
 pub struct Info {
     pub max_payload: usize,
-    pub jetstream: bool,
-    /// Its JetStream domain. It is empty if it has none, and so is its cluster's name.
-    pub domain: String,
-    pub cluster: String,
+    pub version: String,
     /// It is about to hang up on its clients.
     #[serde(rename = "ldm")]
     pub is_leaving: bool,
@@ -142,10 +139,25 @@ fn read_arguments(line: &[u8], has_head: bool) -> Option<(u64, Message, usize, u
 }
 
 /// The headers of a message that is to be published.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Headers(String);
 
 impl Headers {
+    const VERSION: &str = "NATS/1.0\r\n";
+
+    /// Adds a whole line, with its end.
+    pub fn add_line(&mut self, line: &str) {
+        self.0 += line;
+    }
+
+    /// How many bytes they take in a message.
+    pub fn size(&self) -> usize {
+        match self.0.len() {
+            0 => 0,
+            bytes => Self::VERSION.len() + bytes + 2,
+        }
+    }
+
     /// Neither may hold the end of a line.
     pub fn add(&mut self, name: &str, value: impl Display) {
         _ = write!(self.0, "{name}: {value}\r\n");
@@ -172,16 +184,12 @@ impl<'a> Outgoing<'a> {
 
     /// Writes nothing that the server would hang up for.
     pub fn write(&self, buffer: &mut BytesMut, max_payload: usize) -> Result<(), &'static str> {
-        const VERSION: &str = "NATS/1.0\r\n";
-        let (subject, headers) = (self.subject, &self.headers.0);
+        let (subject, version, headers) = (self.subject, Headers::VERSION, &self.headers.0);
         let is_word = |it: &str| !it.is_empty() && !it.contains([' ', '\t', '\r', '\n']);
         if !is_word(subject) || !self.reply.is_none_or(is_word) {
             return Err("a subject is empty or has a space");
         }
-        let head_bytes = match headers.len() {
-            0 => 0,
-            bytes => VERSION.len() + bytes + 2,
-        };
+        let head_bytes = self.headers.size();
         let bytes = head_bytes + self.payload.len();
         if bytes > max_payload {
             return Err(OVERSIZED);
@@ -191,7 +199,7 @@ impl<'a> Outgoing<'a> {
             0 => write!(buffer, "PUB {subject}{space}{reply} {bytes}\r\n"),
             _ => write!(
                 buffer,
-                "HPUB {subject}{space}{reply} {head_bytes} {bytes}\r\n{VERSION}{headers}\r\n"
+                "HPUB {subject}{space}{reply} {head_bytes} {bytes}\r\n{version}{headers}\r\n"
             ),
         };
         buffer.put_slice(self.payload);

@@ -1,6 +1,6 @@
-//! No confirmed ping and no photo's event is lost while its backend lives.
+//! With no stream, each event is kept until the NATS server has taken it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use async_nats::Subscriber;
@@ -65,7 +65,7 @@ impl Rig {
     async fn send(&self, numbers: std::ops::Range<u32>) {
         for name in numbers.map(|it| it.to_string()) {
             let courier = &self.phone.courier;
-            courier.ping_confirmed(name.as_bytes()).await.unwrap();
+            courier.ping(name.as_bytes()).await.unwrap();
             self.phone.upload(&name).await.unwrap();
         }
     }
@@ -155,8 +155,8 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     for _ in 0..160 {
         assert!(next(&mut pages).await.payload.len() > 160_000);
     }
-    let dropped = "homing_dispatch_dropped_total{kind=\"event\"}";
-    assert_eq!(backend.metric(dropped).await, 0.0);
+    let sent = "homing_dispatch_events_total{outcome=\"sent\"}";
+    assert!(backend.metric(sent).await >= 800.0);
 }
 
 fn deny_publishing(settings: &std::path::Path, subjects: &str) {
@@ -181,20 +181,25 @@ async fn events_that_nats_refused_for_a_while_are_published_once_it_takes_them()
     let phone = Phone::of(&fleet, "ann").await;
     deny("homing.>");
     nats.signal(0, Signal::SIGHUP);
-    until("a refused echo", async || {
-        phone.courier.ping_confirmed(b"during").await.unwrap();
-        fleet.log().contains("homing.fleet.echo")
+    let mut count = 0;
+    until("a refused ping", async || {
+        let ping = count.to_string();
+        phone.courier.ping(ping.as_bytes()).await.unwrap();
+        count += 1;
+        fleet.log().contains("homing.ping.ann")
     })
     .await;
     deny("other");
     nats.signal(0, Signal::SIGHUP);
-    phone.courier.ping_confirmed(b"after").await.unwrap();
-    while next(&mut pings).await.payload != "after" {}
+    let mut missing = BTreeSet::from_iter((0..count).map(|it| it.to_string()));
+    while !missing.is_empty() {
+        missing.remove(str::from_utf8(&next(&mut pings).await.payload).unwrap());
+    }
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody() {
+async fn a_driver_whom_nats_refuses_holds_up_nobody_and_loses_nothing() {
     let settings = tempfile::NamedTempFile::new().unwrap();
     deny_publishing(settings.path(), "homing.*.bob");
     let nats = Nats::start(1, &["-c", settings.path().to_str().unwrap()]).await;
@@ -204,9 +209,9 @@ async fn a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody() {
     let mut photos = dispatcher.follow("homing.photo.*").await;
     let bob = Phone::of(&fleet, "bob").await;
     bob.upload("refused").await.unwrap();
-    // They are more than the largest batch holds.
+    // With their headers, they are more than the largest batch holds.
     for _ in 0..600 {
-        bob.courier.ping_confirmed(&[0; 1000]).await.unwrap();
+        bob.courier.ping(&[0; 800]).await.unwrap();
     }
 
     let ann = Phone::of(&fleet, "ann").await;
@@ -215,7 +220,43 @@ async fn a_driver_whom_nats_refuses_is_counted_and_holds_up_nobody() {
     assert_eq!(next(&mut pings).await.payload, "first");
     assert_eq!(json(&next(&mut photos).await)["delivery"], "parcel");
     let backend = &fleet.nodes(Role::Backend)[0];
-    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
-    // Bob's arrival, his photo and his pings.
-    until("the count", async || backend.metric(denied).await >= 602.0).await;
+    assert!(backend.metric("homing_dispatch_denied_total").await > 0.0);
+
+    deny_publishing(settings.path(), "other");
+    nats.signal(0, Signal::SIGHUP);
+    assert_eq!(json(&next(&mut photos).await)["delivery"], "refused");
+    for _ in 0..600 {
+        assert_eq!(next(&mut pings).await.subject.as_str(), "homing.ping.bob");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn pings_that_a_full_backend_leaves_with_their_phones_are_all_published_in_order() {
+    let mut rig = Rig::start().await;
+    rig.is_cut.send_replace(true);
+    rig.given_up().await;
+    // Each phone can keep its own, and the backend cannot keep them all.
+    let drivers = (0..40).map(async |it| Phone::of(&rig.fleet, &format!("d{it}")).await);
+    let phones = join_all(drivers).await;
+    for number in 0..8 {
+        for phone in &phones {
+            phone.courier.ping(&[number; 60_000]).await.unwrap();
+        }
+    }
+    let declined = "homing_dispatch_events_total{outcome=\"declined\"}";
+    let is_full = async || rig.backend.metric(declined).await > 0.0;
+    until("the backend to be full", is_full).await;
+    assert!(rig.backend.metric("homing_dispatch_queued_bytes").await < 17e6);
+
+    rig.is_cut.send_replace(false);
+    let mut counts = BTreeMap::new();
+    while counts.values().map(|&it| u32::from(it)).sum::<u32>() < 40 * 8 {
+        let ping = next(&mut rig.pings).await;
+        if ping.payload.len() == 60_000 {
+            let count = counts.entry(ping.subject.to_string()).or_insert(0);
+            assert!(ping.payload[0] <= *count, "a ping is skipped");
+            *count += u8::from(ping.payload[0] == *count);
+        }
+    }
 }

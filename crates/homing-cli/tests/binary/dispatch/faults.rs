@@ -131,15 +131,17 @@ async fn phones_move_and_get_receipts_while_nats_hangs_and_memory_stays_bounded(
     // With the client's defaults, this consumer waits out the pause on one connection.
     let consumer = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
     let mut photos = consumer.follow("homing.photo.*").await;
-    let phone = Phone::of(&fleet, "ann").await;
+    // One phone keeps too few pings to fill a backend.
+    let phones = phones(&fleet, 40).await;
+    let phone = &phones[0];
 
     nats.signal(0, Signal::SIGSTOP);
-    until("pings to be dropped", async || {
-        for _ in 0..100 {
-            phone.courier.ping(&[0; 60_000]).await.unwrap();
+    until("pings to be left with the phone", async || {
+        for phone in &phones {
+            _ = phone.courier.ping(&[0; 60_000]).await;
         }
         backend
-            .metric("homing_dispatch_dropped_total{kind=\"ping\"}")
+            .metric("homing_dispatch_events_total{outcome=\"declined\"}")
             .await
             > 0.0
     })
@@ -152,39 +154,6 @@ async fn phones_move_and_get_receipts_while_nats_hangs_and_memory_stays_bounded(
 
     nats.signal(0, Signal::SIGCONT);
     assert_eq!(json(&next(&mut photos).await)["delivery"], "meanwhile");
-}
-
-#[tokio::test]
-#[ignore = "needs nats-server"]
-async fn a_confirmed_ping_that_others_push_out_of_a_full_backend_is_still_published() {
-    let nats = Nats::start(1, &[]).await;
-    let fleet = fleet(&nats, 1).await;
-    let backend = &fleet.nodes(Role::Backend)[0];
-    let consumer = Dispatcher(async_nats::connect(nats.urls()).await.unwrap());
-    let mut pings = consumer.follow("homing.ping.ann").await;
-    let (ann, bob) = (
-        Phone::of(&fleet, "ann").await,
-        Phone::of(&fleet, "bob").await,
-    );
-
-    nats.signal(0, Signal::SIGSTOP);
-    let is_cut_off = async || backend.metric("homing_dispatch_connected").await == 0.0;
-    until("the backend to give up on the server", is_cut_off).await;
-    // The first is so large that the backend looks at them again within seconds.
-    for ping in [&[1; 40_000][..], b"b"] {
-        ann.courier.ping_confirmed(ping).await.unwrap();
-    }
-    for _ in 0..300 {
-        bob.courier.ping_confirmed(&[0; 60_000]).await.unwrap();
-    }
-    let dropped = "homing_dispatch_dropped_total{kind=\"ping\"}";
-    until("pings to be dropped", async || {
-        backend.metric(dropped).await > 2.0
-    })
-    .await;
-
-    nats.signal(0, Signal::SIGCONT);
-    while next(&mut pings).await.payload != [1; 40_000][..] {}
 }
 
 #[tokio::test]

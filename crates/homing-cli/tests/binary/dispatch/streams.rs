@@ -1,4 +1,4 @@
-//! A JetStream stream gets every confirmed ping and every photo's event.
+//! The JetStream streams that the settings name get every event, in order.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -8,12 +8,13 @@ use std::time::Duration;
 use async_nats::{Client, Request, Subscriber};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use homing_courier::{ClientError, PingOutcome};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, json, next};
-use crate::support::{Fleet, Role, until};
+use super::rig::{Dispatcher, Nats, Phone, json, next};
+use crate::support::{Fleet, Role, until, within};
 
 struct Rig {
     nats: Nats,
@@ -44,8 +45,18 @@ async fn api(client: &Client, call: &str, body: Value) -> Value {
 }
 
 impl Rig {
-    /// Only a single server takes `settings`.
-    async fn start(servers: usize, settings: &str, mut stream: Value) -> Self {
+    /// The stream E is named for each kind that it keeps. Only a single server takes `settings`.
+    async fn start(servers: usize, settings: &str, stream: Value) -> Self {
+        Self::naming(servers, settings, stream, &[]).await
+    }
+
+    /// `more` has other pairs for `dispatch.streams`.
+    async fn naming(servers: usize, settings: &str, mut stream: Value, more: &[&str]) -> Self {
+        let subjects = stream["subjects"].as_array().unwrap().iter();
+        let kinds = subjects.map(|it| it.as_str().unwrap().split('.').nth(1).unwrap());
+        let pairs = kinds.map(|kind| format!("{kind}=E"));
+        let pairs = pairs.chain(more.iter().map(ToString::to_string));
+        let named = Vec::from_iter(pairs.map(|it| format!("--set=dispatch.streams.{it}")));
         let folder = tempfile::tempdir().unwrap();
         let store = format!("{}/{{server}}", folder.path().display());
         let file = folder.path().join("nats.conf");
@@ -61,7 +72,10 @@ impl Rig {
             stream["num_replicas"] = servers.into();
         }
         api(&dispatcher.0, "STREAM.CREATE.E", stream).await;
-        let fleet = fleet(&nats, 1).await;
+        let urls = nats.urls();
+        let mut words = vec!["--nats", &urls, "--backends", "1", "--threads", "1"];
+        words.extend(named.iter().map(String::as_str));
+        let fleet = Fleet::up(&words).await;
         Self {
             phone: Phone::of(&fleet, "ann").await,
             nats,
@@ -74,7 +88,7 @@ impl Rig {
     async fn send(&self, numbers: Range<u32>) {
         for name in numbers.map(|it| it.to_string()) {
             let courier = &self.phone.courier;
-            courier.ping_confirmed(name.as_bytes()).await.unwrap();
+            courier.ping(name.as_bytes()).await.unwrap();
             self.phone.upload(&name).await.unwrap();
         }
     }
@@ -102,9 +116,7 @@ impl Rig {
     /// Sends the first events, leaves only one of three servers, and subscribes there.
     async fn lose_quorum(&mut self, subject: &'static str) -> Subscriber {
         self.send(0..1).await;
-        let backend = self.fleet.nodes(Role::Backend).remove(0);
-        let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
-        until("the stream to acknowledge", has_no_debts).await;
+        self.settled().await;
         for server in 0..3 {
             self.nats.kill(server).await;
         }
@@ -124,9 +136,28 @@ impl Rig {
         self.fleet.start_again(&backend).await;
     }
 
-    async fn unkept(&self) -> f64 {
-        let backend = self.fleet.nodes(Role::Backend).remove(0);
-        (backend.metric("homing_dispatch_dropped_total{kind=\"stream\"}")).await
+    async fn metric(&self, name: &str) -> f64 {
+        self.fleet.nodes(Role::Backend)[0].metric(name).await
+    }
+
+    /// Waits until the first ping has been saved, and nothing else waits.
+    async fn settled(&self) {
+        until("the stream to acknowledge", async || {
+            self.metric("homing_dispatch_events_total{outcome=\"saved\"}")
+                .await
+                > 0.0
+                && self.metric("homing_dispatch_queued_bytes").await == 0.0
+        })
+        .await;
+    }
+
+    /// Whether `homing check` passes with these pairs for `dispatch.streams`, and what it says.
+    async fn check(&self, streams: &str) -> (bool, String) {
+        let nats = format!("--set=dispatch.nats='{}'", self.nats.urls());
+        let streams = format!("--set=dispatch.streams={{{streams}}}");
+        let check = self.fleet.homing(&["check", &nats, &streams]).await;
+        let said = String::from_utf8([check.stdout, check.stderr].concat());
+        (check.status.success(), said.unwrap())
     }
 }
 
@@ -151,7 +182,6 @@ async fn what_is_kept_through_an_outage_waits_for_the_streams_leader() {
     rig.send(10..20).await;
     rig.regain_quorum().await;
     rig.expect(20).await;
-    assert_eq!(rig.unkept().await, 0.0);
 }
 
 #[tokio::test]
@@ -167,27 +197,78 @@ async fn what_comes_while_a_stream_elects_a_leader_goes_again() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_full_stream_is_counted_and_holds_no_subscriber_up() {
-    let stream = json!({"subjects": ["homing.ping.ann"], "max_msgs": 2, "discard": "new"});
-    let rig = Rig::start(1, "", stream).await;
+async fn a_full_stream_holds_no_subscriber_up_and_gets_the_rest_when_it_has_room() {
+    let mut stream =
+        json!({"name": "E", "subjects": ["homing.ping.*"], "max_msgs": 2, "discard": "new"});
+    let rig = Rig::start(1, "", stream.clone()).await;
     let mut pings = rig.dispatcher.follow("homing.ping.*").await;
     rig.send(0..5).await;
     let mut seen = BTreeSet::new();
     while seen.len() < 5 {
         seen.insert(next(&mut pings).await.payload);
     }
-    until("the count", async || rig.unkept().await >= 3.0).await;
+    let wait = "homing_dispatch_event_wait_seconds";
+    until("the wait to show", async || rig.metric(wait).await > 0.0).await;
+    stream["max_msgs"] = 5.into();
+    api(&rig.dispatcher.0, "STREAM.UPDATE.E", stream).await;
+    rig.holds("E", 5).await;
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_user_that_may_not_list_streams_still_publishes_and_is_told_the_remedy() {
+async fn a_user_that_may_not_ask_about_streams_has_its_pings_saved_all_the_same() {
     let settings = r#"no_auth_user: ann
-        authorization { users: [{user: ann, password: any, permissions: {publish: {deny: "$JS.API.STREAM.LIST"}}}] }"#;
+        authorization { users: [{user: ann, password: any, permissions: {publish: {deny: ["$JS.API.STREAM.LIST", "$JS.API.STREAM.INFO.*"]}}}] }"#;
     let rig = Rig::start(1, settings, of_pings_and_photos()).await;
-    rig.send(0..2).await;
-    rig.expect(2).await;
-    assert!(rig.fleet.log().contains("let this NATS user publish to"));
+    let outcome = within("an outcome", rig.phone.courier.ping_confirmed(b"")).await;
+    assert_eq!(outcome.unwrap(), PingOutcome::Saved);
+    let (passes, said) = rig.check("ping='E'").await;
+    assert!(passes && said.contains("E is not checked"), "{said}");
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn a_ping_is_only_sent_if_no_setting_names_its_stream() {
+    let rig = Rig::start(1, "", json!({"subjects": ["homing.photo.*"]})).await;
+    let stream = json!({"name": "F", "subjects": ["homing.ping.*"]});
+    api(&rig.dispatcher.0, "STREAM.CREATE.F", stream).await;
+    let outcome = within("an outcome", rig.phone.courier.ping_confirmed(b"")).await;
+    assert_eq!(outcome.unwrap(), PingOutcome::Sent);
+    let (passes, said) = rig.check("photo='E'").await;
+    assert!(
+        passes && said.contains("name it in dispatch.streams.ping"),
+        "{said}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn check_says_what_keeps_a_stream_from_acknowledging_and_what_it_could_lose() {
+    let stream = json!({"subjects": ["homing.ping.*"], "storage": "memory", "retention": "interest", "duplicate_window": 1_000_000_000});
+    let rig = Rig::start(1, "", stream).await;
+    let mute = json!({"name": "F", "subjects": ["homing.photo.*"], "no_ack": true});
+    api(&rig.dispatcher.0, "STREAM.CREATE.F", mute).await;
+    let (passes, said) = rig.check("ping='E'").await;
+    assert!(passes, "{said}");
+    for remedy in [
+        "file storage",
+        "3 replicas",
+        "limits retention",
+        "duplicate_window",
+        "sync_interval: always",
+    ] {
+        assert!(said.contains(remedy), "{said}");
+    }
+    for (streams, fault) in [
+        ("ping='G'", "there is no stream G"),
+        ("arrived='E'", "E lacks the subject homing.arrived.*"),
+        ("photo='F'", "turn no_ack off"),
+        ("ping='E', domain='hub'", "set dispatch.streams.domain"),
+        ("ping='a.b'", "expected a name in JetStream"),
+    ] {
+        let (passes, said) = rig.check(streams).await;
+        assert!(!passes && said.contains(fault), "{said}");
+    }
 }
 
 #[tokio::test]
@@ -204,7 +285,6 @@ async fn subscribers_do_not_wait_with_a_stream_which_gets_its_events_in_order_wh
     rig.regain_quorum().await;
     rig.send(5..10).await;
     rig.expect(10).await;
-    assert_eq!(rig.unkept().await, 0.0);
     let mut kept = Vec::new();
     for seq in 1..=20 {
         let got = api(&rig.dispatcher.0, "STREAM.MSG.GET.E", json!({"seq": seq})).await;
@@ -220,23 +300,20 @@ async fn subscribers_do_not_wait_with_a_stream_which_gets_its_events_in_order_wh
 #[ignore = "needs nats-server"]
 async fn a_lost_stream_costs_another_nothing() {
     let stream = json!({"subjects": ["homing.ping.*"], "num_replicas": 1});
-    let mut rig = Rig::start(3, "", stream).await;
+    let mut rig = Rig::naming(3, "", stream, &["photo=F"]).await;
     let lost = rig.leader("E").await;
     let stream = json!({"name": "F", "subjects": ["homing.photo.*"], "num_replicas": 3});
     api(&rig.dispatcher.0, "STREAM.CREATE.F", stream).await;
-    // A backend that starts now is sure to find both.
-    rig.restart_backend().await;
     rig.nats.kill(lost).await;
     rig.send(0..5).await;
     rig.holds("F", 5).await;
     rig.nats.start_again(lost).await;
     rig.holds("E", 5).await;
-    assert_eq!(rig.unkept().await, 0.0);
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_ping_that_a_stream_is_owed_outlives_its_backend() {
+async fn a_ping_that_its_stream_lacks_outlives_its_backend() {
     let mut rig = Rig::start(3, "", json!({"subjects": ["homing.ping.*"]})).await;
     let mut pings = rig.lose_quorum("homing.ping.*").await;
     // So many draw the word that lets a phone forget them.
@@ -262,21 +339,24 @@ async fn a_backend_that_stops_waits_for_a_stream_and_its_subscribers_do_not() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other() {
-    let rig = Rig::start(1, "max_payload: 64KB", of_pings_and_photos()).await;
-    let courier = &rig.phone.courier;
-    courier.ping_confirmed(&[0; 65_536]).await.unwrap();
+async fn a_ping_over_the_servers_or_the_streams_limit_is_refused_and_holds_up_no_other() {
+    let mut stream = of_pings_and_photos();
+    stream["max_msg_size"] = 10_000.into();
+    let rig = Rig::start(1, "max_payload: 64KB", stream).await;
+    for size in [65_536, 10_000] {
+        let ping = vec![0; size];
+        let outcome = within("a refusal", rig.phone.courier.ping_confirmed(&ping)).await;
+        assert!(
+            matches!(outcome, Err(ClientError::PingRefused)),
+            "{outcome:?}"
+        );
+    }
     rig.send(0..3).await;
     rig.expect(3).await;
-    let backend = rig.fleet.nodes(Role::Backend).remove(0);
-    let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
-    until("the stream to be owed nothing", has_no_debts).await;
-    let dropped = "homing_dispatch_dropped_total{kind=\"oversized\"}";
-    assert!(backend.metric(dropped).await >= 1.0);
-
-    let nats = format!("--set=dispatch.nats='{}'", rig.nats.urls());
-    let check = rig.fleet.homing(&["check", &nats]).await;
-    let said = String::from_utf8_lossy(&check.stderr);
+    rig.settled().await;
+    let refused = "homing_dispatch_events_total{outcome=\"refused\"}";
+    assert_eq!(rig.metric(refused).await, 2.0);
+    let (_, said) = rig.check("").await;
     assert!(said.contains("max_payload is 65536"), "{said}");
 }
 
@@ -288,10 +368,6 @@ async fn a_leader_that_steps_down_puts_no_ping_out_of_order() {
     let (client, mut count) = (&rig.dispatcher.0, 1_u32);
     rig.phone.courier.ping_confirmed(b"0").await.unwrap();
     next(&mut pings).await;
-    // The arrival has no stream, so it is kept until the backend knows which there are.
-    let backend = rig.fleet.nodes(Role::Backend).remove(0);
-    let has_no_debts = async || backend.metric("homing_dispatch_queued_bytes").await == 0.0;
-    until("the listing", has_no_debts).await;
     for _ in 0..3 {
         let has_stepped_down = Cell::new(false);
         let step_down = async {
@@ -304,7 +380,7 @@ async fn a_leader_that_steps_down_puts_no_ping_out_of_order() {
                 more -= u32::from(has_stepped_down.get());
                 let body = count.to_string();
                 let courier = &rig.phone.courier;
-                courier.ping_confirmed(body.as_bytes()).await.unwrap();
+                courier.ping(body.as_bytes()).await.unwrap();
                 while next(&mut pings).await.payload != body {}
                 count += 1;
             }
@@ -329,7 +405,7 @@ async fn a_driver_whom_nats_refuses_does_not_keep_the_others_from_a_stream() {
     let mut count = 0;
     until("the stream to get Ann's pings", async || {
         for courier in [&bob.courier, &rig.phone.courier].repeat(5) {
-            courier.ping_confirmed(b"").await.unwrap();
+            courier.ping(b"").await.unwrap();
         }
         count += 5;
         let info = try_api(&rig.dispatcher.0, "STREAM.INFO.E", &json!({})).await;
@@ -337,6 +413,5 @@ async fn a_driver_whom_nats_refuses_does_not_keep_the_others_from_a_stream() {
     })
     .await;
     rig.holds("E", count).await;
-    let denied = "homing_dispatch_dropped_total{kind=\"denied\"}";
-    assert!(backend.metric(denied).await > 0.0);
+    assert!(backend.metric("homing_dispatch_denied_total").await > 0.0);
 }

@@ -1,0 +1,149 @@
+//! Carries the queue's batches to NATS, and the streams' answers back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::Events;
+use super::allowance::Allowance;
+use super::message::{EARLY_HEADER, Message};
+use super::queue::{Manner, Try};
+use crate::nats::Outgoing;
+
+/// New events wait until the last batch is this old, which bounds what batches cost NATS.
+const PACE: Duration = Duration::from_millis(10);
+/// How often a wait looks at the connection.
+const LOOK: Duration = Duration::from_millis(50);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+/// Replies that settle nothing are usual in an election, so they are logged only after this.
+const WARN_AFTER: Duration = Duration::from_secs(3);
+
+impl Events {
+    /// Publishes for ever. `has_spare` says that the settings name more than one server.
+    pub async fn publish(self: Arc<Self>, has_spare: bool) {
+        let inbox = (self.prefix).join(format_args!("fleet.ack.{}.", self.backend));
+        tokio::join!(
+            biased;
+            self.hear_streams(&inbox),
+            self.write_batches(&inbox, has_spare)
+        );
+    }
+
+    async fn write_batches(&self, inbox: &str, has_spare: bool) {
+        let (mut allowance, mut measured_on) = (Allowance::default(), 0);
+        let mut began = Instant::now();
+        loop {
+            self.until_due(began + PACE).await;
+            let connection = self.usable_connection(has_spare).await;
+            if std::mem::replace(&mut measured_on, connection) != connection {
+                allowance = Allowance::default();
+            }
+            began = Instant::now();
+            let max_payload = self.client.server().max_payload;
+            let batch =
+                self.change(|queue| queue.begin_batch(self.now(), allowance.bytes, max_payload));
+            if batch.is_empty() {
+                continue;
+            }
+            let addresses = Vec::from_iter(batch.iter().map(|(message, manner)| {
+                let reply = match manner {
+                    Manner::Awaited(it) => Some(format!("{inbox}{}.{}", it.event, it.number)),
+                    Manner::Plain | Manner::Early => None,
+                };
+                (message.subject(&self.prefix), reply)
+            }));
+            let messages = batch.iter().zip(&addresses).map(|(it, (subject, reply))| {
+                let (message, manner) = it;
+                let mut outgoing = Outgoing::new(subject, &message.body);
+                (outgoing.reply, outgoing.headers) = (reply.as_deref(), message.headers.clone());
+                if *manner == Manner::Early {
+                    outgoing.headers.add_line(EARLY_HEADER);
+                }
+                outgoing
+            });
+            match (self.client.deliver(connection, &Vec::from_iter(messages))).await {
+                Some(denied) => {
+                    let bytes = batch.iter().map(|it| it.0.weight()).sum();
+                    allowance.carried(bytes, began.elapsed());
+                    let is_denied = |it: &Message| {
+                        !denied.is_empty() && denied.contains(&it.subject(&self.prefix))
+                    };
+                    self.change(|queue| queue.end_batch(is_denied));
+                }
+                None => self.change(|queue| queue.lose_batch()),
+            }
+        }
+    }
+
+    /// A backlog goes on at once. Only new events wait, until `paced_until`.
+    async fn until_due(&self, paced_until: Instant) {
+        loop {
+            let due_at = self.state.lock().queue.due_at();
+            let due_at = due_at.map(|it| self.started + it);
+            if due_at.is_some_and(|it| it <= Instant::now()) {
+                return;
+            }
+            let added = async {
+                sleep_until(paced_until).await;
+                self.added.notified().await;
+            };
+            let change = async {
+                tokio::select! {
+                    () = added => {}
+                    () = self.unblocked.notified() => {}
+                }
+            };
+            match due_at {
+                Some(due_at) => drop(timeout_at(due_at, change).await),
+                None => change.await,
+            }
+        }
+    }
+
+    /// It leaves a server that is about to hang up, since nothing is on its way at present.
+    async fn usable_connection(&self, has_spare: bool) -> u64 {
+        loop {
+            let (connection, server) = (self.client.connections(), self.client.server());
+            if server.is_leaving && (has_spare || !server.connect_urls.is_empty()) {
+                self.client.leave().await;
+            } else if self.client.is_connected() {
+                return connection;
+            }
+            sleep(LOOK).await;
+        }
+    }
+
+    async fn hear_streams(&self, inbox: &str) {
+        let mut replies = self.client.subscribe(&format!("{inbox}>"), None);
+        let mut warn_at = Instant::now();
+        while let Some(reply) = replies.next().await {
+            let Some(tried) = reply.subject.strip_prefix(inbox).and_then(read_try) else {
+                continue;
+            };
+            let Some((kind, added_at)) = self.state.lock().queue.find(tried.event) else {
+                continue;
+            };
+            match self.streams.read_reply(kind, &reply.payload) {
+                Ok(answer) => {
+                    if self.change(|queue| queue.hear(tried, answer)) {
+                        self.unblocked.notify_one();
+                    }
+                }
+                Err(cause) if Instant::now() >= warn_at && self.now() > added_at + WARN_AFTER => {
+                    warn_at = Instant::now() + WARN_EVERY;
+                    let (kind, stream) = (kind.name(), self.streams.of(kind));
+                    tracing::warn!(kind, stream, cause, "events wait for their stream");
+                }
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+fn read_try(tokens: &str) -> Option<Try> {
+    let (event, number) = tokens.split_once('.')?;
+    let (event, number) = (event.parse().ok()?, number.parse().ok()?);
+    Some(Try { event, number })
+}
