@@ -1,5 +1,7 @@
 //! `homing connect`: a local TCP port that leads to a fleet's forwarded service.
 
+mod identity;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use homing::Destination;
 use rustls::RootCertStore;
 use tokio::net::TcpListener;
 
+use self::identity::{Files, Identity};
 use crate::config::{HostPort, Log, LogFormat};
 use crate::logging::Logger;
 use crate::signals::Signals;
@@ -28,7 +31,7 @@ pub struct ConnectArgs {
     /// Roots to trust, in PEM [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
-    /// This client's certificate chain, in PEM
+    /// This client's certificate chain, in PEM. It and the key are read again for each session.
     #[arg(long, value_name = "FILE", requires = "key")]
     cert: Option<PathBuf>,
     /// Its private key, in PEM
@@ -60,10 +63,10 @@ impl ConnectArgs {
         let tls = rustls::ClientConfig::builder_with_provider(homing::tls::provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.ca.as_deref().map_or_else(system_roots, pem::roots)?);
-        let mut tls = match self.cert.as_ref().zip(self.key.as_ref()) {
-            Some((cert, key)) => tls
-                .with_client_auth_cert(pem::certificates(cert)?, pem::key(key)?)
-                .context("--key does not go with --cert")?,
+        let mut tls = match self.cert.clone().zip(self.key.clone()) {
+            Some((cert, key)) => {
+                tls.with_client_cert_resolver(Arc::new(Identity::read(Files { cert, key })?))
+            }
             None => tls.with_no_client_auth(),
         };
         tls.alpn_protocols = vec![homing_gateway::TCP_ALPN.to_vec()];

@@ -11,7 +11,6 @@ use tokio::net::TcpStream;
 
 use crate::Service;
 use crate::relay::{self, Owner, StreamCode};
-use crate::service::CONNECT_TIMEOUT;
 use crate::tab::Tab;
 
 pub const TCP_ALPN: &[u8] = b"homing/tcp";
@@ -75,8 +74,7 @@ impl TcpGateway {
     }
 
     async fn dial(&self, session: &Session) -> io::Result<TcpStream> {
-        let connecting = TcpStream::connect(self.service.0.as_str());
-        let mut tcp = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
+        let mut tcp = self.service.connect().await?;
         relay::prepare(&tcp)?;
         if let Some(public) = self.proxy_destination {
             tcp.write_all(&proxy_header(session, public)?).await?;

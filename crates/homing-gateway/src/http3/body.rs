@@ -160,8 +160,13 @@ impl BodyError {
 }
 
 impl RequestBody {
-    /// Where the headers leave it open, waits to see whether there is a body at all.
-    pub async fn begin(upload: &Upload, length: Option<u64>) -> Result<Self, BodyError> {
+    /// Where the headers leave it open, waits to see whether there is a body at all, unless the
+    /// client has one that it holds back.
+    pub async fn begin(
+        upload: &Upload,
+        length: Option<u64>,
+        is_held_back: bool,
+    ) -> Result<Self, BodyError> {
         let mut body = Self {
             shared: upload.shared.clone(),
             missing: length,
@@ -170,7 +175,7 @@ impl RequestBody {
             underway: upload.outlet.underway.subscribe(),
             outlet: upload.outlet.clone(),
         };
-        if matches!(length, None | Some(0)) {
+        if length.map_or(!is_held_back, |length| length == 0) {
             poll_fn(|cx| body.poll_fill(cx)).await?;
         }
         Ok(body)

@@ -11,19 +11,24 @@ use std::time::Duration;
 use http::{Extensions, Uri};
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::client::legacy::Error;
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::client::legacy::connect::{Connected, Connection};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tower_service::Service;
+use socket2::SockRef;
 
 use super::outlet::{Outlet, Socket};
 use super::read_limit::ReadLimit;
-use crate::service::CONNECT_TIMEOUT;
+use crate::Service;
 
 /// A phone may be out of coverage for this long, and a service may wait for it before it reads on.
 const PHONE_PATIENCE: Duration = Duration::from_secs(180);
 
 #[derive(Clone)]
-pub(super) struct Connector(HttpConnector);
+pub(super) struct Connector {
+    service: Service,
+    /// hyper would wait for ever to write to a service that has answered and reads no more.
+    write_timeout: Duration,
+}
 
 pub(super) struct Link {
     tcp: Arc<Socket>,
@@ -77,31 +82,31 @@ impl Used {
 }
 
 impl Connector {
-    pub fn new(response_timeout: Duration) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        // hyper would wait for ever to write to a service that has answered and reads no more.
-        connector.set_tcp_user_timeout(Some(PHONE_PATIENCE.max(response_timeout * 2)));
-        Self(connector)
+    pub fn new(service: Service, response_timeout: Duration) -> Self {
+        Self {
+            service,
+            write_timeout: PHONE_PATIENCE.max(response_timeout * 2),
+        }
     }
 }
 
-impl Service<Uri> for Connector {
+impl tower_service::Service<Uri> for Connector {
     type Response = Link;
-    type Error = Box<dyn std::error::Error + Send + Sync>;
+    type Error = io::Error;
     type Future = Pin<Box<dyn Future<Output = Result<Link, Self::Error>> + Send>>;
 
-    fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.0.poll_ready(cx).map_err(Into::into)
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, service: Uri) -> Self::Future {
-        let connecting = self.0.call(service);
-        Box::pin(async {
-            let tcp = Arc::new(Mutex::new(connecting.await?));
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let connector = self.clone();
+        Box::pin(async move {
+            let tcp = connector.service.connect().await?;
+            tcp.set_nodelay(true)?;
+            SockRef::from(&tcp).set_tcp_user_timeout(Some(connector.write_timeout))?;
             Ok(Link {
-                tcp,
+                tcp: Arc::new(Mutex::new(TokioIo::new(tcp))),
                 used: Used::default(),
                 carrying: Carrying::default(),
                 read_limit: ReadLimit::default(),

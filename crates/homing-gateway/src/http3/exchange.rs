@@ -19,9 +19,10 @@ use tokio::time::Instant;
 use super::body::{BodyError, RequestBody, Upload};
 use super::connector::{Carrying, Used};
 use super::departed::Departed;
+use super::go_ahead::GoAhead;
 use super::read_limit::{self, ReadLimit};
 use super::transport::{Sender, Transport};
-use super::{HttpGateway, frames, headers};
+use super::{HttpGateway, frames, head, headers};
 use crate::tab::{Charge, Progress, Tab};
 
 /// The task of a request that is being read.
@@ -115,7 +116,7 @@ async fn pass_on(
     mut charge: Charge,
     departed: &Departed,
 ) {
-    let (request, stream) = match resolver.resolve_request().await {
+    let (request, stream) = match head::read(resolver).await {
         Ok(resolved) => resolved,
         Err(error) => {
             let session = charge.tab().session().id();
@@ -199,16 +200,38 @@ async fn answer(
     gateway: &HttpGateway,
     mut place: Place,
     tab: &Tab,
-    request: Request<()>,
+    mut request: Request<()>,
     upload: &Upload,
     send: &mut RequestStream<Sender, Bytes>,
 ) -> Result<Option<Incoming>, Failure> {
     let session = tab.session();
-    let (mut head, mut body) = match ask_service(gateway, &mut place, request, upload).await {
+    let outcome = {
+        let go_ahead = GoAhead::if_expected(&mut request);
+        let is_held_back = go_ahead.is_some();
+        let mut asking = pin!(ask_service(
+            gateway,
+            &mut place,
+            request,
+            upload,
+            is_held_back
+        ));
+        match go_ahead {
+            None => asking.await,
+            Some(go_ahead) => tokio::select! {
+                biased;
+                outcome = &mut asking => outcome,
+                () = Box::pin(go_ahead.given()) => {
+                    // If the client has gone, its body fails, or has arrived whole and is passed on.
+                    _ = Box::pin(send.send_response(bare(StatusCode::CONTINUE))).await;
+                    asking.await
+                }
+            },
+        }
+    };
+    let (mut head, mut body) = match outcome {
         Ok(response) => response.into_parts(),
         Err(status) => {
-            let mut response = Response::new(());
-            *response.status_mut() = status;
+            let mut response = bare(status);
             response
                 .headers_mut()
                 .insert(header::CONTENT_LENGTH, 0.into());
@@ -276,6 +299,12 @@ async fn answer(
     Ok(is_success.then_some(body))
 }
 
+fn bare(status: StatusCode) -> Response<()> {
+    let mut response = Response::new(());
+    *response.status_mut() = status;
+    response
+}
+
 /// `None` if the service has half-closed during the upload, and nothing came before that.
 async fn unless_half_closed<T>(upload: &Upload, step: impl Future<Output = T>) -> Option<T> {
     // A step that is pending only to let other tasks run must not count as waiting.
@@ -311,11 +340,12 @@ async fn ask_service(
     place: &mut Place,
     request: Request<()>,
     upload: &Upload,
+    is_held_back: bool,
 ) -> Result<Response<Incoming>, StatusCode> {
     let (mut head, ()) = request.into_parts();
     let tab = place.connection.tab();
     let length = headers::translate_request(&mut head, &gateway.service, tab.session())?;
-    let body = RequestBody::begin(upload, length)
+    let body = RequestBody::begin(upload, length, is_held_back)
         .await
         .map_err(|_| StatusCode::BAD_REQUEST)?;
     if let Some(deadline) = place.deadline
@@ -325,12 +355,8 @@ async fn ask_service(
         return Err(StatusCode::SERVICE_UNAVAILABLE);
     }
     place.take();
-    if length.is_none() && !body.is_empty() {
-        // Left to itself, hyper would drop the body of a GET.
-        head.headers.insert(
-            header::TRANSFER_ENCODING,
-            header::HeaderValue::from_static("chunked"),
-        );
+    if length.is_none() {
+        headers::frame_body(&mut head, body.is_empty());
     }
     let repeat = (head.method.is_idempotent() && body.is_empty()).then(|| head.clone());
     let response = pin!(async {

@@ -1,23 +1,23 @@
 //! Hands `h3` a stream one frame header or piece of payload at a time.
 //!
-//! Left to read as it likes, `h3` 0.0.8 buffers frames of any length, reads ahead without limit
+//! Left to read as it likes, `h3` buffers frames of any length, reads ahead without limit
 //! when DATA frames are small, takes an empty DATA frame for the end of the body, and can take a
 //! stream that ends inside one for a whole body. Framing is all that is looked at here.
 
 use super::MAX_HEADER_BYTES;
-use crate::relay::{CHUNK_BYTES, append};
+use crate::relay::append;
 
 /// hyper takes pieces of a body until it has `CHUNK_BYTES`, so it holds up to one piece more.
 const PIECE_BYTES: u64 = 16 << 10;
 
 const DATA_FRAME: u64 = 0x00;
-const CONTROL_STREAM: u64 = 0x00;
-/// `h3` reads this frame type as having no length.
-const WEBTRANSPORT_FRAME: u64 = 0x41;
+const CONTROL_STREAM: u8 = 0x00;
+/// The other types that RFC 9114 §7.2 defines or forbids. Any besides these is skipped (§9).
+const KNOWN_FRAMES: [u64; 10] = [1, 2, 3, 4, 5, 6, 7, 8, 9, 0x0d];
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum FrameError {
-    #[error("a frame other than DATA is too long, or of a kind that was not negotiated")]
+    #[error("a frame other than DATA is too long")]
     Refused,
     #[error("the stream ended inside a frame")]
     Truncated,
@@ -31,13 +31,14 @@ pub(super) struct FrameGate {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Expecting {
+    /// The chunk holds a control stream's type, which has been read already.
     StreamType,
     Header,
     Payload(u64),
     /// The payload of any frame but DATA, which `h3` would keep piece by piece until it is whole.
     Whole(usize),
-    /// `h3` does not read on past the type of such a stream.
-    Unframed,
+    /// What is left of a frame of an unknown type.
+    Skipped(u64),
 }
 
 impl FrameGate {
@@ -48,30 +49,35 @@ impl FrameGate {
         }
     }
 
-    pub fn for_unidirectional() -> Self {
+    pub fn for_control() -> Self {
         Self {
             expecting: Expecting::StreamType,
-            chunk: Vec::new(),
+            chunk: vec![CONTROL_STREAM],
         }
     }
 
     /// Takes the bytes that belong in the next chunk, and returns how many.
     pub fn take(&mut self, piece: &[u8]) -> usize {
-        let numbers = match self.expecting {
-            Expecting::StreamType => 1,
-            Expecting::Header => 2,
-            Expecting::Payload(left) => {
-                return append(&mut self.chunk, piece, left.min(PIECE_BYTES) as usize);
+        match self.expecting {
+            Expecting::StreamType => 0,
+            Expecting::Header => {
+                let mut taken = 0;
+                while taken < piece.len() && varints(&self.chunk).count() < 2 {
+                    self.chunk.push(piece[taken]);
+                    taken += 1;
+                }
+                taken
             }
-            Expecting::Whole(length) => return append(&mut self.chunk, piece, length),
-            Expecting::Unframed => return append(&mut self.chunk, piece, CHUNK_BYTES),
-        };
-        let mut taken = 0;
-        while taken < piece.len() && varints(&self.chunk).count() < numbers {
-            self.chunk.push(piece[taken]);
-            taken += 1;
+            Expecting::Payload(left) => {
+                append(&mut self.chunk, piece, left.min(PIECE_BYTES) as usize)
+            }
+            Expecting::Whole(length) => append(&mut self.chunk, piece, length),
+            Expecting::Skipped(left) => {
+                let taken = left.min(piece.len() as u64);
+                self.expecting = unless_over(left - taken, Expecting::Skipped);
+                taken as usize
+            }
         }
-        taken
     }
 
     /// `None` if more must be taken first.
@@ -80,31 +86,23 @@ impl FrameGate {
             let mut numbers = varints(&self.chunk);
             [numbers.next(), numbers.next()]
         };
-        let payload = |left| {
-            if left == 0 {
-                Expecting::Header
-            } else {
-                Expecting::Payload(left)
-            }
-        };
+        let payload = |left| unless_over(left, Expecting::Payload);
         self.expecting = match (self.expecting, first, second) {
             _ if self.chunk.is_empty() => return Ok(None),
             (Expecting::Payload(left), ..) => payload(left - self.chunk.len() as u64),
             (Expecting::Whole(length), ..) if self.chunk.len() == length => Expecting::Header,
-            (Expecting::StreamType, Some(CONTROL_STREAM), _) => Expecting::Header,
-            (Expecting::StreamType, Some(_), _) | (Expecting::Unframed, ..) => Expecting::Unframed,
-            (Expecting::Header, Some(DATA_FRAME), Some(0)) => {
-                self.chunk.clear();
-                return Ok(None);
-            }
-            (Expecting::Header, Some(kind), Some(length)) => {
-                if kind == WEBTRANSPORT_FRAME || (kind != DATA_FRAME && length > MAX_HEADER_BYTES) {
+            (Expecting::StreamType, ..) => Expecting::Header,
+            (Expecting::Header, Some(DATA_FRAME), Some(length @ 1..)) => payload(length),
+            (Expecting::Header, Some(kind), Some(length)) if KNOWN_FRAMES.contains(&kind) => {
+                if length > MAX_HEADER_BYTES {
                     return Err(FrameError::Refused);
                 }
-                match (kind, length) {
-                    (DATA_FRAME, _) | (_, 0) => payload(length),
-                    _ => Expecting::Whole(length as usize),
-                }
+                unless_over(length, |length| Expecting::Whole(length as usize))
+            }
+            (Expecting::Header, Some(_), Some(length)) => {
+                self.chunk.clear();
+                self.expecting = unless_over(length, Expecting::Skipped);
+                return Ok(None);
             }
             _ => return Ok(None),
         };
@@ -120,13 +118,18 @@ impl FrameGate {
     }
 
     pub fn end(&self) -> Result<(), FrameError> {
-        let inside = matches!(self.expecting, Expecting::Payload(_) | Expecting::Whole(_))
-            || !self.chunk.is_empty();
-        if inside {
+        if self.expecting != Expecting::Header || !self.chunk.is_empty() {
             Err(FrameError::Truncated)
         } else {
             Ok(())
         }
+    }
+}
+
+fn unless_over(left: u64, rest: impl FnOnce(u64) -> Expecting) -> Expecting {
+    match left {
+        0 => Expecting::Header,
+        _ => rest(left),
     }
 }
 
@@ -138,7 +141,7 @@ pub(super) fn is_one_frame(stream: &[u8]) -> bool {
 }
 
 /// The whole variable-length integers that `bytes` begins with (RFC 9000 §16).
-fn varints(mut bytes: &[u8]) -> impl Iterator<Item = u64> {
+pub(super) fn varints(mut bytes: &[u8]) -> impl Iterator<Item = u64> {
     std::iter::from_fn(move || {
         let number = bytes.split_off(..1 << (bytes.first()? >> 6))?;
         let high = u64::from(number[0] & 0x3f);
@@ -155,7 +158,7 @@ mod tests {
     use super::*;
 
     fn chunks(mut gate: FrameGate, stream: &[u8], step: usize) -> Result<Vec<Vec<u8>>, FrameError> {
-        let mut chunks = Vec::new();
+        let mut chunks = Vec::from_iter(gate.next_chunk()?);
         for mut piece in stream.chunks(step) {
             while !piece.is_empty() {
                 piece = &piece[gate.take(piece)..];
@@ -196,14 +199,19 @@ mod tests {
 
     #[test]
     fn a_long_frame_is_refused_before_its_payload_on_requests_and_control_streams() {
-        let stream = [0, 0x21, 0x80, 0x01, 0x00, 0x01];
+        let stream = [1, 0x80, 0x01, 0x00, 0x01];
+        for gate in [FrameGate::for_control(), FrameGate::for_request()] {
+            assert_eq!(chunks(gate, &stream, 9), Err(FrameError::Refused));
+        }
+    }
+
+    #[test]
+    fn an_unknown_frame_of_any_length_is_skipped_and_never_held() {
+        let stream = [&[0x21, 0x80, 0x10, 0, 0][..], &vec![7; 1 << 20], &[4, 0]].concat();
+        let expected = [vec![CONTROL_STREAM], vec![4, 0]];
         assert_eq!(
-            chunks(FrameGate::for_unidirectional(), &stream, 9),
-            Err(FrameError::Refused)
-        );
-        assert_eq!(
-            chunks(FrameGate::for_request(), &stream[1..], 9),
-            Err(FrameError::Refused)
+            chunks(FrameGate::for_control(), &stream, 999).unwrap(),
+            expected
         );
     }
 }

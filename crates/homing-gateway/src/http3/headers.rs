@@ -19,7 +19,7 @@ const VOUCHED_PREFIXES: [&str; 5] = [
 ];
 
 /// RFC 9110 §7.6.1.
-const HOP_BY_HOP: [&str; 6] = [
+pub(super) const HOP_BY_HOP: [&str; 6] = [
     "connection",
     "keep-alive",
     "proxy-connection",
@@ -48,6 +48,7 @@ pub(super) fn translate_request(
     headers.insert(header::HOST, value(host.as_str())?);
     headers.insert("x-forwarded-for", value(client.to_string())?);
     headers.insert("x-forwarded-proto", HeaderValue::from_static("https"));
+    headers.append(header::VIA, HeaderValue::from_static("3 homing"));
     headers.insert("homing-session", value(format!("{:?}", session.id()))?);
     if let Some(certificate) = session.client_certificate() {
         // RFC 9440 §2.2.
@@ -67,6 +68,18 @@ pub(super) fn translate_request(
     head.uri = uri.build().map_err(|_| StatusCode::BAD_REQUEST)?;
     head.version = Version::HTTP_11;
     Ok(length)
+}
+
+/// Says how a body whose length the client left open is framed.
+pub(super) fn frame_body(head: &mut Parts, is_empty: bool) {
+    if !is_empty {
+        // Left to itself, hyper would drop the body of a GET.
+        let chunked = HeaderValue::from_static("chunked");
+        head.headers.insert(header::TRANSFER_ENCODING, chunked);
+    } else if matches!(head.method, Method::POST | Method::PUT | Method::PATCH) {
+        // RFC 9110 §8.6.
+        head.headers.insert(header::CONTENT_LENGTH, 0.into());
+    }
 }
 
 /// About how much memory the headers take.

@@ -5,8 +5,11 @@ mod connector;
 mod departed;
 mod exchange;
 mod frames;
+mod go_ahead;
 mod half_close;
+mod head;
 mod headers;
+mod one_way;
 mod outlet;
 mod read_limit;
 mod transport;
@@ -99,7 +102,8 @@ impl HttpGateway {
         builder
             .max_field_section_size(MAX_HEADER_BYTES)
             .send_grease(false);
-        let mut connection = Box::pin(builder.build::<_, Bytes>(Transport(tab.clone()))).await?;
+        let mut connection =
+            Box::pin(builder.build::<_, Bytes>(Transport::new(tab.clone()))).await?;
         // Each request holds a clone. Joining requests instead would wake this task once more for each.
         let requests = Arc::new(Departed::default());
         let mut draining = pin!(session.draining());
@@ -142,7 +146,7 @@ impl HttpGateway {
             .pool_idle_timeout(POOL_IDLE)
             .http1_max_buf_size(CHUNK_BYTES)
             .http1_max_headers(MAX_HEADERS)
-            .build(Connector::new(self.response_timeout))
+            .build(Connector::new(self.service.clone(), self.response_timeout))
     }
 }
 

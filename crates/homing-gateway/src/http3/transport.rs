@@ -12,10 +12,10 @@ use homing::{CloseReason, RecvStream, SendStream, StreamError, StreamId};
 use parking_lot::Mutex;
 
 use super::frames::{FrameError, FrameGate};
+use super::one_way::OneWayStreams;
 use crate::tab::{Charge, Tab};
 
-#[derive(Clone)]
-pub(super) struct Transport(pub Tab);
+pub(super) struct Transport(Tab, OneWayStreams);
 
 pub(super) struct Bidi(Sender, Receiver);
 
@@ -35,6 +35,12 @@ pub(super) struct Receiver {
     gate: FrameGate,
     /// For the largest frame other than DATA, since `h3` keeps a copy of trailers.
     charge: Charge,
+}
+
+impl Transport {
+    pub fn new(tab: Tab) -> Self {
+        Self(tab, OneWayStreams::default())
+    }
 }
 
 impl Bidi {
@@ -101,10 +107,21 @@ impl quic::Connection<Bytes> for Transport {
         &mut self,
         cx: &mut Context<'_>,
     ) -> Poll<Result<Receiver, ConnectionErrorIncoming>> {
-        let stream = ready!(self.0.session().poll_accept_uni(cx)).map_err(connection_error)?;
+        let session = self.0.session();
+        while let Poll::Ready(stream) = session.poll_accept_uni(cx) {
+            self.1.add(stream.map_err(connection_error)?);
+        }
+        let stream = ready!(self.1.poll_control(cx)).map_err(|code| {
+            session.close(
+                code.value(),
+                "a unidirectional stream breaks HTTP/3's rules",
+            );
+            let error_code = code.value();
+            ConnectionErrorIncoming::ApplicationClose { error_code }
+        })?;
         Poll::Ready(Ok(Receiver {
             stream,
-            gate: FrameGate::for_unidirectional(),
+            gate: FrameGate::for_control(),
             charge: self.0.charge(0),
         }))
     }
@@ -119,7 +136,7 @@ impl quic::Connection<Bytes> for Transport {
     }
 
     fn opener(&self) -> Self {
-        self.clone()
+        Self::new(self.0.clone())
     }
 }
 
@@ -236,17 +253,22 @@ impl quic::RecvStream for Receiver {
         cx: &mut Context<'_>,
     ) -> Poll<Result<Option<Bytes>, StreamErrorIncoming>> {
         loop {
+            if let Some(chunk) = self.gate.next_chunk().map_err(frame_error)? {
+                return Poll::Ready(Ok(Some(self.charge.tab().hold(chunk))));
+            }
             let read = ready!(
                 self.stream
                     .poll_read_with(cx, |piece| self.gate.take(piece))
             );
             if read.map_err(stream_error)?.is_none() {
-                return Poll::Ready(self.gate.end().map(|()| None).map_err(frame_error));
+                let end = self.gate.end().inspect_err(|error| {
+                    // RFC 9114 §7.1.
+                    let session = self.charge.tab().session();
+                    session.close(Code::H3_FRAME_ERROR.value(), &error.to_string());
+                });
+                return Poll::Ready(end.map(|()| None).map_err(frame_error));
             }
             self.charge.raise_to(self.gate.allocated());
-            if let Some(chunk) = self.gate.next_chunk().map_err(frame_error)? {
-                return Poll::Ready(Ok(Some(self.charge.tab().hold(chunk))));
-            }
         }
     }
 

@@ -119,14 +119,9 @@ async fn the_service_gets_our_word_on_the_client_and_not_the_clients_own() {
         "x-real-ip",
         "homing-session",
         "client-cert",
-        "transfer-encoding",
     ];
     let mut headers = forged.map(|name| (name, "forged")).to_vec();
-    headers.extend([
-        ("connection", "x-forwarded-for"),
-        ("cookie", "a=1"),
-        ("cookie", "b=2"),
-    ]);
+    headers.extend([("te", "trailers"), ("cookie", "a=1"), ("cookie", "b=2")]);
     let mut browser = Browser::start().await;
     let (mut stream, mut service, head) = browser.get(&headers).await;
 
@@ -146,6 +141,7 @@ async fn the_service_gets_our_word_on_the_client_and_not_the_clients_own() {
             "GET /a?b=c HTTP/1.1",
             "cookie: a=1; b=2",
             "host: shop.test",
+            "via: 3 homing",
             "x-forwarded-for: 127.0.0.1",
             "x-forwarded-proto: https"
         ]

@@ -2,6 +2,7 @@
 
 mod answers;
 mod clock;
+mod duties;
 mod endings;
 mod http3;
 mod http3_garbage;

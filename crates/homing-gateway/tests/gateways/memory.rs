@@ -79,8 +79,8 @@ async fn counts(rig: &Rig, is_right: impl Fn(u64) -> bool) {
 
 #[tokio::test]
 async fn unfinished_frames_count_until_they_are_cancelled() {
-    // Headers, a kind that is unknown, and trailers.
-    for (before, kind) in [(vec![], 1), (vec![], 0x21), (frame(1, GET), 1)] {
+    // Headers, a kind that belongs elsewhere, and trailers.
+    for (before, kind) in [(vec![], 1), (vec![], 5), (frame(1, GET), 1)] {
         let rig = http3().await;
         let (_client, session) = dial(&rig).await;
         let mut bytes = [before, frame(kind, &[0; 60_000])].concat();
