@@ -26,6 +26,19 @@ impl RangeSet {
         }
     }
 
+    pub fn remove(&mut self, gone: Range<u64>) {
+        let first = self.0.partition_point(|range| range.end <= gone.start);
+        let after = self.0.partition_point(|range| range.start < gone.end);
+        if first < after {
+            let rest = [
+                self.0[first].start..gone.start,
+                gone.end..self.0[after - 1].end,
+            ];
+            self.0.drain(first..after);
+            rest.into_iter().for_each(|range| self.insert(range));
+        }
+    }
+
     #[cfg(feature = "server")]
     pub fn allocated(&self) -> usize {
         crate::heap::spilled(&self.0)
@@ -83,6 +96,10 @@ impl RareRanges {
         }
     }
 
+    pub fn remove(&mut self, gone: Range<u64>) {
+        self.shrink(|set| set.remove(gone));
+    }
+
     pub fn take_lowest(&mut self, limit: u64) -> Option<Range<u64>> {
         self.shrink(|set| set.take_lowest(limit))?
     }
@@ -132,6 +149,9 @@ mod tests {
                 if rng.random_bool(0.8) {
                     set.insert(start..start + len);
                     model.extend(start..start + len);
+                } else if rng.random_bool(0.5) {
+                    set.remove(start..start + 2 * len);
+                    model.retain(|value| !(start..start + 2 * len).contains(value));
                 } else {
                     for value in set.take_lowest(len).into_iter().flatten() {
                         assert_eq!(model.pop_first(), Some(value), "seed {seed}");

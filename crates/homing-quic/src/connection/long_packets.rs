@@ -129,7 +129,8 @@ impl Connection {
             received.expected(),
         );
         let opened = opened.ok_or(DropReason::Unauthentic)?;
-        if received.novelty(now, opened.number) != Novelty::Fresh {
+        received.age(now, true);
+        if received.novelty(opened.number) != Novelty::Fresh {
             return Err(DropReason::Duplicate);
         }
         if handshake.ids.peer.replace(header.source).is_none() {

@@ -2,7 +2,8 @@
 
 use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
-use crate::recovery::{Fate, Settled};
+use crate::recovery::{Fate, SentFrame};
+use crate::time::micros;
 use crate::{CloseReason, Load, Path, Space, Time};
 
 impl Connection {
@@ -118,15 +119,7 @@ impl Connection {
         }
         if change.switched {
             self.issued_ids.on_move();
-            let frames = self.data.sent.take_all_frames();
-            let lost: Settled = frames.map(|frame| (frame, Fate::Lost)).collect();
-            // On a narrow path, changes of port may come faster than losses are found.
-            if change.same_path || self.paths.is_server() {
-                self.note_full_packets(now, &lost);
-            }
-            for (frame, fate) in lost {
-                self.settle(Space::Data, frame, fate);
-            }
+            self.leave_flight(now, change);
             if change.same_path {
                 self.recovery.on_new_port(change.rtt);
             } else {
@@ -142,6 +135,31 @@ impl Connection {
             self.ping_owed |= !self.paths.is_server();
             self.recovery.clear_backoff();
             self.gate.begin_first_flight(now);
+        }
+    }
+
+    /// Messages and control frames go again at once. A transfer goes on with its new bytes until the
+    /// peer has said which of the old ones it lacks.
+    fn leave_flight(&mut self, now: Time, change: Change) {
+        let is_server = self.paths.is_server();
+        let flight = self.data.sent.take_flight();
+        // On a narrow path, changes of port may come faster than losses are found.
+        if change.same_path || is_server {
+            let frames = flight.iter().flat_map(|packet| &packet.frames);
+            self.note_full_packets(now, &frames.map(|&frame| (frame, Fate::Lost)).collect());
+        }
+        let log = &mut self.data.sent;
+        let old_rtt = self.recovery.rtt();
+        let rtt = micros(old_rtt + change.rtt.unwrap_or(old_rtt)) / 2;
+        let can_wait = |frame: &SentFrame| self.streams.has_bulk_after(frame);
+        let mut lost = log.strays.leave(now, flight, rtt, can_wait);
+        // A peer whose packet has caused the switch has said what it has.
+        if is_server || self.data.received.silence(now) == 0 {
+            log.strays
+                .give_up_missing(now, log.largest_acked, &mut lost);
+        }
+        for (frame, fate) in lost {
+            self.settle(Space::Data, frame, fate);
         }
     }
 

@@ -40,6 +40,7 @@ impl Envelope {
             fresh,
             non_probing: false,
             padded: false,
+            brings_ids: false,
             challenges: ProbeData::default(),
             responses: ProbeData::default(),
         }
@@ -166,7 +167,9 @@ impl Connection {
         packet: &[u8],
     ) -> Result<(), DropReason> {
         let (now, number) = (envelope.now, opened.number);
-        let novelty = self.data.received.novelty(now, number);
+        let by_active_path = self.is_active(envelope.route);
+        self.data.received.age(now, by_active_path);
+        let novelty = self.data.received.novelty(number);
         let mut arrival = envelope.arrival(number, novelty == Novelty::Fresh);
         match novelty {
             Novelty::Fresh => {
@@ -232,10 +235,15 @@ impl Connection {
         let (now, received) = (envelope.now, &mut self.data.received);
         let (silence, rtt) = (received.silence(now), Some(micros(self.recovery.rtt())));
         received.insert(now, numbers, envelope.ecn, eliciting, rtt);
-        let active = self.paths.active();
-        if active.is_some_and(|active| active.route.remote == envelope.route.remote) {
+        if self.is_active(envelope.route) {
             self.on_peer_heard(now, Duration::from_micros(silence));
         }
+    }
+
+    #[inline]
+    fn is_active(&self, route: Route) -> bool {
+        let active = self.paths.active();
+        active.is_some_and(|active| active.route.remote == route.remote)
     }
 
     #[inline]
@@ -245,6 +253,10 @@ impl Connection {
         }
         let change = self.with_paths(now, |paths, context| paths.on_arrival(arrival, context));
         self.apply(now, change);
+        // Only now, since a search could otherwise give up the very port that this packet answers.
+        if arrival.brings_ids && self.closing.is_none() {
+            self.review_paths(now);
+        }
     }
 
     /// Acts on a fresh packet's frames. Returns whether it elicits an acknowledgement, or `None`
@@ -327,7 +339,6 @@ impl Connection {
                     self.with_client_paths(now, |paths, context| paths.on_progress(local, context));
                 }
                 if space == Space::Data {
-                    self.settle_copies(&ack);
                     self.on_receipt(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
                 }
             }
@@ -368,11 +379,7 @@ impl Connection {
                 retire_prior_to,
                 id,
                 token,
-            } => {
-                self.peer_ids.on_new(sequence, retire_prior_to, id, token)?;
-                self.with_client_paths(now, ClientPaths::on_heard);
-                self.review_paths(now);
-            }
+            } => self.peer_ids.on_new(sequence, retire_prior_to, id, token)?,
             Frame::RetireConnectionId(sequence) => {
                 self.issued_ids.on_retire(now, sequence, envelope.id)?
             }
@@ -401,6 +408,9 @@ impl Connection {
         };
         self.recovery.on_ack(now, space, log, ack, &mut settled)?;
         self.note_full_packets(now, &settled);
+        if space == Space::Data {
+            self.data.sent.strays.on_ack(now, ack, &mut settled);
+        }
         settled
             .into_iter()
             .for_each(|(frame, fate)| self.settle(space, frame, fate));

@@ -141,7 +141,7 @@ impl Connection {
             non_probing: true,
             ..envelope.arrival(numbers.end - 1, true)
         };
-        self.data.received.age(now);
+        self.data.received.age(now, true);
         let ack_due = self.data.received.ack_due();
         self.log_fresh(envelope, numbers, true);
         if self.fleet_load(now) > Load::Normal && envelope.len >= MIN_DATAGRAM {

@@ -19,9 +19,11 @@ const UNANSWERED_WINDOW: u64 = 2400;
 /// first flight. So, unless the link's rate is known, that takes only this share of the window,
 /// which a slow uplink clears in time.
 const WINDOW_PERCENT_AFTER_SILENCE: u64 = 66;
-/// Keeps an acknowledgement from crowding out data, or a probe's copy out of its budget.
+/// Keeps an acknowledgement from crowding out data.
 const MAX_ACK: usize = 160;
-const MAX_PROBE_ACK: usize = 16;
+/// One in a probe takes this much, and this part of its address's budget, which the probe's copy needs.
+const PROBE_ACK: usize = 16;
+const PROBE_ACK_PART: usize = 32;
 
 /// What the next 1-RTT packet on the active path may hold.
 #[derive(Clone, Copy, Default)]
@@ -339,7 +341,8 @@ impl Connection {
         self.draft(&mut datagram, Space::Data, &id, |session, out| {
             probe.write(out);
             if probe.with_ack {
-                session.data.received.write_ack(now, out, MAX_PROBE_ACK);
+                let limit = MAX_ACK.min(PROBE_ACK + to.allowance / PROBE_ACK_PART);
+                session.data.received.write_ack(now, out, limit);
             }
             match source.filter(|_| probe.with_ids) {
                 Some(source) => session.issued_ids.write_copies(out, source),
@@ -349,7 +352,8 @@ impl Connection {
             }
             if probe.with_copies {
                 let frames = session.streams.write_copies(out);
-                session.note_copies(frames);
+                let log = &mut session.data.sent;
+                log.strays.on_copy(now, log.next_number, frames);
             }
             Contents::default()
         });

@@ -72,6 +72,7 @@ pub(crate) struct Arrival {
     pub fresh: bool,
     pub non_probing: bool,
     pub padded: bool,
+    pub brings_ids: bool,
     pub challenges: ProbeData,
     pub responses: ProbeData,
 }
@@ -81,6 +82,7 @@ impl Arrival {
         self.non_probing |= !frame.is_probing();
         match *frame {
             Frame::Padding => self.padded = true,
+            Frame::NewConnectionId { .. } => self.brings_ids = true,
             Frame::PathChallenge(data) => self.challenges.push(data),
             Frame::PathResponse(data) => self.responses.push(data),
             _ => {}

@@ -341,7 +341,8 @@ impl ServerPaths {
             padded: pads && !responses.is_empty(),
             repeated: drawn != Some(false) && candidate.take_hurry(now, last_chance),
             // A client whose window is full may be unable to respond until it is acknowledged.
-            with_ack: candidate.claim.is_some(),
+            // One that changes its port needs to know what to send again.
+            with_ack: candidate.claim.is_some() || candidate.only_checks,
             with_copies: false,
             with_ids,
             with_ping: false,

@@ -9,6 +9,7 @@ mod received;
 mod rtt;
 mod sent;
 mod spares;
+mod strays;
 
 use std::time::Duration;
 
@@ -54,7 +55,7 @@ pub(crate) struct PacketSpace {
 #[cfg(feature = "server")]
 impl PacketSpace {
     pub fn allocated(&self) -> usize {
-        self.sent.packets.allocated() + self.received.allocated()
+        self.sent.packets.allocated() + self.sent.strays.allocated() + self.received.allocated()
     }
 }
 
@@ -456,7 +457,7 @@ impl Recovery {
         self.mtu = mtu;
     }
 
-    /// Starts afresh on another path. The caller requeues what was in flight (RFC 9000 §9.4).
+    /// Starts afresh on another path. The caller has taken what was in flight (RFC 9000 §9.4).
     pub fn on_new_path(&mut self, rtt: Option<Duration>, is_server: bool) {
         let (rtt, networks) = (rtt.map(micros), self.networks());
         if let Some(bulk) = &mut self.bulk {

@@ -75,8 +75,7 @@ impl ReceivedLog {
         now.micros_since(self.largest_time)
     }
 
-    pub fn novelty(&mut self, now: Time, number: u64) -> Novelty {
-        self.age(now);
+    pub fn novelty(&self, number: u64) -> Novelty {
         if number >= self.floor && !self.ranges.contains(number) {
             Novelty::Fresh
         } else if number >= self.marks[0] {
@@ -197,14 +196,16 @@ impl ReceivedLog {
         true
     }
 
-    /// Comes before `insert`. `novelty` includes it.
-    pub fn age(&mut self, now: Time) {
+    /// Comes before `novelty` and `insert`. A peer whose packet is not `by_active_path` may have
+    /// heard no acknowledgement for long, and needs every range to know what to send again.
+    pub fn age(&mut self, now: Time, by_active_path: bool) {
         let elapsed = now.micros_since(self.period_start);
         if elapsed < RECENT {
             return;
         }
         // Ranges that stood through a whole period have been reported, and would only cost bytes.
-        while self.unacked == 0 && self.ranges.len() > 1 && self.ranges[0].end < self.marks[0] {
+        let is_reported = by_active_path && self.unacked == 0;
+        while is_reported && self.ranges.len() > 1 && self.ranges[0].end < self.marks[0] {
             self.forget_lowest();
         }
         let expected = self.expected();

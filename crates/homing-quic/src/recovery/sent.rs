@@ -5,6 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::flight::Flight;
+use super::strays::Strays;
 use crate::frame::Ack;
 use crate::range_set::RangeSet;
 use crate::{Dir, ErrorCode, StreamId, Time, TransportError};
@@ -36,7 +37,7 @@ impl From<Fate> for Delivery {
     }
 }
 
-/// Enough of a frame to send it again. Each meets exactly one `Fate`.
+/// Enough of a frame to send it again. Each meets one `Fate`, though lost stream bytes may yet be acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SentFrame {
     Stream {
@@ -78,6 +79,7 @@ pub(crate) struct SentPacket {
 pub(crate) struct SentLog {
     /// Ack-eliciting packets on the active path, by number.
     pub packets: Flight,
+    pub strays: Strays,
     pub next_number: u64,
     pub largest_acked: Option<u64>,
     /// One more than the largest acknowledged number that went by the active path. A probe on a
@@ -184,10 +186,13 @@ impl SentLog {
 
     /// Forgets everything in flight, and gives its frames.
     pub fn take_all_frames(&mut self) -> impl Iterator<Item = SentFrame> + use<> {
+        self.strays = Strays::default();
+        (self.take_flight().into_iter()).flat_map(|packet| packet.frames)
+    }
+
+    pub fn take_flight(&mut self) -> Flight {
         (self.loss_time, self.newest, self.probes_owed) = (None, None, 0);
         self.suspects = RangeSet::default();
         std::mem::take(&mut self.packets)
-            .into_iter()
-            .flat_map(|packet| packet.frames)
     }
 }

@@ -41,6 +41,15 @@ impl Streams {
             .any(|it| it.turn == Turn::NotAnUpload && (it.send.is_small() || it.send.priority > 0))
     }
 
+    /// Whether `frame` is of a transfer that could send new bytes now.
+    pub fn has_bulk_after(&self, frame: &SentFrame) -> bool {
+        let SentFrame::Stream { id, .. } = *frame else {
+            return false;
+        };
+        let send = self.find(id).map(|index| &self.table[index].send);
+        send.is_some_and(|send| !send.is_small() && send.has_new_bytes(self.send_credit))
+    }
+
     pub fn write_frames(&mut self, out: &mut Writer<'_>, sent: &mut SentFrames, with_bulk: bool) {
         self.write_control(out, sent);
         loop {

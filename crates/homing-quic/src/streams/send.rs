@@ -88,11 +88,15 @@ impl SendHalf {
         let may_resend = !self.held || self.buffer.next_offset() < OPENING;
         (self.buffer.has_lost() && may_resend && self.buffer.next_offset() < self.ceiling())
             || self.announce
-            || unsent.min(self.credit()).min(session_credit) > 0
+            || self.has_new_bytes(session_credit)
             || (unsent == 0
                 && may_resend
                 && self.state == SendState::Finishing(Delivery::Unsent)
                 && self.buffer.end() <= self.ceiling())
+    }
+
+    pub fn has_new_bytes(&self, session_credit: u64) -> bool {
+        self.buffer.unsent().min(self.credit()).min(session_credit) > 0
     }
 
     /// Writes one STREAM frame if there is room, and charges new bytes to `session_credit`.

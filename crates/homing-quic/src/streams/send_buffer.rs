@@ -94,18 +94,23 @@ impl SendBuffer {
 
     pub fn on_lost(&mut self, range: Range<u64>) {
         self.lost.insert(range.start.max(self.base)..range.end);
+        let first = self.acked.partition_point(|it| it.end <= range.start);
+        for acked in self.acked[first..]
+            .iter()
+            .take_while(|it| it.start < range.end)
+        {
+            self.lost.remove(acked.clone());
+        }
     }
 
     pub fn on_acked(&mut self, range: Range<u64>) {
+        self.lost.remove(range.clone());
         if range.start > self.base {
             return self.acked.insert(range);
         }
         let base = self.acked.extend_run(range.end.max(self.base));
         self.bytes.drain(..(base - self.base) as usize);
         self.base = base;
-        while let Some(first) = self.lost.first().filter(|first| first.start < base) {
-            self.lost.take_lowest(base - first.start);
-        }
         if self.bytes.is_empty() {
             spare::give(std::mem::take(&mut self.bytes).into());
         }

@@ -137,7 +137,7 @@ fn lost_coverage_between_doubts_starts_their_count_again() {
 #[test]
 fn no_session_is_closed_before_many_ports_have_been_tried() {
     for doubts in [false, true] {
-        for count in [1, 4, 9, 15] {
+        for count in [1, 4, 9, 15, 24] {
             let mut fleet = Fleet::connect();
             fleet.doubts = doubts;
             miss_by_ports(&mut fleet, count);

@@ -26,6 +26,7 @@ mod second_network;
 mod silence;
 mod stock_client;
 mod streams;
+mod transfers;
 mod vectors;
 mod wake_ups;
 mod world;

@@ -115,7 +115,7 @@ pub struct Note {
     pub(super) sent: Duration,
     /// From a phone: the path that it took.
     pub(super) path: u32,
-    /// From a phone in a handover: its packet number.
+    /// From a phone: its packet number.
     pub(super) number: Option<u32>,
     /// From a phone: the addresses that it proves the phone can hear at.
     pub(super) proves: [Option<SocketAddrV4>; 3],

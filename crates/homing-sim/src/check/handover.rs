@@ -15,7 +15,7 @@ use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
 use crate::scenario::{GroupId, MoveKind};
 
 /// What P8 allows beyond a round trip.
-const ALLOWANCE: Duration = Duration::from_millis(200);
+pub(super) const ALLOWANCE: Duration = Duration::from_millis(200);
 
 const PROBE_STREAM: StreamId = StreamId(4);
 const PROBE_BYTES: u64 = 32;

@@ -10,7 +10,7 @@
 //! | P5 | An ID issued twice, or two IDs in a row of one session that agree in 7 of their 16 hidden bytes. |
 //! | P6 | A datagram that takes the bytes sent to an unvalidated address past 3 times the bytes from it. |
 //! | P7 | Any frame but a probe, padding or an acknowledgement, sent to an address that has not answered a challenge. |
-//! | P8 | A late handover that met no loss, full queue or failed node. Its round trip is the longest that its own packets met. |
+//! | P8 | A late handover, or a pause of a photo after one, that met no loss, full queue or failed node. Its round trip is the longest that its own packets met. |
 //! | P9 | An ID sent on two paths or ports, or a session that runs out of IDs before 17 paths in a row have been silent. |
 //! | P10 | A photo with a receipt that the store does not hold whole at the end. |
 //!
@@ -23,6 +23,7 @@ mod addresses;
 mod distribution;
 mod facts;
 mod faults;
+mod flow;
 mod gaps;
 mod handover;
 mod holes;
@@ -231,6 +232,9 @@ impl Judge {
         }
         self.results.untimed_moves += u64::from(phone.moving.replace(kind).is_some());
         for session in &mut phone.sessions {
+            if let Some(pause) = session.flow.as_mut().and_then(|flow| flow.on_next_move()) {
+                pause.judge(at, session, &self.faults, &mut self.results);
+            }
             session.silent_moves += u32::from(kind != MoveKind::Rebind);
             if kind != MoveKind::Soft {
                 session.lose_address(at, &self.faults);
@@ -260,6 +264,9 @@ impl Judge {
             return;
         };
         handover.may_lack_ids |= session.may_lack_ids();
+        if let Some(flow) = &mut session.flow {
+            flow.on_move(at, path);
+        }
         // A rebinding's clock starts at its first packet, which is reported before the probe.
         if let Some((_, why)) = session.last_loss.filter(|last| last.0 == at) {
             handover.lost(why, false);

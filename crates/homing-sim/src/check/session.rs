@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::faults::FaultLog;
+use super::flow::Flow;
 use super::gaps::{ALLOWANCE, Gap, Reach};
 use super::ids::SessionIds;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
@@ -40,6 +41,7 @@ pub(super) struct Session {
     /// The fleet has had proof of one of its addresses.
     pub validated: bool,
     pub next_update: u64,
+    pub flow: Option<Box<Flow>>,
     /// One more than the highest number of the owner's packets that left the fleet.
     pub next_packet: u64,
     /// The balancer that its last packet was given to.
@@ -116,6 +118,7 @@ impl Session {
             challenges: Vec::new(),
             validated: false,
             next_update: 0,
+            flow: None,
             next_packet: 0,
             balancer: None,
             transit: (Duration::ZERO, Duration::ZERO),

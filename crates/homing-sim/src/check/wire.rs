@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use homing_courier::protocol::CONTROL_STREAM;
+use homing_courier::protocol::{CONTROL_STREAM, PROBE_STREAM};
 use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Connection, ConnectionId, Direction, Load};
 
@@ -11,8 +11,7 @@ use super::ids::is_long_header;
 use super::session::Asks;
 use super::{Judge, Loss, Node, Note, Origin, Promise, SessionId};
 
-/// A datagram at least this long holds more than acknowledgements, so it need not be decrypted to
-/// know that it asks for one.
+/// A datagram at least this long holds more than acknowledgements.
 const LONGER_THAN_AN_ACK: usize = 256;
 
 /// Challenges remembered for one session. Only those that reach the phone count.
@@ -76,34 +75,43 @@ impl Judge {
                 format!("{session} sent ID {reused:?} on paths {first} and {path}")
             });
         }
+        // A long datagram asks for an answer, whatever can be read of it.
+        note.elicits = datagram.len() >= LONGER_THAN_AN_ACK
+            && handover.is_none()
+            && !awaits_ping
+            && session.challenges.is_empty();
         let mut answers = smallvec::SmallVec::<[Option<u64>; 4]>::new();
         if is_long_header(datagram) {
             answers.push(None);
         }
-        if handover.is_some()
-            || awaits_ping
-            || !session.challenges.is_empty()
-            || datagram.len() < LONGER_THAN_AN_ACK
-        {
-            note.elicits = false;
-            let packet = open(keys, Direction::Sent, datagram, &mut self.scratch);
-            note.number = packet.as_ref().map(|(number, _)| *number as u32);
-            for frame in packet.into_iter().flat_map(|(_, frames)| frames) {
-                // Between Homing's ends a path response is itself an answer, and gets none.
-                note.elicits |=
-                    frame.is_ack_eliciting() && !matches!(frame, Frame::PathResponse(_));
-                match frame {
-                    Frame::PathResponse(data) => answers.push(Some(data)),
-                    Frame::Stream {
-                        id, offset, data, ..
-                    } => {
-                        note.has_ping |= awaits_ping && id == CONTROL_STREAM;
-                        note.has_probe |= handover
-                            .as_ref()
-                            .is_some_and(|handover| handover.is_in(id, offset, data))
+        let packet = open(keys, Direction::Sent, datagram, &mut self.scratch);
+        let number = packet.as_ref().map_or(0, |(number, _)| *number);
+        note.number = packet.is_some().then_some(number as u32);
+        for frame in packet.into_iter().flat_map(|(_, frames)| frames) {
+            // Between Homing's ends a path response is itself an answer, and gets none.
+            note.elicits |= frame.is_ack_eliciting() && !matches!(frame, Frame::PathResponse(_));
+            match frame {
+                Frame::PathResponse(data) => answers.push(Some(data)),
+                Frame::Stream {
+                    id,
+                    offset,
+                    data,
+                    fin,
+                } => {
+                    note.has_ping |= awaits_ping && id == CONTROL_STREAM;
+                    note.has_probe |= handover
+                        .as_ref()
+                        .is_some_and(|handover| handover.is_in(id, offset, data));
+                    if ![CONTROL_STREAM, PROBE_STREAM].contains(&id) {
+                        let bytes = offset..offset + data.len() as u64;
+                        let flow = session.flow.get_or_insert_default();
+                        flow.on_sent((number, &note), (id, bytes, fin));
                     }
-                    _ => {}
                 }
+                Frame::ResetStream { id, .. } => {
+                    session.flow.iter_mut().for_each(|it| it.on_given_up(id));
+                }
+                _ => {}
             }
         }
         let responds = answers.iter().any(Option::is_some);
@@ -251,6 +259,17 @@ impl Judge {
             note.read_on_arrival = is_long_header(datagram);
             let mut forbidden = None;
             for frame in frames {
+                match (frame, &mut session.flow) {
+                    (Frame::Load(Load::Busy | Load::Full, _), Some(flow)) => flow.on_hindered(at),
+                    (Frame::MaxStreamData { id, .. }, Some(flow)) => flow.on_credit(at, id),
+                    (Frame::Ack(ack), Some(flow)) => {
+                        let rtt = session.transit.0 + session.transit.1;
+                        if let Some(pause) = flow.on_ack(at, &ack, rtt) {
+                            pause.judge(at, session, &self.faults, &mut self.results);
+                        }
+                    }
+                    _ => {}
+                }
                 match (frame, &mut handover) {
                     (Frame::PathChallenge(_) | Frame::NewConnectionId { .. }, _) => {
                         note.read_on_arrival = true
@@ -358,6 +377,10 @@ impl Judge {
     pub fn lost(&mut self, at: Duration, note: Note, why: Loss) {
         let Some(id) = note.session else { return };
         let phone = &mut self.phones[id.phone as usize];
+        // Its sessions share the link, so one's losses slow the others.
+        for flow in phone.sessions.iter_mut().filter_map(|it| it.flow.as_mut()) {
+            flow.on_loss(at, why, &note);
+        }
         let Some((session, handover)) = phone.watch(id.serial) else {
             // A reset does not show which session it is for.
             let Some(to) = note.to.filter(|_| why == Loss::PathGone) else {

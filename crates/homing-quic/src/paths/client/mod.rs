@@ -17,7 +17,6 @@ use self::search::Caution;
 use super::challenge::Purpose;
 use super::width::Tests;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
-use crate::recovery::SentFrames;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{Event, PathEvent, Route, Time};
 
@@ -75,8 +74,6 @@ pub(crate) struct ClientPaths {
     last_answer: Time,
     /// Where the numbers of its ports begin, so that two sessions seldom try the same ones.
     first_port: u32,
-    /// The numbers and frames of the latest packets that took copies of small messages by other legs.
-    pub copies: Vec<(u64, SentFrames)>,
     pub challenges: Questions,
     /// When it was last told of a path, or the phone last sent what a NAT may have rebound.
     pub may_have_moved: Time,
@@ -121,7 +118,6 @@ impl ClientPaths {
             last_heard: now,
             last_answer: now,
             first_port: first_port.into(),
-            copies: Vec::new(),
             challenges: Questions::default(),
             may_have_moved: now,
             id_waits: 0,
@@ -239,11 +235,6 @@ impl ClientPaths {
         self.last_answer
     }
 
-    /// The server is alive, though the packet that shows it may not have been read to its end.
-    pub fn on_heard(&mut self, context: &mut Context<'_>) {
-        self.last_heard = context.now;
-    }
-
     /// The server has acknowledged a newer packet or answered a challenge. Nothing else ends a
     /// silence, since a server that cannot receive may go on sending.
     pub fn on_answer(&mut self, context: &mut Context<'_>) {
@@ -335,7 +326,7 @@ impl ClientPaths {
     }
 
     pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
-        self.on_heard(context);
+        self.last_heard = context.now;
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
