@@ -30,7 +30,9 @@ class App:
             roots=Path("fleet/ca.pem").read_text(),
             identity=None,
         )
-        self.courier = library.Courier(settings, "app-folder", login, self.networks)
+        self.courier = library.Courier(
+            settings, "app-folder", login, self.networks, phone.driver
+        )
 
     def methods(self) -> dict[str, object]:
         """Loopback is every network, so a socket needs no tying to one."""

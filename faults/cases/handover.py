@@ -1,4 +1,4 @@
-"""An update is `read` only if the app has seen it, and is shown only once."""
+"""An update is `read` only if the app has seen it, and a phone shows it only once."""
 
 import asyncio
 import json
@@ -42,7 +42,7 @@ def read_while_the_app_stalls(control: bool) -> None:
 
 @case()
 def cancelled_call_loses_an_update(control: bool) -> None:
-    """The result of `nextUpdate` is dropped unnoticed, as Kotlin drops one on its way out of a block that is cancelled. The control calls `peekUpdate`."""
+    """The result of `nextUpdate` is dropped unnoticed. The control drops that of `peekUpdate`, which is all that Kotlin has."""
 
     async def story() -> None:
         fleet, dispatcher = await start()
@@ -54,10 +54,9 @@ def cancelled_call_loses_an_update(control: bool) -> None:
             if is_dropped := app.line(1):
                 break
         need(is_dropped, "the call does not return")
-        if not control:
-            result = await settle(dispatcher, 1)
-        is_seen = app.does("peek", 5)
-        expect(is_seen or result != "read", "an update is read that the app never sees")
+        result, _ = await ask(dispatcher, 1)
+        expect(result != "read", "an update is read that the app has not seen")
+        expect(app.does("peek", 30), "the app never sees the update")
 
     asyncio.run(story())
 
@@ -75,39 +74,52 @@ def cancelled_call_loses_an_outcome(control: bool) -> None:
 
 @case()
 def restarted_app_shows_an_update_again(control: bool) -> None:
-    """An app with no folder reads an update and restarts, and the update is retried. In the control it has a folder."""
+    """An app reads an update and is killed, and the update is retried. In the control a new one is sent."""
 
     async def story() -> None:
         fleet, dispatcher = await start()
-        kind, shown = "courier" if control else "bare-courier", []
-        for _ in range(2):
-            app = Probe(kind, PUBLIC, fleet.ca, fleet.token())
+        shown = []
+        for sequence in 1, 1 + control:
+            app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
             app.do("ping")
             app.tell("update")
-            need(await settle(dispatcher, 1) == "read", "the update is unread")
+            need(await settle(dispatcher, sequence) == "read", "the update is unread")
             shown.append(app.line(5))
             app.kill()
         need(shown[0], "the update is not shown")
-        expect(not shown[1], "an update is shown twice")
+        expect(bool(shown[1]) == control, "an update is shown twice")
 
     asyncio.run(story())
 
 
 @case()
 def two_phones_show_one_update(control: bool) -> None:
-    """A driver's newer phone is paused when an update comes, and wakes once the older has read it. In the control it runs."""
+    """A driver's newer phone is paused when an update comes, and wakes once the older has read it. In the control it runs.
+
+    Both may show it, since each has its own memory, but neither does so twice.
+    """
 
     async def story() -> None:
         fleet, dispatcher = await start()
-        older = start_app(fleet, 1)
+        older = start_app(fleet, 2)
         Path("queue").rename("old-queue")
-        newer = start_app(fleet, 1)
+        newer = start_app(fleet, 2)
         if not control:
             pause(newer)
         need(await settle(dispatcher, 1) == "read", "the update is unread")
         newer.child.send_signal(signal.SIGCONT)
-        shown = [bool(app.line(10)) for app in (older, newer)]
-        need(any(shown), "the update is not shown")
-        expect(not all(shown), "an update is shown twice")
+        need(await settle(dispatcher, 1) == "read", "the retry is unread")
+        for app in older, newer:
+            shown = [app.line(5), app.line(1)]
+            need(shown[0] or (app is older) == control, "the update is not shown")
+            expect(not shown[1], "a phone shows an update twice")
 
     asyncio.run(story())
+
+
+@case()
+def first_photo_waits_for_a_token(control: bool) -> None:
+    """An app that has named its driver and has no valid token queues a photo in a new folder. In the control it has a token."""
+    fleet = Fleet()
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token() if control else "none")
+    expect(app.does("enqueue parcel", 60), "the photo is not queued without a token")

@@ -344,13 +344,3 @@ def young_copy_gets_receipts(control: bool) -> None:
     rival = upload(fleet, "ann", "parcel", 5000)
     until(lambda: rival.child.poll() is not None, 30)
     expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
-
-
-@case()
-def first_photo_waits_for_a_token(control: bool) -> None:
-    """An app that names no driver and has no valid token queues a photo in a new folder. In the control it has a token."""
-    fleet = Fleet()
-    app = Probe("courier", PUBLIC, fleet.ca, fleet.token() if control else "none")
-    answer = app.ask("enqueue parcel", 60)
-    expect("name the driver" not in answer, "the photo is not queued without a token")
-    need(answer.startswith("ok"), answer)

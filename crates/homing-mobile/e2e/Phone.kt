@@ -39,93 +39,71 @@ fun CoroutineScope.untilShutdown(step: suspend () -> Unit) = launch {
     } catch (_: HomingException.ShutDown) {}
 }
 
-/** Cancels each read a little later than the last, so that some are cancelled as they take a byte. */
-suspend fun checkCancelledReads(stream: ByteStream) = coroutineScope {
-    check(withTimeoutOrNull(10) { stream.readable() } == null)
-    for (byte in 0 until 50) {
-        stream.write(byteArrayOf(byte.toByte()))
-        var back: ByteArray? = null
-        var nanos = 10_000L
-        while (back == null) {
-            checkNotNull(withTimeoutOrNull(60_000) { stream.readable() }) { "a cancelled read lost a byte" }
-            val reader = launch { back = stream.read() }
-            LockSupport.parkNanos(nanos)
-            reader.cancelAndJoin()
-            nanos += nanos / 4
-        }
-        check(back.contentEquals(byteArrayOf(byte.toByte())))
-    }
-    stream.write(ByteArray(1))
-    var hasRead = false
-    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; awaitCancellation() }
-    stream.write(ByteArray(1))
-    check(runCatching { stream.read() }.exceptionOrNull() is HomingException.InvalidInput) { "a stream goes on after a hole" }
-}
-
-/** Each of these makes one call in a block, and is cancelled though the app has the result. */
-val lateCancels = listOf<suspend CoroutineScope.(suspend () -> Unit) -> Unit>(
-    { call -> launch { withContext(Dispatchers.IO) { call() }; cancel() }.join() },
-    { call -> launch { coroutineScope { call(); cancel() } }.join() },
-    { call -> launch { withContext(Dispatchers.IO) { cancel(); withContext(NonCancellable) { call() } } }.join() },
-    { call -> flow { coroutineScope { while (true) emit(call()) } }.first() },
+/** Each of these makes one call in a block that is cancelled, and so drops its value. */
+val drops = listOf<suspend CoroutineScope.(suspend () -> Any?) -> Unit>(
+    { call -> launch { withContext(Dispatchers.IO) { call().also { this@launch.cancel() } } }.join() },
+    { call -> launch { coroutineScope { call().also { cancel() } } }.join() },
+    { call -> async { call() }.also { it.join() }.cancel() },
+    { call -> withTimeoutOrNull(20) { call().also { awaitCancellation() } } },
+    { call -> flow { while (true) emit(call()) }.first() },
 )
 
-suspend fun checkReadsBeforeACancel(stream: ByteStream) = coroutineScope {
-    for ((number, cancelAfter) in lateCancels.withIndex()) {
+/** Drops each byte in every way, and cancels a peek a little later each time, before it takes the byte. */
+suspend fun checkDroppedBytes(stream: ByteStream) = coroutineScope {
+    check(withTimeoutOrNull(10) { stream.peek() } == null)
+    for (number in 0 until 50) {
         val byte = byteArrayOf(number.toByte())
         stream.write(byte)
-        cancelAfter { check(stream.read().contentEquals(byte)) }
+        val reader = launch { stream.peek() }
+        LockSupport.parkNanos(number * 20_000L)
+        reader.cancelAndJoin()
+        drops[number % drops.size](this) { stream.peek() }
+        check(withTimeout(60_000) { stream.peek() }.contentEquals(byte)) { "a cancelled call lost a byte" }
+        stream.confirm()
     }
-    stream.write(ByteArray(1))
-    var hasRead = false
-    while (!hasRead) withTimeoutOrNull(100) { stream.read(); hasRead = true; stream.readable() }
-    stream.write(ByteArray(1))
-    check(stream.read().contentEquals(ByteArray(1)))
 }
 
-/** Shuts down among updates again and again, half of the time after a cancel, until one says "end". */
+/** Cancels its reader among updates again and again, and opens the folder anew each time, until one says "end". */
 suspend fun readThroughShutdowns(open: () -> Courier) = coroutineScope {
     var (round, hasEnded) = 0 to false
     while (!hasEnded) {
         val (courier, isUnderWay) = open() to CompletableFuture<Unit>()
-        val reader = untilShutdown {
-            val update = courier.nextUpdate().decodeToString()
+        suspend fun show() {
+            val update = courier.peekUpdate().decodeToString()
             if (update == "end") hasEnded = true
             println("shown $update")
+            courier.confirmUpdate()
             if (!update.startsWith("route")) isUnderWay.complete(Unit)
         }
+        val reader = launch { while (true) show() }
         isUnderWay.get()
         LockSupport.parkNanos(round * 37_000L % 1_500_000)
-        if (round++ % 2 == 1) reader.cancelAndJoin()
+        reader.cancelAndJoin()
+        if (!hasEnded) {
+            drops[round++ % drops.size](this) { courier.peekUpdate() }
+            show()
+        }
         courier.shutdown()
-        reader.join()
     }
 }
 
-/** Cancels the reader of a backlog of outcomes again and again, and opens the folder anew each time. */
-suspend fun checkCancelledOutcomes(networks: Networks, openOn: (Networks) -> Courier) = coroutineScope {
-    val open = { openOn(Networks()) }
+/** Drops each outcome of a backlog, and opens the folder anew before it takes that outcome. */
+suspend fun checkDroppedOutcomes(networks: Networks, openOn: (Networks) -> Courier) = coroutineScope {
     val deliveries = List(60) { "backlog-$it" }
     var courier = openOn(networks)
-    for (delivery in deliveries) courier.queuePhoto(delivery, ByteArray(1))
-    while (courier.queuedPhotos().isNotEmpty()) delay(10)
-    // A courier that finds outcomes in its folder gives them in the order of their photos.
-    courier.shutdown()
-    courier = open()
-    val seen = mutableListOf<String>()
-    for (cancelAfter in lateCancels) cancelAfter { seen += courier.nextPhotoOutcome().delivery }
-    var nanos = 10_000L
-    while (deliveries.last() !in seen) {
-        val (before, isUnderWay) = seen.size to CompletableFuture<Unit>()
-        val reader = launch { while (true) { isUnderWay.complete(Unit); seen += courier.nextPhotoOutcome().delivery } }
-        isUnderWay.get()
-        LockSupport.parkNanos(nanos)
-        reader.cancelAndJoin()
-        nanos = if (seen.size > before) nanos / 2 else nanos + nanos / 4 + 1
-        courier.shutdown()
-        check(seen == deliveries.take(seen.size)) { "a cancelled reader lost or repeated an outcome: $seen" }
-        courier = open()
-        if (deliveries.last() !in seen) checkNotNull(withTimeoutOrNull(60_000) { courier.peekPhotoOutcome() }) { "the last outcome is lost" }
+    // Small photos follow a large one, and must not pass it.
+    for (delivery in deliveries) courier.queuePhoto(delivery, ByteArray(if (delivery.endsWith("0")) 200_000 else 1))
+    for ((number, delivery) in deliveries.withIndex()) {
+        drops[number % drops.size](this) { courier.peekPhotoOutcome() }
+        if (courier.queuedPhotos().isEmpty()) {
+            courier.shutdown()
+            courier = openOn(Networks())
+        }
+        val outcome = withTimeout(60_000) { courier.peekPhotoOutcome() }
+        check(outcome == PhotoOutcome(delivery, null)) { "$outcome came in place of the receipt of $delivery" }
+        courier.confirmPhotoOutcome()
+        // The first half are taken as they come, and the rest from the folder.
+        while (number >= 30 && courier.queuedPhotos().isNotEmpty()) delay(10)
     }
     courier.shutdown()
 }
@@ -134,12 +112,14 @@ suspend fun checkCancelledOutcomes(networks: Networks, openOn: (Networks) -> Cou
 suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): String = coroutineScope {
     val client = StreamClient(settings, "homing/tcp", networks)
     try {
-        client.openStream().use { checkCancelledReads(it) }
-        client.openStream().use { checkReadsBeforeACancel(it) }
+        client.openStream().use { checkDroppedBytes(it) }
         client.openStream().use { stream ->
             val writer = launch { stream.write(data); stream.finish() }
             var back = ByteArray(0)
-            while (true) back += stream.read() ?: break
+            while (true) {
+                back += stream.peek() ?: break
+                stream.confirm()
+            }
             writer.join()
             if (back.contentEquals(data)) "same" else "different"
         }
@@ -161,20 +141,18 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val settings = Settings(address, serverName = "localhost")
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
-    // The two ways to take an update or an outcome take turns.
     untilShutdown {
         println("update ${courier.peekUpdate().decodeToString()}")
         courier.confirmUpdate()
-        println("update ${courier.nextUpdate().decodeToString()}")
     }
     untilShutdown {
         record(courier.peekPhotoOutcome())
         courier.confirmPhotoOutcome()
-        record(courier.nextPhotoOutcome())
     }
     untilShutdown {
         when (val event = courier.nextEvent()) {
-            is LinkEvent.Connected -> println("connected ${event.session}")
+            is LinkEvent.Connected -> println("connected ${event.session} on ${event.network}")
+            is LinkEvent.TokenRefused -> println("token refused")
             is LinkEvent.Moved -> println("moved ${event.network}")
             is LinkEvent.StandbyReady -> println("standby ${event.network}")
             else -> System.err.println(event)
@@ -197,7 +175,7 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                 "cancel" -> {
                     val tokens = object : TokenProvider { override suspend fun token() = words[2] }
                     val openOn = { on: Networks -> Courier(settings, "$folder-${words[1]}", tokens, on, words[1]) }
-                    checkCancelledOutcomes(networks, openOn)
+                    checkDroppedOutcomes(networks, openOn)
                     println("cancelled ${words[1]}")
                     readThroughShutdowns { openOn(networks) }
                 }

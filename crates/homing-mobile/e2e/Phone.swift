@@ -84,7 +84,8 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
             },
             untilShutdown {
                 switch try await courier.nextEvent() {
-                case .connected(let session): say("connected \(session)")
+                case .connected(let session, let network): say("connected \(session) on \(network)")
+                case .tokenRefused: say("token refused")
                 case .moved(let network): say("moved \(network)")
                 case .standbyReady(let network): say("standby \(network)")
                 default: break

@@ -184,11 +184,13 @@ class Job:
 
     def log_in(self) -> None:
         self.phone.tell("up wifi 2", "up cell 1")
-        self.phone.expect("token")
+        self.phone.expect("token refused")
         self.token.write_text(self.fleet.token(DRIVER))
         self.dispatcher.expect(f"route {DRIVER} read")
         # The app reads events and updates side by side, so it may tell of either first.
         expect_soon(lambda: self.phone.said("connected"), "the phone's session")
+        first = self.phone.said("connected")[0]
+        expect(first.endswith(" on wifi"), f"the session is {first}")
 
     def wifi_is_lost(self) -> None:
         self.device.leave("wifi")

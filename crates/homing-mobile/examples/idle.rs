@@ -1,6 +1,6 @@
 //! A courier that sends one photo and then does nothing, for `e2e/idle.py` to measure.
 //!
-//! Its arguments are the fleet's address, its roots, a token, a folder, and the interfaces to use.
+//! Its arguments are the fleet's address, its roots, a token of `ann`, a folder, and the interfaces to use.
 
 use std::sync::Arc;
 
@@ -29,7 +29,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let networks = Arc::new(Networks::new(true));
     arguments.try_for_each(|name| networks.interface_up(name, 0))?;
 
-    let courier = Courier::new(settings, folder, token, Some(networks), None)?;
+    let courier = Courier::new(settings, folder, token, Some(networks), "ann".into())?;
     courier
         .queue_photo("parcel".into(), vec![7; 2_000_000])
         .await?;

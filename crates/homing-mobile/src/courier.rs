@@ -57,15 +57,14 @@ impl Courier {
     /// `folder` holds this driver's queued photos, and which updates were read. Photos that an
     /// earlier run left there are sent. Without `networks`, it uses the default route.
     ///
-    /// `driver` is the name in this driver's tokens. With it, another driver's folder is refused at
-    /// once, and photos can be queued before `tokens` has answered.
-    #[uniffi::constructor(default(networks = None, driver = None))]
+    /// `driver` is the name in this driver's tokens. Another driver's folder is refused.
+    #[uniffi::constructor]
     pub fn new(
         settings: Settings,
         folder: String,
         tokens: Arc<dyn TokenProvider>,
         networks: Option<Arc<Networks>>,
-        driver: Option<String>,
+        driver: String,
     ) -> Result<Self, HomingError> {
         let link = Link::open(settings, ALPN, networks)?;
         let source = TokenSource::new(move || {
@@ -78,13 +77,8 @@ impl Courier {
             folder: Some(folder.into()),
         };
         let _entered = RUNTIME.enter();
-        let opened = match driver {
-            Some(driver) => {
-                let driver = driver.parse().map_err(HomingError::invalid)?;
-                CourierClient::for_driver(link.client()?, driver, options)
-            }
-            None => CourierClient::with_options(link.client()?, options),
-        };
+        let driver = driver.parse().map_err(HomingError::invalid)?;
+        let opened = CourierClient::for_driver(link.client()?, driver, options);
         let (client, updates) = opened.map_err(|error| HomingError::Storage {
             reason: error.to_string(),
         })?;
@@ -92,6 +86,7 @@ impl Courier {
         let waking = Arc::downgrade(&client);
         let wake = move || _ = waking.upgrade().inspect(|client| client.wake());
         link.on_wake.get_or_init(|| Box::new(wake));
+        link.rejection.get_or_init(|| client.rejection().into());
         Ok(Self {
             link,
             client,
@@ -99,9 +94,7 @@ impl Courier {
         })
     }
 
-    /// The next route update. Once this has returned it, dispatch is told that it was read, at the
-    /// next call or within 200 ms. It is not returned again, even by a later run, unless the disk fails.
-    /// A call that is cancelled takes nothing, but `peek_update` is safer against an app's death.
+    /// Confirms the update that it gave last time, and gives the next. Kotlin has only `peek_update`.
     pub async fn next_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
             .run(async {
@@ -111,7 +104,7 @@ impl Courier {
             .await
     }
 
-    /// The next route update, which it gives again until `confirm_update`. So it is safe to cancel.
+    /// The next route update, which it gives again until `confirm_update`.
     /// If the app ends before confirming, dispatch gets `unknown`, and no later run shows the update.
     pub async fn peek_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
@@ -122,7 +115,7 @@ impl Courier {
             .await
     }
 
-    /// Tells dispatch that the update which `peek_update` gave was read.
+    /// Tells dispatch that the update which was last given has been read.
     pub fn confirm_update(&self) -> Result<(), HomingError> {
         self.link.client()?;
         let is_busy = |_| HomingError::invalid("another call is reading updates");
@@ -146,9 +139,7 @@ impl Courier {
     }
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.
-    /// It throws `Storage` while the provider gives another driver's tokens. If the courier was not
-    /// told its `driver`, it first waits for the provider's answer, and throws if that is no token
-    /// and the folder has never had one.
+    /// It throws `Storage` while the provider gives another driver's tokens.
     pub async fn queue_photo(&self, delivery: String, photo: Vec<u8>) -> Result<(), HomingError> {
         let delivery: Name = delivery.parse().map_err(HomingError::invalid)?;
         self.link.run(self.client.enqueue(delivery, photo)).await
@@ -161,18 +152,19 @@ impl Courier {
         Ok(queued.iter().map(|name| name.as_str().into()).collect())
     }
 
-    /// The next outcome of a queued photo, which may be one that an earlier run queued.
-    /// An app that is killed before it has saved the outcome can lose it, so prefer `peek_photo_outcome`.
+    /// Confirms the outcome that it gave last time, and gives the next. Kotlin has only
+    /// `peek_photo_outcome`.
     pub async fn next_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
         Ok(self.link.run(self.client.next_outcome()).await?.into())
     }
 
-    /// The next outcome, which this courier and later ones give again until `confirm_photo_outcome`.
+    /// The next outcome of a queued photo, which this courier and later ones give again until
+    /// `confirm_photo_outcome`.
     pub async fn peek_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
         Ok(self.link.run(self.client.peek_outcome()).await?.into())
     }
 
-    /// Takes the outcome that `peek_photo_outcome` gave out of the folder, with a refused photo.
+    /// Takes the outcome that was last given out of the folder, with a refused photo.
     pub fn confirm_photo_outcome(&self) -> Result<(), HomingError> {
         Ok(self.client.confirm_outcome()?)
     }

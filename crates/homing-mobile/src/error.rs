@@ -16,6 +16,8 @@ pub enum HomingError {
     /// The fleet does not take the driver's token, and the provider will be asked for another.
     #[error("the token was refused")]
     TokenRefused { expired: bool },
+    #[error("the token is not of the form v1.DRIVER.EXPIRY.MAC")]
+    MalformedToken,
     #[error("the photo was refused: {refusal:?}")]
     PhotoRefused { refusal: PhotoRefusal },
     /// The ping was not queued. There is room again once the fleet has taken earlier ones.
@@ -135,6 +137,7 @@ impl From<ClientError> for HomingError {
                 reason: fault.to_string(),
             }
             .into(),
+            ClientError::MalformedToken => Self::MalformedToken,
             ClientError::Handshake(reason) => Ending::from(reason).into(),
             ClientError::PingTooLarge => Self::invalid(error),
             ClientError::PingBacklog(_) => Self::PingBacklog,

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use homing::{Client, ClientEvent, PathEvent, PathId};
+use homing_courier::ClientError;
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 
@@ -20,6 +21,12 @@ pub enum LinkEvent {
     /// `session` is the name that the backend's log uses.
     Connected {
         session: String,
+        network: String,
+    },
+    /// The provider's token is of no use, so nothing is sent until it gives another. It is asked
+    /// again after a pause.
+    TokenRefused {
+        reason: String,
     },
     Closed {
         session: String,
@@ -48,6 +55,8 @@ pub(crate) struct Link {
     events: tokio::sync::Mutex<broadcast::Receiver<ClientEvent>>,
     /// Hears that the phone has woken, or has a new network.
     pub on_wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// Why a courier has no token.
+    pub rejection: OnceLock<tokio::sync::Mutex<watch::Receiver<Option<ClientError>>>>,
 }
 
 impl Link {
@@ -67,6 +76,7 @@ impl Link {
             client: watch::Sender::new(Some(client)),
             paths: Mutex::default(),
             on_wake: OnceLock::new(),
+            rejection: OnceLock::new(),
         });
         networks.inspect(|networks| networks.attach(&link));
         Ok(link)
@@ -128,7 +138,12 @@ impl Link {
         self.run(apart(async move {
             let mut events = link.events.lock().await;
             loop {
-                match events.recv().await.map(|event| link.describe(event)) {
+                let event = tokio::select! {
+                    biased;
+                    event = events.recv() => event,
+                    Some(reason) = link.next_rejection() => return Ok(LinkEvent::TokenRefused { reason }),
+                };
+                match event.map(|event| link.describe(event)) {
                     Ok(Some(event)) => return Ok(event),
                     Err(broadcast::error::RecvError::Closed) => return Err(HomingError::ShutDown),
                     _ => {}
@@ -136,6 +151,16 @@ impl Link {
             }
         }))
         .await
+    }
+
+    async fn next_rejection(&self) -> Option<String> {
+        let mut rejection = self.rejection.get()?.lock().await;
+        loop {
+            rejection.changed().await.ok()?;
+            if let Some(error) = &*rejection.borrow_and_update() {
+                return Some(error.to_string());
+            }
+        }
     }
 
     /// Ends every call, and says goodbye. Only the wait for that is lost if it is cancelled.
@@ -167,6 +192,8 @@ impl Link {
         Some(match event {
             ClientEvent::Connected(id) => LinkEvent::Connected {
                 session: format!("{id:?}"),
+                network: (self.client().ok()?.active_path())
+                    .map_or_else(String::new, |it| name(it.0)),
             },
             ClientEvent::Closed(id, reason) => LinkEvent::Closed {
                 session: format!("{id:?}"),

@@ -21,8 +21,8 @@ pub(crate) static RUNTIME: LazyLock<Handle> = LazyLock::new(|| {
     handle
 });
 
-/// Polls `future` on the caller's thread, so that a call that is cancelled takes nothing from a
-/// queue. The first poll leaves it alone, because Kotlin makes that one even for a coroutine that
+/// Polls `future` on the caller's thread, so that a call that is cancelled goes no further.
+/// The first poll leaves it alone, because Kotlin makes that one even for a coroutine that
 /// is cancelled already, and discards the outcome.
 pub(crate) async fn in_place<T>(future: impl Future<Output = T>) -> T {
     let (mut future, mut is_first) = (pin!(future), true);

@@ -17,6 +17,9 @@ use crate::{HomingError, LinkEvent, Networks, Settings};
 pub struct StreamClient {
     link: Arc<Link>,
     arrivals: Arc<Arrivals>,
+    /// The stream that has come from a backend, and has not been confirmed.
+    peeked: Mutex<Option<Arc<ByteStream>>>,
+    peeking: tokio::sync::Mutex<()>,
 }
 
 /// A stream in both directions. Releasing it before `finish` resets it.
@@ -25,6 +28,8 @@ pub struct ByteStream {
     link: Arc<Link>,
     send: Half<SendStream>,
     recv: Half<RecvStream>,
+    /// The bytes that have left the transport, and have not been confirmed.
+    peeked: Mutex<Option<Vec<u8>>>,
     _session: InUse,
 }
 
@@ -46,8 +51,12 @@ impl StreamClient {
         networks: Option<Arc<Networks>>,
     ) -> Result<Self, HomingError> {
         let link = Link::open(settings, alpn.as_bytes(), networks)?;
-        let arrivals = Arc::new(Arrivals::new());
-        Ok(Self { link, arrivals })
+        Ok(Self {
+            link,
+            arrivals: Arc::new(Arrivals::new()),
+            peeked: Mutex::default(),
+            peeking: ().into(),
+        })
     }
 
     /// A new stream on the newest session, which is dialled first if need be. A call that waits for
@@ -79,25 +88,19 @@ impl StreamClient {
     }
 
     /// The next stream that a backend has opened, on any of the last 16 sessions, even one that has
-    /// ended. The client stays connected while this waits.
-    pub async fn accept_stream(&self) -> Result<ByteStream, HomingError> {
-        let (link, client) = (self.link.clone(), self.link.client()?);
-        let arrivals = self.arrivals.clone();
-        let stay_connected = apart(async move {
-            let mut session = client.session().await.map_err(|it| link.dial_failure(it))?;
-            loop {
-                arrivals.watch(&client, &session);
-                session = client.session_after(&session).await;
-            }
-        });
-        let accept = async {
-            tokio::select! {
-                biased;
-                Some(arrival) = self.arrivals.next() => Ok(ByteStream::new(self.link.clone(), arrival)),
-                failure = stay_connected => failure,
-            }
-        };
-        self.link.run(accept).await
+    /// ended. It gives the same one until `confirm_stream`. The client stays connected while this waits.
+    pub async fn peek_stream(&self) -> Result<Arc<ByteStream>, HomingError> {
+        self.link.run(self.next_stream(|it| it.clone())).await
+    }
+
+    /// Says that the application has the stream that `peek_stream` gave.
+    pub fn confirm_stream(&self) {
+        let _confirmed = self.peeked.lock().take();
+    }
+
+    /// `peek_stream` and `confirm_stream` in one call, which Kotlin does not have.
+    pub async fn accept_stream(&self) -> Result<Arc<ByteStream>, HomingError> {
+        self.link.run(self.next_stream(Option::take)).await
     }
 
     /// The next event. Only the latest 16 are kept.
@@ -108,7 +111,40 @@ impl StreamClient {
     /// Ends every call that is waiting. The session closes once its streams are released too.
     pub async fn shutdown(&self) {
         self.arrivals.close();
+        self.confirm_stream();
         self.link.shutdown().await;
+    }
+}
+
+/// Clones or takes what has been peeked at.
+type Give<T> = fn(&mut Option<T>) -> Option<T>;
+
+impl StreamClient {
+    async fn next_stream(
+        &self,
+        give: Give<Arc<ByteStream>>,
+    ) -> Result<Arc<ByteStream>, HomingError> {
+        let _turn = self.peeking.lock().await;
+        loop {
+            if let Some(stream) = give(&mut self.peeked.lock()) {
+                return Ok(stream);
+            }
+            let (link, client) = (self.link.clone(), self.link.client()?);
+            let arrivals = self.arrivals.clone();
+            let stay_connected = apart(async move {
+                let mut session = client.session().await.map_err(|it| link.dial_failure(it))?;
+                loop {
+                    arrivals.watch(&client, &session);
+                    session = client.session_after(&session).await;
+                }
+            });
+            let arrival = tokio::select! {
+                biased;
+                Some(arrival) = self.arrivals.next() => arrival,
+                failure = stay_connected => return failure,
+            };
+            *self.peeked.lock() = Some(ByteStream::new(self.link.clone(), arrival).into());
+        }
     }
 }
 
@@ -138,30 +174,32 @@ impl ByteStream {
         self.link.run(self.send.in_turn(finish)).await
     }
 
-    /// Returns once `read` would not wait. It takes nothing, so a timeout belongs around this call.
+    /// Returns once `peek` would not wait.
     pub async fn readable(&self) -> Result<(), HomingError> {
-        let wait = poll_fn(|cx| self.recv.stream.lock().poll_read_with(cx, |_| 0));
-        self.link.run(self.recv.in_turn(wait)).await.map(drop)
+        self.peek().await.map(drop)
     }
 
-    /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end.
-    /// A call that is cancelled takes nothing, but a Kotlin block around it can drop what it returned.
-    /// If a timeout ends the block in which the last call returned, later calls throw `InvalidInput`.
+    /// The bytes that have arrived, as soon as there are any, or nothing at the stream's end. It gives
+    /// the same bytes until `confirm`.
+    pub async fn peek(&self) -> Result<Option<Vec<u8>>, HomingError> {
+        self.next_bytes(|it| it.clone()).await
+    }
+
+    /// Says that the application has the bytes that `peek` gave.
+    pub fn confirm(&self) {
+        *self.peeked.lock() = None;
+    }
+
+    /// `peek` and `confirm` in one call, which Kotlin does not have.
     pub async fn read(&self) -> Result<Option<Vec<u8>>, HomingError> {
-        let mut data = Vec::new();
-        let mut take = |piece: &[u8]| {
-            data.extend_from_slice(piece);
-            piece.len()
-        };
-        let read = poll_fn(|cx| self.recv.stream.lock().poll_read_with(cx, &mut take));
-        let read = self.link.run(self.recv.in_turn(read)).await?;
-        Ok(read.map(|_| data))
+        self.next_bytes(Option::take).await
     }
 
     /// Abandons both directions, tells the backend `code`, and ends the calls that are waiting.
     pub fn abort(&self, code: u32) {
         self.send.stream.lock().reset(code.into());
         self.recv.stream.lock().stop(code.into());
+        self.confirm();
         self.send.aborted.notify_waiters();
         self.recv.aborted.notify_waiters();
     }
@@ -175,12 +213,28 @@ fn is_spent(session: &Session) -> bool {
 }
 
 impl ByteStream {
+    async fn next_bytes(&self, give: Give<Vec<u8>>) -> Result<Option<Vec<u8>>, HomingError> {
+        let next = poll_fn(|cx| {
+            let mut peeked = self.peeked.lock();
+            if peeked.is_none() {
+                let keep = |piece: &[u8]| {
+                    peeked.get_or_insert_default().extend_from_slice(piece);
+                    piece.len()
+                };
+                std::task::ready!(self.recv.stream.lock().poll_read_with(cx, keep))?;
+            }
+            Ok(give(&mut peeked)).into()
+        });
+        self.link.run(self.recv.in_turn(next)).await
+    }
+
     fn new(link: Arc<Link>, ((send, recv), in_use): Arrival) -> Self {
         let (send, recv) = (Half::new(send), Half::new(recv));
         Self {
             link,
             send,
             recv,
+            peeked: Mutex::default(),
             _session: in_use,
         }
     }

@@ -96,6 +96,9 @@ async fn a_stream_follows_the_most_preferred_network() {
         "no standby was asked for"
     );
 
+    let first = client.next_event().await;
+    assert!(matches!(first, Ok(LinkEvent::Connected { network, .. }) if network == "wifi"));
+
     let moves: [(&str, &dyn Fn()); 4] = [
         ("cell", &|| networks.up("cell".into(), 3, cell.clone())),
         ("wifi", &|| networks.down("cell".into())),
@@ -290,7 +293,7 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
             folder,
             Arc::<NoToken>::default(),
             Some(offline.clone()),
-            Some("ann".into()),
+            "ann".into(),
         )
     };
     let first = open().unwrap();
@@ -313,15 +316,57 @@ async fn a_shutdown_frees_the_folder_with_its_photos() {
     );
 }
 
+struct Jwt;
+
+#[async_trait::async_trait]
+impl TokenProvider for Jwt {
+    async fn token(&self) -> Result<String, HomingError> {
+        Ok("eyJhbGciOiJFUzI1NiJ9.e30.c2ln".into())
+    }
+}
+
 #[tokio::test]
-async fn an_app_that_names_no_driver_and_has_no_token_is_told_that_its_photo_was_not_saved() {
+async fn a_malformed_token_is_reported_without_any_network_and_photos_are_still_saved() {
     let ((_server, settings), folder) = (start_server(), tempfile::tempdir().unwrap());
-    let folder = folder.path().to_str().unwrap().into();
-    let courier = Courier::new(settings, folder, Arc::<NoToken>::default(), None, None).unwrap();
-    let queued = courier.queue_photo("parcel".into(), vec![1; 1000]);
-    let queued = tokio::time::timeout(Duration::from_secs(30), queued).await;
-    assert!(matches!(queued, Ok(Err(HomingError::Storage { .. }))));
-    assert_eq!(courier.queued_photos(), Ok(Vec::new()));
+    let (folder, offline) = (folder.path().to_str().unwrap().into(), Networks::new(true));
+    let courier = Courier::new(
+        settings,
+        folder,
+        Arc::new(Jwt),
+        Some(offline.into()),
+        "ann".into(),
+    );
+    let courier = courier.unwrap();
+    let reason = HomingError::MalformedToken.to_string();
+    assert_eq!(
+        courier.next_event().await,
+        Ok(LinkEvent::TokenRefused { reason })
+    );
+    assert_eq!(
+        courier.ping(vec![1]).await,
+        Err(HomingError::MalformedToken)
+    );
+    assert_eq!(courier.queue_photo("parcel".into(), vec![1]).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_stream_and_its_bytes_are_given_again_until_they_are_confirmed() {
+    let (_server, settings) = start_server();
+    let client = connect(settings);
+    drop(client.peek_stream().await.unwrap());
+    let stream = client.peek_stream().await.unwrap();
+    client.confirm_stream();
+    for _ in 0..2 {
+        assert_eq!(stream.peek().await, Ok(Some(b"hello".to_vec())));
+    }
+    stream.confirm();
+    let brief = Duration::from_millis(100);
+    assert!(tokio::time::timeout(brief, stream.peek()).await.is_err());
+    assert!(
+        tokio::time::timeout(brief, client.peek_stream())
+            .await
+            .is_err()
+    );
 }
 
 /// The pauses after 20 failures would add up to a quarter of an hour.
@@ -335,7 +380,7 @@ async fn a_provider_that_throws_is_called_again_on_waking_and_on_a_new_network()
         folder,
         tokens.clone(),
         Some(networks.clone()),
-        None,
+        "ann".into(),
     );
     let reconnect = || {
         networks.down("cell".into());

@@ -64,7 +64,13 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
             ["resolve", name, answer] => *devices[name].answer.lock() = answer.into(),
             ["open"] => {
                 let (login, networks) = (Arc::new(Login(token.into())), Some(networks.clone()));
-                let opened = Courier::new(settings.clone(), "queue".into(), login, networks, None)?;
+                let opened = Courier::new(
+                    settings.clone(),
+                    "queue".into(),
+                    login,
+                    networks,
+                    "ann".into(),
+                )?;
                 let opened = courier.insert(Arc::new(opened)).clone();
                 tokio::spawn(async move {
                     while let Ok(event) = opened.next_event().await {

@@ -3,7 +3,7 @@
 use homing::{Client, Interface};
 use homing_courier::{ALPN, ClientOptions, CourierClient};
 
-use crate::{Outcome, destination, log_events, obey};
+use crate::{Outcome, destination, log_events, obey_and_then};
 
 pub const PHOTO_LEN: usize = 100_000;
 
@@ -15,8 +15,13 @@ pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outc
         token: Some(token.into()),
         token_source: None,
     };
-    let (courier, mut updates) = CourierClient::with_options(client.clone(), options)?;
-    obey(async |words| {
+    let (courier, updates) = match token {
+        "none" => CourierClient::for_driver(client.clone(), "ann".parse()?, options)?,
+        _ => CourierClient::with_options(client.clone(), options)?,
+    };
+    let updates = tokio::sync::Mutex::new(updates);
+    let confirm = || updates.try_lock().expect("no command runs").confirm();
+    let command = async |words: &[&str]| {
         let photo = vec![7; PHOTO_LEN];
         match *words {
             ["switch_to", name] => {
@@ -31,11 +36,11 @@ pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outc
             }
             ["upload", delivery] => courier.upload(delivery.parse()?, photo).await?,
             ["enqueue", delivery] => courier.enqueue(delivery.parse()?, photo).await?,
-            ["update"] => drop(updates.recv().await),
+            ["update"] => drop(updates.lock().await.recv().await),
             ["receipt"] => courier.next_outcome().await?.1?,
             _ => panic!("there is no command {words:?}"),
         }
         Ok(String::new())
-    })
-    .await
+    };
+    obey_and_then(command, confirm).await
 }

@@ -41,7 +41,15 @@ fn destination(address: &str, ca: &str, protocol: &[u8]) -> Outcome<Destination>
 }
 
 /// Answers each command with the seconds that it took, and then with what it gave.
-async fn obey(mut command: impl AsyncFnMut(&[&str]) -> Outcome<String>) -> Outcome<()> {
+async fn obey(command: impl AsyncFnMut(&[&str]) -> Outcome<String>) -> Outcome<()> {
+    obey_and_then(command, || ()).await
+}
+
+/// Calls `answered` after each answer has been printed.
+async fn obey_and_then(
+    mut command: impl AsyncFnMut(&[&str]) -> Outcome<String>,
+    answered: impl Fn(),
+) -> Outcome<()> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         let began = Instant::now();
@@ -49,6 +57,7 @@ async fn obey(mut command: impl AsyncFnMut(&[&str]) -> Outcome<String>) -> Outco
             Ok(answer) => println!("ok {:.3} {answer}", began.elapsed().as_secs_f64()),
             Err(error) => println!("error {error}"),
         }
+        answered();
     }
     Ok(())
 }

@@ -7,19 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::ClientError;
-use super::folder::{Folder, check_driver};
+use super::folder::check_driver;
 use crate::{Fault, Name, token};
 
 /// A source that has not answered by then has failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
-/// A later run could not tell whose such a photo is: see journal/one-driver-for-each-courier.md.
-const NO_DRIVER: &str = "the photo was not saved, because this folder has never had a token: name \
-                         the driver when opening the courier, or try again once there is a token";
 
 type Fetch = Pin<Box<dyn Future<Output = Option<String>> + Send>>;
 
@@ -50,7 +46,7 @@ pub(super) struct Credentials {
     /// The token for the next session.
     token: Option<String>,
     /// Why the last token was given up. Never having had one is no refusal.
-    refusal: Option<Fault>,
+    refusal: Option<ClientError>,
     /// The refusals since a session was last welcomed, and the source's failures to mend them.
     strikes: u32,
     source: Option<TokenSource>,
@@ -65,29 +61,22 @@ pub(super) struct Credentials {
     stranger: Option<Name>,
     /// The source is about to say who is using the phone.
     awaits_source: bool,
-    folder: Option<Arc<Folder>>,
 }
 
 impl Credentials {
     /// `named` is the driver whom the application has named, by itself or with `token`.
-    pub fn new(
-        named: Option<Name>,
-        token: Option<String>,
-        source: Option<TokenSource>,
-        folder: Option<Arc<Folder>>,
-    ) -> Self {
+    pub fn new(named: Option<Name>, token: Option<String>, source: Option<TokenSource>) -> Self {
         let mut credentials = Self {
             token: None,
             refusal: None,
             strikes: 0,
-            awaits_source: named.is_none() && source.is_some(),
+            awaits_source: false,
             source,
             fetching: None,
             fetches: 0,
             hurry: Arc::default(),
-            driver: named.or_else(|| folder.as_ref()?.owner()),
+            driver: named,
             stranger: None,
-            folder,
         };
         if token.is_none_or(|token| credentials.set(token).is_err()) {
             credentials.fetch_again();
@@ -99,57 +88,54 @@ impl Credentials {
         self.token.as_deref()
     }
 
-    /// Why callers should wait no longer. A first refusal is none of theirs if a source can mend it.
-    pub fn rejection(&self) -> Option<Fault> {
+    /// Why callers should wait no longer. A backend's first refusal is none of theirs if a source
+    /// can mend it, as it can an expired token.
+    pub fn rejection(&self) -> Option<ClientError> {
+        let (refusal, invalid) = (self.refusal.clone(), Fault::InvalidToken.into());
         match (&self.token, &self.source) {
             (Some(_), _) => None,
-            (None, None) => self.refusal.or(Some(Fault::InvalidToken)),
-            (None, Some(_)) if self.stranger.is_some() => Some(Fault::InvalidToken),
-            (None, Some(_)) => self.refusal.filter(|_| self.strikes > 1),
+            (None, None) => refusal.or(Some(invalid)),
+            (None, Some(_)) if self.stranger.is_some() => Some(invalid),
+            (None, Some(_)) => {
+                refusal.filter(|it| self.strikes > 1 || *it == ClientError::MalformedToken)
+            }
         }
     }
 
-    /// A photo is about to be queued, so the source is asked at once if its owner is in doubt.
+    /// A photo is about to be queued, so the source is asked at once if another driver had the phone.
     pub fn inquire(&mut self) {
-        if self.source.is_some() && (self.driver.is_none() || self.stranger.is_some()) {
+        if self.stranger.is_some() {
             self.awaits_source = true;
             self.hurry.notify_one();
             self.fetch_after(Duration::ZERO);
         }
     }
 
-    /// Whose a photo is that is queued now, or `None` while the source is about to say.
-    pub fn photographer(&self) -> Option<Result<Name, ClientError>> {
-        if self.awaits_source {
-            return None;
-        }
-        let Some(driver) = &self.driver else {
-            return Some(Err(ClientError::Queue(NO_DRIVER.into())));
+    /// Whether a photo that is queued now is the driver's, or `None` while the source is about to say.
+    pub fn check_photographer(&self) -> Option<Result<(), ClientError>> {
+        let checked = match (&self.driver, &self.stranger) {
+            (Some(driver), Some(stranger)) => check_driver(driver, stranger),
+            _ => Ok(()),
         };
-        let checked = check_driver(driver, self.stranger.as_ref().unwrap_or(driver));
-        Some((checked.map(|()| driver.clone())).map_err(ClientError::queue))
+        (!self.awaits_source).then(|| checked.map_err(ClientError::queue))
     }
 
-    /// The first token that names a driver makes the client that driver's.
-    pub fn set(&mut self, token: String) -> Result<(), Fault> {
+    /// The first token that names a driver makes the client that driver's. A token that is not taken
+    /// leaves the present one in use.
+    pub fn set(&mut self, token: String) -> Result<(), ClientError> {
         let Some((named, _)) = token::claim(&token) else {
-            self.refuse(Fault::InvalidToken);
-            return Ok(());
+            self.refusal = Some(ClientError::MalformedToken);
+            return Err(ClientError::MalformedToken);
         };
-        if let (None, Some(folder)) = (&self.driver, self.folder.clone()) {
-            let driver = named.clone();
-            // If this fails, the first photo to be queued makes the claim.
-            spawn_blocking(move || folder.claim(&driver));
-        }
         if *self.driver.get_or_insert_with(|| named.clone()) != named {
-            return Err(Fault::InvalidToken);
+            return Err(Fault::InvalidToken.into());
         }
         (self.token, self.stranger, self.awaits_source) = (Some(token), None, false);
         Ok(())
     }
 
-    pub fn refuse(&mut self, fault: Fault) {
-        (self.token, self.refusal) = (None, Some(fault));
+    pub fn refuse(&mut self, why: ClientError) {
+        (self.token, self.refusal) = (None, Some(why));
         self.strikes = self.strikes.saturating_add(1);
         self.fetch_again();
     }
@@ -177,20 +163,16 @@ impl Credentials {
         };
         let answer = fetching.await;
         (self.fetching, self.awaits_source) = (None, false);
-        let named = answer.as_deref().and_then(token::claim);
-        match (answer, named) {
-            (Some(token), Some((named, _))) => match self.set(token) {
-                Ok(()) => return true,
-                Err(_) => self.stranger = Some(named),
-            },
-            (Some(_), None) if self.token.is_none() => {
-                self.refusal.get_or_insert(Fault::InvalidToken);
+        if let Some(token) = answer {
+            let named = token::claim(&token).map(|(named, _)| named);
+            if self.set(token).is_ok() {
+                return true;
             }
-            _ => {}
+            self.stranger = named.or(self.stranger.take());
         }
-        match (&self.token, self.refusal) {
+        match (&self.token, self.refusal.clone()) {
             (Some(_), _) => {}
-            (None, Some(fault)) => self.refuse(fault),
+            (None, Some(why)) => self.refuse(why),
             (None, None) => self.fetch_again(),
         }
         false

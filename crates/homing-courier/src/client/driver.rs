@@ -9,11 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use homing::quic::{Connection, Event as Transport};
 use homing::{Client, CloseReason, Session};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientError;
 use super::credentials::Credentials;
+use super::queue::Tray;
 use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Persistence, Phone, PhoneEvent, Photo, Sessions};
 use crate::{Fault, Name, PingOutcome};
@@ -23,17 +24,19 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) type Reply<T = ()> = oneshot::Sender<Result<T, ClientError>>;
 /// Those who wait for photos, by ticket.
-type Uploads = BTreeMap<u64, (Persistence, Reply)>;
+type Uploads = BTreeMap<u64, Reply>;
 type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 
 #[derive(Debug)]
 pub(super) enum Command {
-    Upload(Name, Bytes, Persistence, Reply),
+    Upload(Name, Bytes, Reply),
+    /// A photo from the folder, with its number there.
+    Queued(Name, Bytes, u64, Tray),
     Ping(Bytes, Reply),
     AwaitedPing(Bytes, Reply<PingOutcome>),
     Token(String, Reply),
-    /// Asks whose a photo is that the application wants to queue.
-    Photographer(Reply<Name>),
+    /// Asks whether a photo that the application wants to queue is the driver's.
+    Photographer(Reply),
 }
 
 pub(super) struct Driver {
@@ -45,11 +48,13 @@ pub(super) struct Driver {
     /// It is `None` only while there is no token to greet a backend with.
     next_session: Option<Dial>,
     uploads: Uploads,
+    queued: BTreeMap<u64, (u64, Tray)>,
     next_ticket: u64,
     /// Those who wait for pings, with the pings' numbers.
     pings: VecDeque<(u64, Reply<PingOutcome>)>,
     /// Those who wait to learn whose photo they are queueing.
-    inquiries: Vec<Reply<Name>>,
+    inquiries: Vec<Reply>,
+    pub rejection: watch::Sender<Option<ClientError>>,
     started: Instant,
 }
 
@@ -77,9 +82,11 @@ impl Driver {
             links: Links::default(),
             next_session: None,
             uploads: BTreeMap::new(),
+            queued: BTreeMap::new(),
             next_ticket: 0,
             pings: VecDeque::new(),
             inquiries: Vec::new(),
+            rejection: watch::Sender::default(),
             started: Instant::now(),
         }
     }
@@ -107,15 +114,19 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Upload(delivery, photo, persistence, reply) => {
-                self.next_ticket += 1;
-                self.uploads.insert(self.next_ticket, (persistence, reply));
-                self.phone.send_photo(Photo {
-                    ticket: self.next_ticket,
-                    delivery,
-                    contents: Contents::Bytes(photo),
-                    persistence,
-                });
+            Command::Upload(delivery, photo, reply) => {
+                let ticket = self.send_photo(delivery, photo, Persistence::UntilStored);
+                self.uploads.insert(ticket, reply);
+            }
+            Command::Queued(delivery, photo, number, tray) => {
+                let ticket = self.send_photo(delivery, photo, Persistence::Brief);
+                self.queued.insert(ticket, (number, tray));
+            }
+            Command::Ping(_, reply) if self.has_malformed_token() => {
+                _ = reply.send(Err(ClientError::MalformedToken));
+            }
+            Command::AwaitedPing(_, reply) if self.has_malformed_token() => {
+                _ = reply.send(Err(ClientError::MalformedToken));
             }
             Command::Ping(ping, reply) => {
                 let queued = self.phone.send_ping(Contents::Bytes(ping));
@@ -128,8 +139,7 @@ impl Driver {
                 }
             }
             Command::Token(token, reply) => {
-                let outcome = self.credentials.set(token).map(|()| self.renew());
-                _ = reply.send(outcome.map_err(ClientError::from));
+                _ = reply.send(self.credentials.set(token).map(|()| self.renew()));
             }
             Command::Photographer(reply) => {
                 self.inquiries.retain(|reply| !reply.is_closed());
@@ -137,6 +147,21 @@ impl Driver {
                 self.credentials.inquire();
             }
         }
+    }
+
+    fn send_photo(&mut self, delivery: Name, photo: Bytes, persistence: Persistence) -> u64 {
+        self.next_ticket += 1;
+        self.phone.send_photo(Photo {
+            ticket: self.next_ticket,
+            delivery,
+            contents: Contents::Bytes(photo),
+            persistence,
+        });
+        self.next_ticket
+    }
+
+    fn has_malformed_token(&self) -> bool {
+        self.credentials.rejection() == Some(ClientError::MalformedToken)
     }
 
     fn renew(&mut self) {
@@ -202,13 +227,13 @@ impl Driver {
                 Fault::from_code(code)
             && self.credentials.token() == Some(&link.token)
         {
-            self.credentials.refuse(fault);
+            self.credentials.refuse(fault.into());
         }
     }
 
     /// Does whatever the last change has made possible.
     fn advance(&mut self) {
-        for (ticket, _) in (self.uploads).extract_if(.., |_, (_, reply)| reply.is_closed()) {
+        for (ticket, _) in (self.uploads).extract_if(.., |_, reply| reply.is_closed()) {
             self.phone.cancel_photo(&mut self.links, ticket);
         }
         loop {
@@ -226,14 +251,16 @@ impl Driver {
             events.into_iter().for_each(|event| self.act_on(event));
         }
         if !self.inquiries.is_empty()
-            && let Some(photographer) = self.credentials.photographer()
+            && let Some(checked) = self.credentials.check_photographer()
         {
             for reply in self.inquiries.drain(..) {
-                _ = reply.send(photographer.clone());
+                _ = reply.send(checked.clone());
             }
         }
-        if let Some(fault) = self.credentials.rejection() {
-            self.fail_waiting(&fault.into());
+        let rejection = self.credentials.rejection();
+        rejection.as_ref().inspect(|error| self.fail_waiting(error));
+        if *self.rejection.borrow() != rejection {
+            self.rejection.send_replace(rejection);
         }
         match (self.credentials.token(), &self.next_session) {
             (None, _) => self.next_session = None,
@@ -253,8 +280,10 @@ impl Driver {
             }
             PhoneEvent::PingsSettled(below, outcome) => self.answer_pings(below, &Ok(outcome)),
             PhoneEvent::PhotoDone(photo, outcome) => {
-                if let Some((_, reply)) = self.uploads.remove(&photo.ticket) {
+                if let Some(reply) = self.uploads.remove(&photo.ticket) {
                     _ = reply.send(outcome.map_err(ClientError::from));
+                } else if let Some((number, tray)) = self.queued.remove(&photo.ticket) {
+                    _ = tray.send((number, outcome));
                 }
             }
             PhoneEvent::Broken(number, fault) => {
@@ -275,11 +304,9 @@ impl Driver {
 
     /// Fails the callers whose work has no session. Pings and the queue on disk are sent later.
     fn fail_waiting(&mut self, error: &ClientError) {
-        let is_stuck = |ticket: &u64, (persistence, _): &mut (Persistence, Reply)| {
-            *persistence == Persistence::UntilStored && !self.phone.is_sending(*ticket)
-        };
+        let is_stuck = |ticket: &u64, _: &mut Reply| !self.phone.is_sending(*ticket);
         let stuck: Vec<_> = self.uploads.extract_if(.., is_stuck).collect();
-        for (ticket, (_, reply)) in stuck {
+        for (ticket, reply) in stuck {
             self.phone.cancel_photo(&mut self.links, ticket);
             _ = reply.send(Err(error.clone()));
         }
@@ -349,7 +376,7 @@ impl Sessions for Links {
 
 /// Is ready once the caller of some upload has stopped waiting.
 fn poll_abandoned(uploads: &mut Uploads, cx: &mut Context<'_>) -> Poll<()> {
-    let mut polls = uploads.values_mut().map(|(_, reply)| reply.poll_closed(cx));
+    let mut polls = uploads.values_mut().map(|reply| reply.poll_closed(cx));
     polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
 }
 

@@ -25,15 +25,16 @@ pub(super) struct Folder {
     pub update_log: Mutex<UpdateLog>,
     /// The top half of each run's [instance](crate::Origin::instance).
     pub phone: u32,
+    driver: Name,
     owner_file: PathBuf,
-    /// The driver whom that file names.
-    owner: Mutex<Option<Name>>,
+    /// That file names the driver.
+    is_claimed: Mutex<bool>,
 }
 
 impl Folder {
     /// Also gives the updates that earlier runs handed over, oldest first. It fails if the folder
     /// belongs to another than `driver`.
-    pub fn open(root: &Path, driver: Option<&Name>) -> io::Result<(Self, Vec<Logged>)> {
+    pub fn open(root: &Path, driver: &Name) -> io::Result<(Self, Vec<Logged>)> {
         let layout = root.join("v1");
         let photos = layout.join("photos");
         (DirBuilder::new().recursive(true).mode(0o700)).create(&photos)?;
@@ -47,7 +48,7 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             read => Name::from_bytes(&read?).ok(),
         };
-        if let (Some(owner), Some(driver)) = (&owner, driver) {
+        if let Some(owner) = &owner {
             check_driver(owner, driver)?;
         }
         let (update_log, logged) = UpdateLog::open(&layout.join("updates"))?;
@@ -61,24 +62,22 @@ impl Folder {
             update_log: update_log.into(),
             phone: phone_number(&layout.join("phone")),
             owner_file,
-            owner: owner.into(),
+            driver: driver.clone(),
+            is_claimed: owner.is_some().into(),
         };
         // A full disk must not keep the photos that fill it from being sent. None is added before
         // the claim has been made.
-        _ = driver.map(|driver| folder.claim(driver));
+        _ = folder.claim();
         Ok((folder, logged))
     }
 
-    pub fn owner(&self) -> Option<Name> {
-        self.owner.lock().clone()
-    }
-
-    /// Returns once the disk says that the folder is this driver's.
-    pub fn claim(&self, driver: &Name) -> io::Result<()> {
-        self.gate.pass_io(|| match &mut *self.owner.lock() {
-            Some(owner) => check_driver(owner, driver),
-            unowned => write_whole(&self.owner_file, driver.as_bytes())
-                .map(|()| *unowned = Some(driver.clone())),
+    /// Returns once the disk says that the folder is its driver's.
+    pub fn claim(&self) -> io::Result<()> {
+        self.gate.pass_io(|| match &mut *self.is_claimed.lock() {
+            true => Ok(()),
+            is_claimed => {
+                write_whole(&self.owner_file, self.driver.as_bytes()).map(|()| *is_claimed = true)
+            }
         })
     }
 }

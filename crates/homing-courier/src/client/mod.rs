@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use homing::{Client, CloseReason};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 
 use self::credentials::Credentials;
@@ -24,14 +24,14 @@ use self::folder::{Folder, check_driver};
 use self::gate::Gate;
 use self::update_log::Logged;
 pub use self::updates::Updates;
-use crate::protocol::{MAX_MESSAGE_BYTES, Persistence, Phone};
+use crate::protocol::{MAX_MESSAGE_BYTES, Phone};
 use crate::{Fault, Name, PingBacklog, PingOutcome, Refusal, token};
 
 const COMMAND_BACKLOG: usize = 64;
 
 /// One driver's courier. Clones share it, and it [closes](Self::close) when the last is dropped.
 ///
-/// Its driver is the one who is named when it opens, or else its folder's, or else the one whom its
+/// Its driver is the one who is named when it opens, or else the one whom its
 /// first token names. It never serves another.
 #[derive(Clone, Debug)]
 pub struct CourierClient(Arc<Shared>);
@@ -43,12 +43,13 @@ struct Shared {
     folder: Option<Arc<Folder>>,
     tasks: Vec<AbortHandle>,
     hurry_source: Arc<Notify>,
+    rejection: watch::Receiver<Option<ClientError>>,
 }
 
 impl Shared {
     fn close(&self) {
         let folder = self.folder.as_deref();
-        (self.gate).shut(|| _ = folder.inspect(|folder| folder.update_log.lock().finish()));
+        (self.gate).shut(|| _ = folder.inspect(|folder| folder.update_log.lock().close()));
         self.tasks.iter().for_each(AbortHandle::abort);
         folder.inspect(|folder| folder.queue.wake_readers());
     }
@@ -67,6 +68,7 @@ pub struct ClientOptions {
     pub token_source: Option<TokenSource>,
     /// Where to keep what must survive the application: queued photos, and which updates were read.
     /// It is made if need be, and belongs for good to the driver of the first client that has it.
+    /// That driver must be known at the start: from `token`, or by [`CourierClient::for_driver`].
     pub folder: Option<PathBuf>,
 }
 
@@ -77,6 +79,8 @@ pub enum ClientError {
     /// No more sessions are opened until [`CourierClient::set_token`] or the source gives a token.
     #[error("the session was refused: {0}")]
     Rejected(#[from] Fault),
+    #[error("the token is not of the form v1.DRIVER.EXPIRY.MAC")]
+    MalformedToken,
     /// TLS failed. A server that is only out of reach is waited for.
     #[error("cannot open a session: {0}")]
     Handshake(CloseReason),
@@ -109,7 +113,8 @@ impl CourierClient {
     /// Like [`Self::new`]. It reads the folder before it returns, and starts to send what it finds.
     ///
     /// # Errors
-    /// If the folder cannot be used, another client has it, or it is not the token's driver's.
+    /// If the folder cannot be used, another client has it, it is not the token's driver's, or there
+    /// is a folder and no token to say whose it is.
     pub fn with_options(client: Client, options: ClientOptions) -> io::Result<(Self, Updates)> {
         Self::open(client, None, options)
     }
@@ -132,28 +137,26 @@ impl CourierClient {
     /// but may have been stored.
     pub async fn upload(&self, delivery: Name, photo: impl Into<Bytes>) -> Result<(), ClientError> {
         let photo = photo.into();
-        self.ask(|reply| Command::Upload(delivery, photo, Persistence::UntilStored, reply))
+        self.ask(|reply| Command::Upload(delivery, photo, reply))
             .await
     }
 
     /// Returns once the photo is on the phone's disk. It is sent from there until it has a receipt
     /// or a lasting refusal, by this client or by the next one that is given the folder.
     ///
-    /// Unless a token or [`Self::for_driver`] has named the driver, it first waits for the token
-    /// source's answer, for up to 30 s.
-    ///
     /// # Errors
-    /// If the disk fails, the source gives another driver's tokens, or there is no token and the
-    /// folder is nobody's yet.
+    /// If the disk fails, or the source gives another driver's tokens.
     pub async fn enqueue(
         &self,
         delivery: Name,
         photo: impl Into<Bytes>,
     ) -> Result<(), ClientError> {
         let (folder, photo) = (self.folder()?.clone(), photo.into());
-        let driver = self.ask(Command::Photographer).await?;
+        self.ask(Command::Photographer).await?;
         let push = move || {
-            let pushed = (folder.claim(&driver)).and_then(|()| folder.queue.push(delivery, &photo));
+            let pushed = folder
+                .claim()
+                .and_then(|()| folder.queue.push(delivery, &photo));
             pushed.map_err(|error| match folder.gate.is_shut() {
                 true => ClientError::ShutDown,
                 false => ClientError::queue(error),
@@ -168,22 +171,22 @@ impl CourierClient {
         self.folder().map_or(Vec::new(), |it| it.queue.deliveries())
     }
 
-    /// Waits for the next outcome of a queued photo. Outcomes stay in the folder until they are
-    /// taken: every refusal, with its photo, and the latest 1,024 receipts. A photo whose file is
-    /// damaged or gone is refused as `Malformed`. It is cancel-safe.
+    /// Confirms the outcome that it gave last time, and then waits for the next outcome of a queued
+    /// photo. Outcomes stay in the folder until they are confirmed: every refusal, with its photo, and
+    /// the latest 1,024 receipts. A photo whose file is damaged or gone is refused as `Malformed`.
+    /// It is cancel-safe, and is for one reader.
     pub async fn next_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
         let outcome = self.folder()?.queue.next_outcome().await;
         outcome.ok_or(ClientError::ShutDown)
     }
 
-    /// Like [`Self::next_outcome`], but the outcome stays the next, also for a later run, until
-    /// [`Self::confirm_outcome`].
+    /// Gives the oldest outcome that no run has confirmed, and confirms nothing.
     pub async fn peek_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
         let outcome = self.folder()?.queue.peek_outcome().await;
         outcome.ok_or(ClientError::ShutDown)
     }
 
-    /// Takes the outcome that [`Self::peek_outcome`] gave, if any, out of the folder.
+    /// Takes the outcome that was last given, if any, out of the folder.
     pub fn confirm_outcome(&self) -> Result<(), ClientError> {
         let confirmed = self.folder()?.queue.confirm_outcome();
         confirmed.ok_or(ClientError::ShutDown)
@@ -193,7 +196,7 @@ impl CourierClient {
     /// it on.
     ///
     /// # Errors
-    /// If 1,024 pings or 512 KiB are waiting already.
+    /// If 1,024 pings or 512 KiB are waiting already, or the token is malformed.
     pub async fn ping(&self, ping: &[u8]) -> Result<(), ClientError> {
         let ping = check_ping(ping)?;
         self.ask(|reply| Command::Ping(ping, reply)).await
@@ -209,10 +212,16 @@ impl CourierClient {
     /// Renews the open sessions, and serves for later ones.
     ///
     /// # Errors
-    /// If the token names another driver than this client's.
+    /// If the token is malformed, or names another driver than this client's.
     pub async fn set_token(&self, token: &str) -> Result<(), ClientError> {
         self.ask(|reply| Command::Token(token.to_owned(), reply))
             .await
+    }
+
+    /// Why the client has no token to open a session with, whenever that is so. Queued work waits
+    /// meanwhile.
+    pub fn rejection(&self) -> watch::Receiver<Option<ClientError>> {
+        self.0.rejection.clone()
     }
 
     /// Says that the phone has woken or has a new network, so a token source that has been failing
@@ -238,7 +247,13 @@ impl CourierClient {
             check_driver(driver, bearer)?;
         }
         let driver = driver.or(bearer);
-        let folder = (options.folder).map(|root| Folder::open(&root, driver.as_ref()));
+        // A later run could not tell whose the photos are: see journal/one-driver-for-each-courier.md.
+        let unnamed = || {
+            let text = "a folder needs its driver: give a well-formed token, or name the driver";
+            io::Error::new(io::ErrorKind::InvalidInput, text)
+        };
+        let open = |root: PathBuf| Folder::open(&root, driver.as_ref().ok_or_else(unnamed)?);
+        let folder = options.folder.map(open);
         Ok(Self::start(
             client,
             driver,
@@ -275,16 +290,18 @@ impl CourierClient {
         });
         let gate = (folder.as_ref()).map_or_else(|| Gate::new(None).into(), |it| it.gate.clone());
         let (updates, reader) = updates::channel(gate.clone(), folder.clone());
-        let credentials = Credentials::new(driver, token, source, folder.clone());
+        let credentials = Credentials::new(driver, token, source);
         let hurry_source = credentials.hurry.clone();
-        let task = Driver::new(client, phone, credentials, updates).run(received);
-        tasks.push(tokio::spawn(task).abort_handle());
+        let task = Driver::new(client, phone, credentials, updates);
+        let rejection = task.rejection.subscribe();
+        tasks.push(tokio::spawn(task.run(received)).abort_handle());
         let shared = Shared {
             commands,
             gate,
             folder,
             tasks,
             hurry_source,
+            rejection,
         };
         (Self(Arc::new(shared)), reader)
     }

@@ -1,7 +1,7 @@
 //! The photos that wait on the phone's disk for their receipts.
 //!
 //! Each is a file named `NUMBER-DELIVERY-CHECKSUM`. The delivery is in hexadecimal, and so is the
-//! checksum, which is the first 8 bytes of the photo's SHA-256. A file without one is sent unchecked.
+//! checksum, which is the first 8 bytes of the photo's SHA-256. A file without one gains it at the start.
 //! Its outcome is added to the name as `.CODE`, where 0 is a receipt. Every step is one rename, so
 //! the application may die at any point: at worst a stored photo is sent again, and gets its receipt
 //! again.
@@ -9,21 +9,19 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use super::ClientError;
 use super::driver::Command;
 use super::folder::{rename_durably, write_whole};
 use super::gate::Gate;
-use crate::protocol::Persistence;
 use crate::{Name, Refusal};
 
 /// No further photo is read into memory while this much is there.
@@ -35,6 +33,8 @@ const MAX_RECEIPTS: usize = 1024;
 const READ_PAUSE: Duration = Duration::from_secs(5);
 
 type Outcome = Result<(), Refusal>;
+/// Takes the outcomes of the photos that are in memory, by their numbers, in the order that they came.
+pub(super) type Tray = mpsc::UnboundedSender<(u64, Outcome)>;
 
 #[derive(Debug)]
 pub(super) struct Queue {
@@ -56,8 +56,8 @@ struct State {
     /// For each delivery that has a photo waiting, the photos behind that one.
     retakes: HashMap<Name, VecDeque<Entry>>,
     outcomes: VecDeque<(Entry, Outcome)>,
-    /// The number of the photo whose outcome was last peeked at.
-    peeked: Option<u64>,
+    /// The number of the photo whose outcome was last given, and whether asking for another confirms it.
+    given: Option<(u64, bool)>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +84,7 @@ impl Queue {
             state.next_number = entry.number.saturating_add(1);
             match outcome {
                 Some(outcome) => state.outcomes.push_back((entry, outcome)),
-                None => state.add(entry),
+                None => state.add(seal(&folder, &entry).unwrap_or(entry)),
             }
         }
         Ok(Self {
@@ -119,34 +119,34 @@ impl Queue {
 
     /// It gives `None` once the gate is shut, as the next two do.
     pub async fn next_outcome(&self) -> Option<(Name, Outcome)> {
-        self.wait_for(|| self.take_outcome_if(|_, _| true)).await
+        (self.gate).pass(|| self.forget_given_if(|by_asking| by_asking))?;
+        self.wait_for(|| self.give_outcome(true)).await
     }
 
     pub async fn peek_outcome(&self) -> Option<(Name, Outcome)> {
-        let peek = || {
-            let mut state = self.state.lock();
-            let (entry, outcome) = state.outcomes.front()?.clone();
-            state.peeked = Some(entry.number);
-            Some((entry.delivery, outcome))
-        };
-        self.wait_for(peek).await
+        self.wait_for(|| self.give_outcome(false)).await
     }
 
     pub fn confirm_outcome(&self) -> Option<()> {
-        let was_peeked = |first, peeked| Some(first) == peeked;
-        self.gate.pass(|| _ = self.take_outcome_if(was_peeked))
+        self.gate.pass(|| self.forget_given_if(|_| true))
     }
 
-    /// `is_due` is given the first outcome's number, and that of the one that was last peeked at.
-    fn take_outcome_if(&self, is_due: fn(u64, Option<u64>) -> bool) -> Option<(Name, Outcome)> {
-        let (entry, outcome) = {
-            let mut state = self.state.lock();
-            is_due(state.outcomes.front()?.0.number, state.peeked).then_some(())?;
-            state.outcomes.pop_front()?
-        };
-        // If this fails, the next run of the application hears of the outcome again.
-        _ = fs::remove_file(self.path(&entry, Some(outcome)));
+    fn give_outcome(&self, is_confirmed_by_asking: bool) -> Option<(Name, Outcome)> {
+        let mut state = self.state.lock();
+        let (entry, outcome) = state.outcomes.front()?.clone();
+        state.given = Some((entry.number, is_confirmed_by_asking));
         Some((entry.delivery, outcome))
+    }
+
+    fn forget_given_if(&self, is_due: fn(bool) -> bool) {
+        let mut state = self.state.lock();
+        let given = state.given.take_if(|(_, by_asking)| is_due(*by_asking));
+        let is_given = |(entry, _): &mut (Entry, _)| given.is_some_and(|it| it.0 == entry.number);
+        if let Some((entry, outcome)) = state.outcomes.pop_front_if(is_given) {
+            drop(state);
+            // If this fails, the next run of the application hears of the outcome again.
+            _ = fs::remove_file(self.path(&entry, Some(outcome)));
+        }
     }
 
     async fn wait_for<T>(&self, step: impl Fn() -> Option<T>) -> Option<T> {
@@ -165,10 +165,11 @@ impl Queue {
 
     /// Hands the photos to the client's task, oldest first, for as long as it takes them.
     pub async fn send_all(self: Arc<Self>, commands: mpsc::Sender<Command>) {
-        let (mut uploads, mut loaded_bytes) = (JoinSet::new(), 0);
-        let mut unreadable = JoinSet::new();
+        let (tray, mut outcomes) = mpsc::unbounded_channel();
+        let (mut loaded, mut unreadable) = (HashMap::<u64, (Entry, usize)>::new(), JoinSet::new());
         loop {
-            let has_room = loaded_bytes < MAX_LOADED_BYTES && uploads.len() < MAX_LOADED_PHOTOS;
+            let loaded_bytes: usize = loaded.values().map(|(_, size)| size).sum();
+            let has_room = loaded_bytes < MAX_LOADED_BYTES && loaded.len() < MAX_LOADED_PHOTOS;
             tokio::select! {
                 entry = self.next_unloaded(), if has_room => {
                     let photo = match self.load(&entry).await {
@@ -185,24 +186,19 @@ impl Queue {
                             continue;
                         }
                     };
-                    let (size, (reply, outcome)) = (photo.len(), oneshot::channel());
-                    let delivery = entry.delivery.clone();
-                    let upload = Command::Upload(delivery, photo, Persistence::Brief, reply);
-                    _ = commands.send(upload).await;
-                    loaded_bytes += size;
-                    uploads.spawn(async move { (entry, size, outcome.await) });
+                    let (number, delivery) = (entry.number, entry.delivery.clone());
+                    loaded.insert(number, (entry, photo.len()));
+                    _ = commands.send(Command::Queued(delivery, photo, number, tray.clone())).await;
                 }
                 Some(Ok(entry)) = unreadable.join_next() => self.state.lock().unloaded.push_back(entry),
-                Some(Ok((entry, size, outcome))) = uploads.join_next() => {
-                    loaded_bytes -= size;
+                Some((number, outcome)) = outcomes.recv() => {
+                    let Some((entry, _)) = loaded.remove(&number) else { continue };
                     match outcome {
-                        Ok(Ok(())) => self.settle(entry, Ok(())).await,
                         // It gives up its place in memory, in case the fault is its own.
-                        Ok(Err(ClientError::Refused(Refusal::StoreFailed | Refusal::DiskFull))) => {
+                        Err(Refusal::StoreFailed | Refusal::DiskFull) => {
                             self.state.lock().unloaded.push_back(entry)
                         }
-                        Ok(Err(ClientError::Refused(why))) => self.settle(entry, Err(why)).await,
-                        _ => return,
+                        _ => self.settle(entry, outcome).await,
                     }
                 }
             }
@@ -265,13 +261,18 @@ impl Queue {
     }
 
     fn path(&self, entry: &Entry, outcome: Option<Outcome>) -> PathBuf {
-        let delivery = hex::encode(entry.delivery.as_bytes());
-        let code = outcome.map(|outcome| outcome.err().map_or(0, Refusal::code));
-        let ending = code.map(|code| format!(".{code}")).unwrap_or_default();
-        let checksum = entry.checksum.as_ref().map(|it| format!("-{it}"));
-        let checksum = checksum.unwrap_or_default();
-        (self.folder).join(format!("{}-{delivery}{checksum}{ending}", entry.number))
+        self.folder.join(entry.file_name(outcome))
     }
+}
+
+/// Gives a file that has no checksum that of its present bytes, so that later damage shows.
+fn seal(folder: &Path, entry: &Entry) -> io::Result<Entry> {
+    let (mut sealed, path) = (entry.clone(), folder.join(entry.file_name(None)));
+    if entry.checksum.is_none() {
+        sealed.checksum = Some(checksum(&fs::read(&path)?));
+        fs::rename(path, folder.join(sealed.file_name(None)))?;
+    }
+    Ok(sealed)
 }
 
 fn checksum(photo: &[u8]) -> String {
@@ -313,6 +314,15 @@ impl State {
 }
 
 impl Entry {
+    fn file_name(&self, outcome: Option<Outcome>) -> String {
+        let delivery = hex::encode(self.delivery.as_bytes());
+        let code = outcome.map(|outcome| outcome.err().map_or(0, Refusal::code));
+        let ending = code.map(|code| format!(".{code}")).unwrap_or_default();
+        let checksum = self.checksum.as_ref().map(|it| format!("-{it}"));
+        let checksum = checksum.unwrap_or_default();
+        format!("{}-{delivery}{checksum}{ending}", self.number)
+    }
+
     fn parse(name: &str) -> Option<(Self, Option<Outcome>)> {
         let (name, outcome) = match name.split_once('.') {
             None => (name, None),

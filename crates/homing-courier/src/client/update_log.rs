@@ -25,7 +25,7 @@ type Record = [u8; RECORD_BYTES];
 pub(super) struct Logged {
     pub id: UpdateId,
     pub chooser: Option<Chooser>,
-    /// That run died before it could tell whether the application got it.
+    /// The application may have got it, but never confirmed it.
     pub is_doubtful: bool,
 }
 
@@ -34,16 +34,7 @@ struct HandOver {
     offset: u64,
     /// The update's record once it has been read.
     record: Record,
-    stage: Stage,
-}
-
-#[derive(Debug)]
-enum Stage {
-    /// The application has not been given it, so the next run may show it.
-    Recorded,
-    /// The application has it, and has yet to confirm that.
-    Shown,
-    HandedOver,
+    was_shown: bool,
 }
 
 #[derive(Debug)]
@@ -115,7 +106,7 @@ impl UpdateLog {
         self.handing_over = Some(HandOver {
             offset,
             record,
-            stage: Stage::Recorded,
+            was_shown: false,
         });
         record[RECORD_BYTES - 1] = 1;
         self.unwritten.insert(offset, record);
@@ -123,28 +114,22 @@ impl UpdateLog {
     }
 
     pub fn shown(&mut self) {
-        self.reach(Stage::Shown);
-    }
-
-    pub fn handed_over(&mut self) {
-        self.reach(Stage::HandedOver);
-    }
-
-    fn reach(&mut self, stage: Stage) {
         if let Some(update) = &mut self.handing_over {
-            update.stage = stage;
+            update.was_shown = true;
         }
     }
 
-    /// Says that the application has outlived the hand-over, so that a later run calls it read. Or
-    /// else that the client is closing, however far the hand-over got.
-    pub fn finish(&mut self) {
-        let last_word = self.handing_over.take().and_then(|it| match it.stage {
-            Stage::Recorded => Some((it.offset, [0; RECORD_BYTES])),
-            Stage::Shown => None,
-            Stage::HandedOver => Some((it.offset, it.record)),
-        });
-        self.unwritten.extend(last_word);
+    /// Says that the application has dealt with the update, so that a later run calls it read.
+    pub fn confirm(&mut self) {
+        let read = self.handing_over.take().map(|it| (it.offset, it.record));
+        self.unwritten.extend(read);
+        self.write();
+    }
+
+    /// An update that the application was never given is left for the next run to show.
+    pub fn close(&mut self) {
+        let unshown = self.handing_over.take().filter(|it| !it.was_shown);
+        (self.unwritten).extend(unshown.map(|it| (it.offset, [0; RECORD_BYTES])));
         self.write();
     }
 
@@ -186,11 +171,10 @@ mod tests {
             sequence: 2,
         };
         log.begin(id, Some(Chooser::Sender));
-        log.handed_over();
-        log.finish();
+        log.confirm();
         assert_eq!(UpdateLog::open(&path).unwrap().1, []);
         log.file = writable;
-        log.finish();
+        log.close();
         let (chooser, is_doubtful) = (Some(Chooser::Sender), false);
         assert_eq!(
             UpdateLog::open(&path).unwrap().1,
@@ -218,8 +202,7 @@ mod tests {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
                     log.begin(id, Some(Chooser::Sender));
-                    log.handed_over();
-                    log.finish();
+                    log.confirm();
                     unbroken.remember(id);
                 }
             }

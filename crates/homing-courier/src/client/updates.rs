@@ -1,14 +1,10 @@
 //! The hand-over of updates to the application, one at a time, so that "read" means read.
 
-use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, error::TryRecvError};
-use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout_at};
 
 use super::folder::Folder;
 use super::gate::Gate;
@@ -16,29 +12,15 @@ use super::update_log::UpdateLog;
 use crate::UpdateId;
 use crate::protocol::Chooser;
 
-/// An application may die between taking an update and seeing it. It has surely seen it once it asks
-/// for the next. One that is busy with it instead is believed when it has lived this long.
-const HAND_OVER: Duration = Duration::from_millis(200);
-
 /// An update's ID, who chose its sequence, and its bytes.
 type Offer = (Option<UpdateId>, Option<Chooser>, Vec<u8>);
-
-/// The time that the application spends with an update.
-#[derive(Debug)]
-struct Absence {
-    /// When the call that gave it had nothing left to do but return.
-    began: Arc<OnceLock<Instant>>,
-    /// The application has come back for another.
-    ended: oneshot::Receiver<()>,
-}
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
 #[derive(Debug)]
 pub struct Updates {
     offers: mpsc::Receiver<Offer>,
-    taken: mpsc::Sender<Absence>,
-    away: Option<oneshot::Sender<()>>,
+    confirmed: mpsc::Sender<()>,
     next: Option<Next>,
     gate: Arc<Gate>,
     folder: Option<Arc<Folder>>,
@@ -52,31 +34,28 @@ struct Next {
     syncing: Option<JoinHandle<()>>,
     is_synced: bool,
     was_shown: bool,
+    /// The application will confirm it by asking for another.
+    was_received: bool,
 }
 
 /// The end of [`Updates`] that the client's task holds.
 pub(super) struct Hatch {
     offers: mpsc::Sender<Offer>,
-    taken: mpsc::Receiver<Absence>,
+    confirmed: mpsc::Receiver<()>,
     is_occupied: bool,
-    folder: Option<Arc<Folder>>,
-    confirming: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
 }
 
 pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, Updates) {
     let (offering, offered) = mpsc::channel(1);
-    let (taking, taken) = mpsc::channel(1);
+    let (confirming, confirmed) = mpsc::channel(1);
     let hatch = Hatch {
         offers: offering,
-        taken,
+        confirmed,
         is_occupied: false,
-        folder: folder.clone(),
-        confirming: None,
     };
     let updates = Updates {
         offers: offered,
-        taken: taking,
-        away: None,
+        confirmed: confirming,
         next: None,
         gate,
         folder,
@@ -86,46 +65,50 @@ pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, U
 }
 
 impl Updates {
-    /// The next update, or `None` once the client is gone. Once this has returned it, its sender is
-    /// told that it was read, at the next call or within 200 ms. It is cancel-safe.
+    /// Confirms the update that it gave last time, and then gives the next, or `None` once the client
+    /// is gone. So ask again, or [`confirm`](Self::confirm), as soon as an update has been dealt
+    /// with. It is cancel-safe.
     pub async fn recv(&mut self) -> Option<Vec<u8>> {
+        self.confirm_received();
         self.prepare().await?;
-        self.hand_over()
+        self.show(true)
     }
 
     /// Like [`Self::recv`], but it waits for nothing except the disk.
     pub fn try_recv(&mut self) -> Result<Vec<u8>, TryRecvError> {
-        self.away = None;
+        self.confirm_received();
         if self.next.is_none() {
             let offer = self.offers.try_recv()?;
             self.record(offer).ok_or(TryRecvError::Disconnected)?;
         }
         self.folder.as_deref().map(sync);
-        self.hand_over().ok_or(TryRecvError::Disconnected)
+        self.show(true).ok_or(TryRecvError::Disconnected)
     }
 
-    /// Like [`Self::recv`], but the update is not called read, and stays the next, until
-    /// [`Self::confirm`]. If the application ends first, its outcome stays unknown.
+    /// Gives the oldest update that has not been confirmed, and confirms nothing.
     pub async fn peek(&mut self) -> Option<Vec<u8>> {
         self.prepare().await?;
-        self.log(UpdateLog::shown)?;
-        let next = self.next.as_mut()?;
-        next.was_shown = true;
-        Some(next.update.clone())
+        self.show(false)
     }
 
-    /// Says that the application has dealt with the update that [`Self::peek`] gave, if any.
+    /// Says that the application has dealt with the update that it was last given, if any. Only then
+    /// is it read. If the application ends first, no later run shows it, and its outcome is unknown.
     pub fn confirm(&mut self) {
-        if self.next.as_ref().is_some_and(|next| next.was_shown) {
-            self.hand_over();
-            self.log(UpdateLog::finish);
-            self.away = None;
+        if self.next.take_if(|next| next.was_shown).is_some() {
+            // If a loss of power undoes this, a retry is called unknown, and is still not shown.
+            self.log(UpdateLog::confirm);
+            _ = self.confirmed.try_send(());
+        }
+    }
+
+    fn confirm_received(&mut self) {
+        if self.next.as_ref().is_some_and(|next| next.was_received) {
+            self.confirm();
         }
     }
 
     /// Waits until there is a next update, and a loss of power can no longer have it shown again.
     async fn prepare(&mut self) -> Option<()> {
-        self.away = None;
         if self.next.is_none() {
             let offer = self.offers.recv().await?;
             self.record(offer)?;
@@ -150,18 +133,11 @@ impl Updates {
         Some(())
     }
 
-    fn hand_over(&mut self) -> Option<Vec<u8>> {
-        self.log(UpdateLog::handed_over)?;
-        let (update, (away, ended)) = (self.next.take()?.update, oneshot::channel());
-        self.away = Some(away);
-        let began = Arc::new(OnceLock::new());
-        _ = self.taken.try_send(Absence {
-            began: began.clone(),
-            ended,
-        });
-        // Waking the client's task can cost this thread its turn, so that comes first.
-        _ = began.set(Instant::now());
-        Some(update)
+    fn show(&mut self, is_received: bool) -> Option<Vec<u8>> {
+        self.log(UpdateLog::shown)?;
+        let next = self.next.as_mut()?;
+        (next.was_shown, next.was_received) = (true, is_received);
+        Some(next.update.clone())
     }
 
     /// Gives `None` if the client has closed.
@@ -195,28 +171,8 @@ impl Hatch {
         if !self.is_occupied {
             return std::future::pending().await;
         }
-        if self.confirming.is_none()
-            && let Some(absence) = self.taken.recv().await
-        {
-            self.confirming = Some(Box::pin(confirm(absence, self.folder.clone())));
-        }
-        if let Some(confirming) = &mut self.confirming {
-            confirming.await;
-        }
+        let was_read = self.confirmed.recv().await.is_some();
         self.is_occupied = false;
-        self.confirming.take().is_some()
+        was_read
     }
-}
-
-/// Waits until the update that was taken can be called read, and lets later runs call it so too.
-async fn confirm(mut absence: Absence, folder: Option<Arc<Folder>>) {
-    loop {
-        let began = absence.began.get().copied();
-        let end = began.unwrap_or_else(Instant::now) + HAND_OVER;
-        if timeout_at(end, &mut absence.ended).await.is_ok() || began.is_some() {
-            break;
-        }
-    }
-    // If a loss of power undoes this, a retry is called unknown, and is still not shown.
-    folder.map(|folder| folder.gate.pass(|| folder.update_log.lock().finish()));
 }

@@ -51,7 +51,7 @@ pub enum Event {
     PingsWanted,
     /// The token will soon expire.
     TokenWanted,
-    /// The photo is stored. The receipt has been checked.
+    /// The photo is stored. The receipt has been checked. Outcomes come in the order of their photos.
     Confirmed(Name),
     Refused(Name, Refusal),
     /// Probes are numbered from 0 in each session. In a load test, `arrived_us` is when the
@@ -113,6 +113,8 @@ struct Photo {
     stream: Option<StreamId>,
     unsent: Outbox,
     receipt: Vec<u8>,
+    /// It waits here for those of earlier photos.
+    outcome: Option<Result<(), Refusal>>,
 }
 
 impl PhoneSession {
@@ -224,6 +226,7 @@ impl PhoneSession {
             stream: None,
             unsent,
             receipt: Vec::new(),
+            outcome: None,
         });
         self.flush(session);
     }
@@ -237,9 +240,21 @@ impl PhoneSession {
         self.photos.shrink_to_fit();
     }
 
+    /// The outcome of the oldest photo, if it has come. Ask after [`Self::cancel_photo`].
+    pub fn next_outcome(&mut self) -> Option<Event> {
+        let outcome = self.photos.first()?.outcome?;
+        let Photo { delivery, .. } = self.photos.remove(0);
+        self.photos.shrink_to_fit();
+        Some(match outcome {
+            Ok(()) => Event::Confirmed(delivery),
+            Err(refusal) => Event::Refused(delivery, refusal),
+        })
+    }
+
     /// The bytes of photos that have never left. An event follows when some are acknowledged.
     pub fn unsent_photo_bytes(&mut self, session: &mut Connection) -> u64 {
         let unsent = |photo: &Photo| match photo.stream {
+            _ if photo.outcome.is_some() => 0,
             Some(stream) => (session.watch_delivery(stream))
                 .map_or(0, |outstanding| photo.unsent.end() - outstanding.end),
             None => photo.unsent.end(),
@@ -391,39 +406,28 @@ impl PhoneSession {
         stream: StreamId,
         emit: &mut impl FnMut(Event),
     ) {
-        let Some(index) = self
-            .photos
-            .iter()
-            .position(|photo| photo.stream == Some(stream))
-        else {
+        let awaits = |photo: &&mut Photo| photo.stream == Some(stream) && photo.outcome.is_none();
+        let Some(photo) = self.photos.iter_mut().find(awaits) else {
             return;
         };
-        let Some(outcome) = self.photos[index].read_outcome(session, stream, &self.driver) else {
-            return;
-        };
-        let Photo { delivery, .. } = self.photos.remove(index);
-        self.photos.shrink_to_fit();
-        match outcome {
-            Ok(()) => emit(Event::Confirmed(delivery)),
-            Err(Failure::Refused(refusal)) => {
+        let mut report_wrong = |flow| emit(Event::WrongByte { flow, offset: 0 });
+        photo.outcome = match photo.read_outcome(session, stream, &self.driver) {
+            None => None,
+            Some(Ok(())) => Some(Ok(())),
+            Some(Err(Failure::Refused(refusal))) => {
                 refusal.end_stream(session, stream);
                 if refusal == Refusal::WrongByte {
-                    emit(Event::WrongByte {
-                        flow: Flow::Photo,
-                        offset: 0,
-                    });
+                    report_wrong(Flow::Photo);
                 }
-                emit(Event::Refused(delivery, refusal));
+                Some(Err(refusal))
             }
-            Err(Failure::WrongReceipt) => {
+            Some(Err(Failure::WrongReceipt)) => {
                 Refusal::Malformed.end_stream(session, stream);
-                emit(Event::WrongByte {
-                    flow: Flow::Receipt,
-                    offset: 0,
-                });
-                emit(Event::Refused(delivery, Refusal::StoreFailed));
+                report_wrong(Flow::Receipt);
+                Some(Err(Refusal::StoreFailed))
             }
-        }
+        };
+        std::iter::from_fn(|| self.next_outcome()).for_each(emit);
     }
 }
 

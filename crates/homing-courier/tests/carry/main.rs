@@ -206,6 +206,37 @@ fn a_photo_on_a_silent_session_goes_on_when_its_backend_wakes() {
 }
 
 #[test]
+fn a_pause_of_under_two_seconds_restarts_no_photo() {
+    let mut world = connected(17);
+    world.send_photo(0, 2_000_000, Persistence::Brief);
+    world.run(1000);
+    world.backends[0].paused_until = world.now + Duration::from_millis(1900);
+    world.run(15_000);
+    assert_eq!((world.count(is_start), world.outcomes().len()), (1, 1));
+}
+
+#[test]
+fn receipts_come_in_the_order_of_their_photos_through_loss_and_a_drain() {
+    for seed in 0..10 {
+        let mut world = connected(seed);
+        world.loss_percent = 15;
+        (0..40).for_each(|delivery| world.send_photo(delivery, 20, Persistence::Brief));
+        world.backends[0].store_hangs = true;
+        world.run(seed * 100);
+        world.drain(0, Duration::from_secs(30));
+        world.run(3000);
+        world.backends[0].store_hangs = false;
+        world.send_photo(40, 20, Persistence::Brief);
+        world.run(60_000);
+        let tickets = Vec::from_iter(world.outcomes().iter().map(|it| it.0));
+        assert!(
+            tickets.iter().copied().eq(0..41),
+            "seed {seed}: {tickets:?}"
+        );
+    }
+}
+
+#[test]
 fn a_failing_store_is_tried_ever_more_rarely_and_another_backend_at_once() {
     let mut world = connected(5);
     world.backends[0].store_fails = true;

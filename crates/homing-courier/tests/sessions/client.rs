@@ -156,11 +156,15 @@ async fn a_bad_token_stores_nothing_until_it_is_replaced() {
     let (depot, _server) = Depot::start(config()).await;
     let foreign = TokenKey::new(&[2; 32]).sign(&driver(), u64::MAX);
     let (courier, _) = CourierClient::new(depot.client(), "");
+    let malformed = Err(ClientError::MalformedToken);
+    assert_eq!(courier.ping(b"here").await, malformed);
+    for junk in ["junk".into(), token(u64::MAX) + &"A".repeat(70_000)] {
+        assert_eq!(courier.set_token(&junk).await, malformed);
+        assert_eq!(upload(&courier, 1, 10).await.unwrap(), malformed);
+    }
     for (bad, fault) in [
         (token(1), Fault::ExpiredToken),
         (foreign, Fault::InvalidToken),
-        ("junk".into(), Fault::InvalidToken),
-        (token(u64::MAX) + &"A".repeat(70_000), Fault::InvalidToken),
     ] {
         courier.set_token(&bad).await.unwrap();
         assert_eq!(

@@ -70,6 +70,7 @@ async fn an_update_is_read_only_when_the_application_takes_it() {
     soon(courier.upload(2.into(), vec![0])).await.unwrap();
     assert!(!first.is_finished());
     assert_eq!(soon(updates.recv()).await, Some(vec![5]));
+    updates.confirm();
     assert_eq!(first.await.unwrap(), UpdateOutcome::Read);
     assert_eq!(send(5).await.unwrap(), UpdateOutcome::Read);
     assert_eq!(send(4).await.unwrap(), UpdateOutcome::Overtaken);

@@ -72,6 +72,7 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     assert!(courier.queued().into_iter().eq((0..40).map(Name::from)));
     let mut outcomes = vec![soon(courier.next_outcome()).await.unwrap()];
+    courier.confirm_outcome().unwrap();
     while !courier.queued().is_empty() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -86,6 +87,7 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
         assert!(depot.stored(delivery) == Some(photo(delivery)));
     }
     assert!(outcomes.contains(&(39.into(), Err(Refusal::TooLarge))));
+    courier.confirm_outcome().unwrap();
     assert_eq!(fs::read_dir(photos).unwrap().count(), 0);
 }
 
@@ -118,6 +120,7 @@ async fn an_update_that_an_earlier_run_read_is_not_read_again() {
         for sequence in new {
             assert_eq!(soon(updates.recv()).await.unwrap(), sequence.to_be_bytes());
         }
+        updates.confirm();
         for pending in sent {
             assert_eq!(soon(pending).await, UpdateOutcome::Read);
         }
@@ -247,6 +250,7 @@ async fn reading_an_update_needs_no_new_room_on_the_disk() {
         .courier
         .send_numbered_update(&driver(), id(1), b"route");
     soon(updates.recv()).await.unwrap();
+    updates.confirm();
     assert_eq!(soon(sent.unwrap()).await, UpdateOutcome::Read);
     assert_eq!(blocks(), before);
 }
@@ -270,12 +274,13 @@ async fn an_update_that_was_being_handed_over_when_the_application_died_is_unkno
         assert_eq!(soon(updates.recv()).await, Some(vec![sequence]));
     }
     let at_death = fs::read(&log).unwrap();
+    updates.confirm();
     drop(courier);
-    let at_close = fs::read(&log).unwrap();
+    let confirmed = fs::read(&log).unwrap();
 
     for (left, second) in [
         (at_death, UpdateOutcome::Unknown),
-        (at_close, UpdateOutcome::Read),
+        (confirmed, UpdateOutcome::Read),
     ] {
         until(|| depot.courier.present().is_empty()).await;
         fs::write(&log, left).unwrap();
@@ -391,15 +396,31 @@ fn an_update_is_not_shown_until_its_record_is_synced_and_a_close_before_then_kee
 }
 
 #[tokio::test]
-async fn an_update_is_not_called_read_before_the_application_can_have_seen_it() {
+async fn an_update_from_recv_is_read_only_when_the_application_asks_for_the_next() {
     let (depot, _server) = Depot::start(config()).await;
     let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
     soon(courier.upload(0.into(), vec![0])).await.unwrap();
-    let sent = depot.courier.send_update(&driver(), b"route").unwrap();
+    let mut sent = depot.courier.send_update(&driver(), b"route").unwrap();
     soon(updates.recv()).await.unwrap();
-    let taken = std::time::Instant::now();
-    assert_eq!(soon(sent).await, UpdateOutcome::Read);
-    assert!(taken.elapsed() >= Duration::from_millis(200));
+    let stall = tokio::time::timeout(Duration::from_secs(1), &mut sent);
+    assert!(stall.await.is_err());
+    tokio::select! {
+        outcome = soon(sent) => assert_eq!(outcome, UpdateOutcome::Read),
+        again = updates.recv() => panic!("{again:?}"),
+    }
+}
+
+#[tokio::test]
+async fn an_outcome_from_next_outcome_stays_in_the_folder_until_the_next_is_asked_for() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (folder, _) = folder_with(&depot, 2).await;
+    for expected in [&[0_u64][..], &[0, 1], &[1]] {
+        let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        for &delivery in expected {
+            let outcome = soon(courier.next_outcome()).await;
+            assert_eq!(outcome, Ok((delivery.into(), Ok(()))));
+        }
+    }
 }
 
 /// These files are as release 0.2.0 writes them. It names the owner only after a first session.
@@ -436,6 +457,7 @@ async fn a_folder_of_the_last_release_opens_whole() {
                 Ok((delivery.into(), outcome))
             );
         }
+        courier.confirm_outcome().unwrap();
         assert_eq!(depot.stored(3).unwrap(), b"first");
         let retry = depot
             .courier

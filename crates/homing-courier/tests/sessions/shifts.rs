@@ -51,59 +51,17 @@ async fn a_photo_that_is_queued_before_any_session_stays_its_drivers() {
 }
 
 #[tokio::test]
-async fn a_new_folder_takes_a_photo_only_once_it_is_somebodys() {
+async fn a_folder_is_not_opened_until_its_driver_is_known() {
     let (depot, _server) = Depot::start(config()).await;
     let (folder, login) = (tempfile::tempdir().unwrap(), watch::Sender::new(None));
-    let options = logged_in(&login, folder.path());
-    let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
-    assert_refuses_nobodys_photo(&courier, folder.path()).await;
-    login.send_replace(Some(token(u64::MAX)));
-    soon(courier.enqueue(1.into(), vec![1])).await.unwrap();
-    assert_eq!(
-        std::fs::read(folder.path().join("v1/driver")).unwrap(),
-        b"ann"
-    );
-}
-
-#[tokio::test]
-async fn a_client_without_a_source_refuses_photos_until_it_is_given_a_token() {
-    let (depot, _server) = Depot::start(config()).await;
-    for first in [None, Some("malformed".to_owned())] {
-        let folder = tempfile::tempdir().unwrap();
+    for token in [None, Some("malformed".to_owned())] {
         let options = ClientOptions {
-            token: first,
-            token_source: None,
-            folder: Some(folder.path().to_owned()),
+            token,
+            ..logged_in(&login, folder.path())
         };
-        let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
-        assert_refuses_nobodys_photo(&courier, folder.path()).await;
-        courier.set_token(&token(1)).await.unwrap();
-        soon(courier.enqueue(1.into(), vec![1])).await.unwrap();
-    }
-}
-
-async fn assert_refuses_nobodys_photo(courier: &CourierClient, folder: &Path) {
-    let error = soon(courier.enqueue(1.into(), vec![1])).await.unwrap_err();
-    assert!(matches!(&error, ClientError::Queue(why) if why.contains("name the driver")));
-    let photos = std::fs::read_dir(folder.join("v1/photos")).unwrap();
-    assert_eq!(photos.count(), 0);
-}
-
-#[tokio::test]
-async fn a_client_that_names_no_driver_queues_without_a_token_once_its_folder_has_had_one() {
-    let (depot, _server) = Depot::start(config()).await;
-    let folder = tempfile::tempdir().unwrap();
-    let runs = [Some(token(1)), None, Some(token(u64::MAX))];
-    for (delivery, answer) in (0..).zip(runs) {
-        let login = watch::Sender::new(answer);
-        let options = logged_in(&login, folder.path());
-        let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
-        soon(courier.enqueue(delivery.into(), vec![7]))
-            .await
-            .unwrap();
-        if delivery == 2 {
-            until(|| (0..3).all(|it| depot.stored(it) == Some(vec![7]))).await;
-        }
+        let error = CourierClient::with_options(depot.client(), options).unwrap_err();
+        assert!(error.to_string().contains("name the driver"));
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
     }
 }
 
@@ -117,11 +75,11 @@ async fn a_folder_takes_no_photo_while_another_driver_is_logged_in() {
 
     let login = watch::Sender::new(Some(bobs_token()));
     let options = logged_in(&login, folder.path());
-    let (courier, _) = CourierClient::with_options(depot.client(), options).unwrap();
-    let queued = soon(courier.enqueue(1.into(), vec![1])).await;
-    assert!(matches!(queued, Err(ClientError::Queue(_))), "{queued:?}");
+    let (courier, _) = CourierClient::for_driver(depot.client(), driver(), options).unwrap();
     let refused = Err(ClientError::Rejected(Fault::InvalidToken));
     assert_eq!(soon(courier.upload(1.into(), vec![1])).await, refused);
+    let queued = soon(courier.enqueue(1.into(), vec![1])).await;
+    assert!(matches!(queued, Err(ClientError::Queue(_))), "{queued:?}");
 
     login.send_replace(Some(token(u64::MAX)));
     soon(courier.enqueue(2.into(), vec![2])).await.unwrap();

@@ -68,7 +68,7 @@ impl Connection {
     }
 
     /// Client: a balancer has said that it cannot reach the backend, which has not answered since.
-    pub(crate) fn is_doubted(&self) -> bool {
+    pub fn is_doubted(&self) -> bool {
         let paths = self.paths.as_client();
         paths.and_then(ClientPaths::wait_in_doubt).is_some()
     }

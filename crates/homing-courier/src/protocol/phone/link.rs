@@ -6,13 +6,16 @@ use super::Sessions;
 use crate::Name;
 use crate::protocol::{PhoneSession, UpdateAnswer};
 
+/// Without a balancer's doubt, the transport reports a silence only once it has lasted this long.
+const UNDOUBTED_SILENCE_US: u64 = 900_000;
+
 #[derive(Debug)]
 pub(super) struct Link {
     pub session: u32,
     pub protocol: PhoneSession,
     pub is_welcomed: bool,
     pub is_draining: bool,
-    pub is_silent: bool,
+    pub silent_since_us: Option<u64>,
     /// Updates were left in the stream, because the application had not read earlier ones.
     pub has_unread: bool,
     /// The number under which this session carries the latest probe, until that is echoed.
@@ -30,7 +33,7 @@ impl Link {
             protocol,
             is_welcomed: false,
             is_draining: false,
-            is_silent: false,
+            silent_since_us: None,
             has_unread: false,
             probe: None,
             answers_end: 0,
@@ -56,6 +59,16 @@ impl Link {
         self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, answer));
     }
 
+    pub fn fall_silent(&mut self, sessions: &mut impl Sessions, now_us: u64) {
+        let is_doubted = sessions.with(self.session, |it| it.is_doubted());
+        let lasted_us = if is_doubted { 0 } else { UNDOUBTED_SILENCE_US };
+        (self.silent_since_us).get_or_insert(now_us.saturating_sub(lasted_us));
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent_since_us.is_some()
+    }
+
     pub fn carries(&self, delivery: &Name) -> bool {
         (self.protocol.unconfirmed()).any(|(carried, _)| carried == delivery)
     }
@@ -76,7 +89,7 @@ impl Link {
     pub fn is_spent(&mut self, sessions: &mut impl Sessions) -> bool {
         !self.has_photos()
             && self.probe.is_none()
-            && (self.is_silent
+            && (self.is_silent()
                 || self.act(sessions, PhoneSession::acknowledged) >= self.answers_end)
     }
 }

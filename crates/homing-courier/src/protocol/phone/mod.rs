@@ -78,7 +78,7 @@ pub enum End {
 /// act on what it returns.
 ///
 /// New work goes on the newest session. An older one keeps the photos that it has begun, and they
-/// are sent on the newest as well only if it falls silent.
+/// are sent on the newest as well only if it stays silent.
 #[derive(Debug)]
 pub struct Phone {
     instance: u64,
@@ -146,8 +146,8 @@ impl Phone {
         let link = &mut self.links[index];
         match event {
             Transport::Draining => link.is_draining = true,
-            Transport::Silent => link.is_silent = true,
-            Transport::Heard => link.is_silent = false,
+            Transport::Silent => link.fall_silent(sessions, now_us),
+            Transport::Heard => link.silent_since_us = None,
             Transport::Readable(CONTROL_STREAM)
                 if (self.inbox.as_ref()).is_some_and(|inbox| inbox.is_full(session)) =>
             {
@@ -168,6 +168,7 @@ impl Phone {
     /// Does whatever has become possible, and returns the events since the last call.
     pub fn advance(&mut self, sessions: &mut impl Sessions, now_us: u64) -> Vec<PhoneEvent> {
         self.read_held_updates(sessions, now_us);
+        self.take_held_outcomes(sessions, now_us);
         if let Some(newest) = self.links.last_mut() {
             self.pings.advance(sessions, newest, &mut self.events);
             self.repeat_probe(sessions);
@@ -347,11 +348,20 @@ impl Phone {
         }
     }
 
+    /// Takes the outcomes that waited behind a photo which has since been cancelled.
+    fn take_held_outcomes(&mut self, sessions: &mut impl Sessions, now_us: u64) {
+        while let Some((index, event)) = (self.links.iter_mut().enumerate())
+            .find_map(|(index, link)| Some((index, link.protocol.next_outcome()?)))
+        {
+            self.take(sessions, index, event, now_us);
+        }
+    }
+
     fn repeat_probe(&mut self, sessions: &mut impl Sessions) {
         if self.awaits_echo
             && let [older @ .., newest] = &mut self.links[..]
             && newest.probe.is_none()
-            && (older.iter()).all(|link| link.probe.is_none() || link.is_silent)
+            && (older.iter()).all(|link| link.probe.is_none() || link.is_silent())
         {
             let (session, number) = newest.send_probe(sessions);
             self.events.push(PhoneEvent::ProbeResent(session, number));

@@ -1,22 +1,29 @@
 //! The photos that have no receipt. They go one after another, oldest first, so that each receipt
 //! comes as early as the link allows and a session's end cuts off only one.
+//! A backend stores one session's photos in order, so none begins while an earlier one is only on
+//! another session.
 //!
 //! A refusal does not say whether the store has failed, or cannot take that one photo. So a refused
 //! photo goes to the back, and its failures pause only the photos that have failed too. The others
 //! pause only when their own first tries fail.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use super::link::Link;
 use super::{PhoneEvent, Sessions};
 use crate::Name;
 use crate::protocol::pattern::mix;
-use crate::protocol::{Contents, Refusal};
+use crate::protocol::{Contents, PhoneSession, Refusal};
 
 /// The next photo begins when no more than this is left to send, so that the link never idles.
 const LEAD_BYTES: u64 = 16 * 1024;
 /// How many photos may wait for their receipts at once.
 const MAX_UNCONFIRMED: usize = 16;
+
+/// A photo is begun again elsewhere once its session has been silent for this long, or at once if it
+/// is no larger than `LEAD_BYTES`, and so costs no more than a ping.
+const PATIENCE_US: u64 = 2_000_000;
 
 /// The pause after a store's first failure. It doubles with each further one.
 const FIRST_PAUSE_US: u64 = 500_000;
@@ -48,6 +55,8 @@ pub(super) struct Photos {
     waiting: VecDeque<(Photo, u32)>,
     /// The pause of first tries, and that of retries. They are made when a store first fails.
     pauses: Option<Box<[Pause; 2]>>,
+    /// When the photo whose turn it is stops waiting for a silent session.
+    copy_at_us: Option<NonZeroU64>,
 }
 
 #[derive(Debug, Default)]
@@ -79,8 +88,9 @@ impl Photos {
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
-        let pauses = self.pauses.as_deref()?;
-        pauses.iter().filter_map(|pause| pause.until_us).min()
+        let pauses = self.pauses.as_deref().into_iter().flatten();
+        let ends = pauses.filter_map(|pause| pause.until_us);
+        ends.chain(self.copy_at_us.map(u64::from)).min()
     }
 
     /// Ends the pauses, because a new session may have a backend whose store works.
@@ -108,25 +118,28 @@ impl Photos {
         for pause in self.pauses_mut() {
             pause.until_us.take_if(|until_us| *until_us <= now_us);
         }
+        self.copy_at_us = None;
         let [older @ .., newest] = links else { return };
         // What began there would probably have to begin again.
-        if newest.is_draining || newest.is_silent {
+        if newest.is_draining || newest.is_silent() {
             return;
         }
         let waiting = self.waiting.iter().enumerate();
         let due = waiting.filter(|(_, (_, failures))| !self.is_paused(*failures));
         for (index, (photo, _)) in due.take(MAX_UNCONFIRMED) {
             let delivery = &photo.delivery;
-            let is_moving = |link: &Link| !link.is_silent && link.carries(delivery);
-            let is_first = self.position(delivery) == Some(index);
-            if !is_first || is_moving(newest) || older.iter().any(is_moving) {
+            if self.position(delivery) != Some(index) || newest.carries(delivery) {
                 continue;
             }
-            let moving = older.iter_mut().chain([&mut *newest]);
-            let unsent: u64 = (moving.filter(|link| !link.is_silent))
-                .map(|link| link.act(sessions, |protocol, it| protocol.unsent_photo_bytes(it)))
-                .sum();
-            if unsent > LEAD_BYTES {
+            let patience_us = PATIENCE_US * u64::from(photo.contents.size() > LEAD_BYTES);
+            let given_up_us = |link: &Link| link.silent_since_us.map(|it| it + patience_us);
+            for carrier in older.iter().filter(|link| link.carries(delivery)) {
+                if given_up_us(carrier).is_none_or(|at_us| now_us < at_us) {
+                    self.copy_at_us = given_up_us(carrier).and_then(NonZeroU64::new);
+                    return;
+                }
+            }
+            if newest.act(sessions, PhoneSession::unsent_photo_bytes) > LEAD_BYTES {
                 return;
             }
             newest.act(sessions, |protocol, connection| {
