@@ -102,7 +102,7 @@ class Fleet:
     """Balancer N is 127.0.0.N inside the fleet, and backend N is 127.0.1.N.
 
     For nodes elsewhere, give the balancers' tunnel addresses as `seeds`, and the backends' `network`.
-    `endpoints` are those of a bucket that runs already.
+    `endpoints` are those of a bucket that runs already, and `folder` is a store outside the fleet's files.
     """
 
     def __init__(
@@ -114,6 +114,7 @@ class Fleet:
         ledger: postgres.Ledger | None = None,
         network: str = "127.0.1.0/24",
         endpoints: Sequence[str] = (),
+        folder: Path | None = None,
     ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
@@ -129,6 +130,8 @@ class Fleet:
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
         run(HOMING, "init", *init)
+        if folder:
+            config.put(self.config, "courier.photos", folder)
         if on_minio:
             self.minio = bucket.start(self.config)
         if on_service:

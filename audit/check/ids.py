@@ -25,10 +25,15 @@ class Meaning(NamedTuple):
 
 
 class Opener:
-    def __init__(self, secret_files: str) -> None:
+    """It opens the IDs of backends whose addresses start with `network`."""
+
+    def __init__(
+        self, secret_files: str, network: str = "127.0.2.", epochs: int = EPOCHS
+    ) -> None:
+        self.network = network
         secrets = dict.fromkeys(re.findall("[0-9a-f]{64}", secret_files))
         self.keys = defaultdict(list)
-        for epoch in range(EPOCHS):
+        for epoch in range(epochs):
             for index, secret in enumerate(map(bytes.fromhex, secrets)):
                 key = Cipher(id_key(secret, epoch), modes.ECB()).decryptor()
                 first_byte = epoch % LABELS << 5 | LENGTH - 1
@@ -37,7 +42,7 @@ class Opener:
     def open(self, wire: bytes) -> Meaning | None:
         for epoch, old, key in self.keys[wire[0]] if len(wire) == LENGTH else []:
             host, port, zero, *nonce = struct.unpack("!4sHHII", key.update(wire[1:]))
-            if zero == 0 and host[:3] == bytes([127, 0, 2]):
+            if zero == 0 and socket.inet_ntoa(host).startswith(self.network):
                 incarnation, counter = nonce
                 return Meaning(
                     socket.inet_ntoa(host), port, incarnation, counter, epoch, old

@@ -1,0 +1,1 @@
+"""Records what phones and a dispatcher send and get while a whole site fails, and checks the record."""

@@ -1,0 +1,78 @@
+"""Arrivals, departures and photos' events. Each backend numbers those of a kind, so a loss shows."""
+
+from itertools import pairwise
+
+from recorder.check.pings import answers_to
+from recorder.check.record import NEVER, Record, by, driver_of
+
+KINDS = "arrived", "departed", "photo"
+LOST = "D4/D7 events are lost only with a backend or NATS server"
+# What may differ between two copies of an event.
+OF_A_COPY = {"t": None, "reply": None}
+
+
+def numbering(r: Record) -> None:
+    for kind in KINDS:
+        for backend, events in by(r[f"on_{kind}"], "backend").items():
+            node = r.node_of[backend]
+            start = {"number": 0, "time_ms": events[0]["time_ms"] - 9000}
+            for old, new in pairwise(
+                [start, *sorted(events, key=lambda e: e["number"])]
+            ):
+                is_new = new["number"] != old["number"]
+                is_copy = new["id"] and new | OF_A_COPY == old | OF_A_COPY
+                rule = "D4 each event comes once, or again with its ID"
+                r.holds(rule, is_new or is_copy, new["t"], new)
+                a, b = r.clock(old["time_ms"]), r.clock(new["time_ms"])
+                if not r.may_lose_events(a, b, node):
+                    what = (
+                        f"{node}'s {kind} went from {old['number']} to {new['number']}"
+                    )
+                    r.holds(LOST, new["number"] <= old["number"] + 1, new["t"], what)
+
+
+def sessions(r: Record) -> None:
+    for kind in KINDS:
+        for id, events in by(r[f"on_{kind}"], "session").items():
+            first, session = events[0], r.by_id.get(id)
+            # A backend that regains its lease announces its drivers again, and says so.
+            numbers = {it["number"] for it in events if not it.get("again")}
+            said = first["driver"], r.node_of[first["backend"]]
+            is_own = not session or said == (
+                driver_of(session["phone"]),
+                session["node"],
+            )
+            is_right = is_own and (kind == "photo" or len(numbers) <= 1)
+            rule = "D4 a session arrives and departs once, as its driver"
+            r.holds(rule, is_right, first["t"], events)
+    for s in r.sessions.values():
+        if (
+            s["id"] in r.arrived
+            and s["id"] in r.ended
+            and s["end"] < r.over - 3
+            and r.logged(r.ended[s["id"]]) < r.over - 1
+            and not r.may_lose_events(s["t"], NEVER, s["node"])
+        ):
+            what = f"{s['id']} on {s['node']} never departed"
+            r.holds(LOST, s["id"] in r.departed, s["end"], what)
+
+
+def losses(r: Record) -> None:
+    """Counts every lost event, whatever the faults, except after a backend's last."""
+    acks = by(r["acked"], "reply")
+    for kind in KINDS:
+        heard, kept = r[f"on_{kind}"], r[f"kept_{kind}"]
+        copies = by(heard, lambda it: (it["backend"], it["number"]))
+        rules = {f"E1 a subscriber hears each `{kind}`": heard}
+        if r.plan["has_stream"]:
+            rules[f"J2 the stream keeps each `{kind}`"] = kept
+        for rule, events in rules.items():
+            got = {(it["backend"], it["number"]) for it in events}
+            for backend, known in by(heard + kept, "backend").items():
+                times = {it["number"]: r.clock(it["time_ms"]) for it in known}
+                t = times[max(times)]
+                for number in range(min(max(times), len(times) + 100_000), 0, -1):
+                    if (t := times.get(number, t)) < r.over - 1:
+                        said = answers_to(copies.get((backend, number), []), acks)
+                        what = f"{r.node_of[backend]}'s number {number} is missing; NATS said {said}"
+                        r.holds(rule, (backend, number) in got, t, what)

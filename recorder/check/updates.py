@@ -1,0 +1,119 @@
+"""The answers to updates, revocations and `homing.online`, judged by what the phones saw."""
+
+from collections import Counter
+
+from recorder.check.record import Event, Record, by, is_steady
+
+
+def identity(event: Event) -> tuple[str, str, int]:
+    """An update's driver, sender and sequence. Its head also says which try it is."""
+    driver, sender, sequence, _ = event["head"].split()
+    return driver, sender, int(sequence)
+
+
+def showings(r: Record) -> None:
+    pushes, last = {it["head"]: it for it in r["push"]}, dict[tuple[str, str], int]()
+    for it in r["shown"]:
+        driver, sender, sequence = identity(it)
+        is_intact = pushes[it["head"]]["sha"] == it["sha"] and driver == it["driver"]
+        r.holds("B1/D1 an update is intact and its driver's", is_intact, it["t"], it)
+        before = last.get((driver, sender), -1)
+        rule = "C10/D2 updates show once and in rising order"
+        r.holds(rule, sequence > before, it["t"], f"{it['head']} came after {before}")
+        last[driver, sender] = max(sequence, before)
+
+
+def answers(r: Record) -> None:
+    pushes, tries = {it["head"]: it for it in r["push"]}, by(r["shown"], "head")
+    shown = by(r["shown"], identity)
+    of_sender = by(r["shown"], lambda it: identity(it)[:2])
+    for it in r["pushed"]:
+        result, update, push = it["result"], identity(it), pushes[it["head"]]
+        since, t, via, driver = push["t"], it["t"], push["via"], update[0]
+        what = f"{it['head']} gave {result} after {t - since:.2f} s"
+        is_answered, is_calm = not result.startswith("no-"), not r.during(since - 8, t)
+        if result == "read":
+            is_true = shown[update] and shown[update][0]["t"] < t + 0.1
+            r.holds("D1 read means that the app took it", is_true, t, what)
+        elif result in ("offline", "backed-up"):
+            rule = "D1 offline and backed-up sent nothing"
+            r.holds(rule, it["head"] not in tries, t, what)
+        elif result == "superseded":
+            has_later = any(identity(each) > update for each in of_sender[update[:2]])
+            is_true = has_later and not shown[update]
+            r.holds("D1 superseded is never shown", is_true, t, what)
+        if result == "offline":
+            holders = [each["node"] for each in r.held(driver, since, t)]
+            rule = "D1 offline means that no backend has the driver"
+            r.holds(rule, not holders, t, f"{what}, but {holders} had it")
+        if is_calm:
+            is_good = result != "invalid" and t - since < 5.5 and (is_answered or via)
+            r.holds("D1 a healthy fleet answers in time", is_good, t, what)
+        phone = int(driver[1:])
+        if (
+            is_answered
+            and phone % 9
+            and is_steady(phone)
+            and not r.during(since - 15, t)
+            and any(r.held(driver, since, t))
+        ):
+            rule = "D1 a reading phone in a healthy fleet gets its update"
+            r.holds(rule, result in ("read", "superseded"), t, what)
+        if via and is_calm and not r.during(0, t, {"down", "drain"}, r.node_of[via]):
+            r.holds("D3 a via subject works", is_answered, t, what)
+    for it in r["malformed"]:
+        if not it["result"].startswith("no-"):
+            rule = "D1 a malformed request is invalid"
+            r.holds(rule, it["result"] == "invalid", it["t"], it)
+
+
+def online(r: Record) -> None:
+    backends, started = r.plan["backends"], r["start"][0]["t"]
+    for it in r["online"]:
+        since, t = it["since"], it["t"]
+        counts = [page["backends"] for page in it["pages"]]
+        if since > started + 12.5 and not r.during(since - 8, t):
+            is_whole = counts == [backends] * backends
+            r.holds("D5 every backend answers online", is_whole, t, counts)
+        if set(counts) == {len(counts)}:
+            listed = {s["session"] for page in it["pages"] for s in page["sessions"]}
+            held = (s for n in range(1000, 2100) for s in r.held(f"d{n}", since, t))
+            missing = Counter(s["node"] for s in held if s["id"] not in listed)
+            rule = "D5 a complete answer to online has every session"
+            r.holds(rule, not missing, t, f"{len(counts)} answered, without {missing}")
+
+
+def revocations(r: Record) -> None:
+    for it in r["saved"]:
+        # The ledger moves an unsigned number into the signed range.
+        row = int(it["body"] or 2**64 - 1) - 2**63
+        r.holds("D6 a revocation is saved", it["row"] == str(row), it["t"], it)
+    heard = r["on_ping"] + r["on_photo"] + r["on_arrived"]
+    acts = by(heard, lambda it: it["subject"].split(".")[2])
+    shown, pushed = by(r["shown"], "driver"), {it["head"]: it["t"] for it in r["push"]}
+    requests = by(r["revoke"], "driver")
+    for it in (it for it in r["revoked"] if it["result"] == "revoked"):
+        driver, t = it["driver"], it["t"]
+        end = next((each["t"] for each in requests[driver] if each["t"] > t), r.over)
+        if it["body"] == "0":
+            refusals = [
+                f"{s['node']} after {s['end'] - t:.2f} s"
+                for s in r.of_phone[int(driver[1:])]
+                if t < s["t"] and s["end"] < end and "code: 3" in s["why"]
+            ]
+            rule = "D6 a lifted revocation lets the driver in"
+            r.holds(rule, not refusals, t, f"{driver} was refused by {refusals}")
+            continue
+        later = [
+            (at, act["e"])
+            for act in acts[driver]
+            if t + 0.02 < (at := r.clock(act.get("ms") or act["time_ms"])) < end
+        ]
+        later += [
+            (act["t"], "shown")
+            for act in shown[driver]
+            if t < pushed[act["head"]] and act["t"] < end
+        ]
+        last = max([t, *(at for at, _ in later)])
+        what = f"{driver}: {dict(Counter(kind for _, kind in later))}, up to {last - t:.2f} s after {it}"
+        r.holds("D6/Z3 a revoked driver is shut out", not later, t, what)
