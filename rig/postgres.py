@@ -93,7 +93,8 @@ class Postgres(Server):
         self.start()
 
     def promote(self) -> None:
-        need(self.sql("SELECT pg_promote()") == "t", "the standby is not promoted")
+        """Not by `pg_promote()`, whose snapshot can hold up the replay that it waits for."""
+        run(*AS_USER, program("pg_ctl"), "-D", self.data, "promote")
 
     def signal_children(self, number: int) -> list[int]:
         """Each has a session of its own, so no signal reaches them all."""

@@ -48,19 +48,10 @@ impl Ledger {
     pub fn new(location: Location) -> Self {
         let id = Arc::new(Mutex::new(None));
         let parts = match location {
-            Location::File(path) => vec![Queue::start(Sqlite::new(path), Part::WHOLE, id.clone())],
-            Location::Postgres(urls) => (urls.iter().enumerate())
-                .map(|(index, url)| {
-                    Queue::start(
-                        Postgres::new(url.clone()),
-                        Part {
-                            index,
-                            of: urls.len(),
-                        },
-                        id.clone(),
-                    )
-                })
-                .collect(),
+            Location::File(path) => Queue::start(vec![Sqlite::new(path)], &id),
+            Location::Postgres(urls) => {
+                Queue::start(urls.into_iter().map(Postgres::new).collect(), &id)
+            }
         };
         Self {
             parts: parts.into(),

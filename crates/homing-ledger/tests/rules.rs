@@ -22,7 +22,7 @@ impl Subject {
     }
 
     async fn sqlite() -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = support::new_folder();
         let ledger = Ledger::new(Location::File(folder.path().join("ledger")));
         ledger.create().await.unwrap();
         Self::Real(ledger, Some(folder)).opened().await

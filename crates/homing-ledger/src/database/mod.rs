@@ -13,7 +13,7 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// One connection. Its worker has a thread to itself, so a call may block.
+/// One connection. Its ledger has a thread to itself, so one that has a single part may block.
 pub(crate) trait Database: Send + 'static {
     /// Names the database in messages, with no password.
     fn place(&self) -> String;

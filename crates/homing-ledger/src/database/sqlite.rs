@@ -13,8 +13,12 @@ use crate::rules::{head, schema};
 use crate::script::{Rows, Script, Statement, Value};
 use crate::{Error, LedgerId, Part, Refusal};
 
-/// How long to wait for another process's transaction.
-const BUSY: Duration = Duration::from_secs(4);
+/// Waits about 4 s for another process's transaction. SQLite's own handler sleeps for up to 100 ms at a
+/// time, and a busy neighbour takes the lock again meanwhile.
+fn wait_for_lock(tries: i32) -> bool {
+    std::thread::sleep(Duration::from_micros(500));
+    tries < 7000
+}
 
 pub(crate) struct Sqlite {
     path: PathBuf,
@@ -28,9 +32,9 @@ impl Sqlite {
     }
 
     fn connection(&self, flags: OpenFlags) -> rusqlite::Result<Connection> {
-        let connection =
+        let mut connection =
             Connection::open_with_flags(&self.path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        connection.busy_timeout(BUSY)?;
+        connection.busy_handler(Some(wait_for_lock))?;
         connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
         prepare(&connection);
         Ok(connection)
@@ -116,7 +120,7 @@ pub(crate) fn prepare(connection: &Connection) {
 /// Makes the tables, unless they exist.
 pub(crate) fn found(connection: &mut Connection, id: LedgerId, part: Part) -> rusqlite::Result<()> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    if !transaction.table_exists(None, "head")? {
+    if !(transaction.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'head'")?).exists([])? {
         transaction.execute_batch(&schema("INTEGER"))?;
         for statement in &head::found(id, part).statements {
             execute(&transaction, statement, 0)?;

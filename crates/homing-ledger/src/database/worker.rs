@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -50,39 +51,47 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// `id` is shared by a ledger's parts, and is set by the first to connect.
-    pub(crate) fn start(
-        database: impl Database,
-        part: Part,
-        id: Arc<Mutex<Option<LedgerId>>>,
-    ) -> Self {
-        let (requests, queue) = mpsc::channel(QUEUE);
-        let place = database.place().into();
-        let worker = Worker {
-            database,
-            part,
-            id,
-            found: None,
-            failure: None,
-            process: u64::from_le_bytes(super::random()),
-            confirmed: Tally::default(),
-        };
+    /// Starts one thread for all the parts. `id` is set by the first to connect, if nothing has set it.
+    pub(crate) fn start(parts: Vec<impl Database>, id: &Arc<Mutex<Option<LedgerId>>>) -> Vec<Self> {
+        let (of, process) = (parts.len(), u64::from_le_bytes(super::random()));
+        let (queues, workers): (Vec<_>, Vec<_>) = (parts.into_iter().enumerate())
+            .map(|(index, database)| {
+                let (requests, queue) = mpsc::channel(QUEUE);
+                let (part, place) = (Part { index, of }, database.place().into());
+                let worker = Worker {
+                    database,
+                    part,
+                    id: id.clone(),
+                    found: None,
+                    failure: None,
+                    process,
+                    confirmed: Tally::default(),
+                };
+                (
+                    Self {
+                        requests,
+                        part,
+                        place,
+                    },
+                    (worker, queue),
+                )
+            })
+            .unzip();
         let thread = std::thread::Builder::new()
             .name("ledger".into())
             .spawn(move || {
                 let runtime = tokio::runtime::Builder::new_current_thread()
                     .enable_all()
                     .build();
+                let workers = workers
+                    .into_iter()
+                    .map(|(worker, queue)| worker.serve(queue));
                 runtime
                     .expect("a runtime for the ledger")
-                    .block_on(worker.serve(queue));
+                    .block_on(join_all(workers));
             });
         thread.expect("a thread for the ledger");
-        Self {
-            requests,
-            part,
-            place,
-        }
+        queues
     }
 
     pub(crate) async fn found(&self, id: LedgerId) -> Result<(), Error> {

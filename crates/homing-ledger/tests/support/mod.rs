@@ -2,8 +2,13 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
+/// In memory where it can be, since a busy disk could outlast a call's patience.
+pub fn new_folder() -> tempfile::TempDir {
+    (tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())).unwrap()
+}
+
 /// Runs statements as the server's owner.
-pub async fn administer(url: &str, statements: &str) {
+async fn administer(url: &str, statements: &str) {
     let plain = url.split('?').next().unwrap();
     let (client, connection) = tokio_postgres::connect(plain, tokio_postgres::NoTls)
         .await

@@ -1,0 +1,125 @@
+"""Receipts a second, their wait and the servers' cores, for a PostgreSQL ledger with a synchronous standby.
+
+Each LOAD is BACKENDS:RATE, and runs on the same ledger. A checkpoint starts with it, so that it pays for
+writing whole pages. Every answer is checked. Twenty million rows take 12 GB, and the log up to 16 GB more.
+
+    cargo build --release -p homing-ledger --examples
+    HOMING=target/release/homing rig/run bench/ledger/run.py 400:8300
+"""
+
+import argparse
+import contextlib
+import os
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from rig.case import expect
+from rig.postgres import AS_USER, Ledger, Postgres, program
+from rig.process import EXAMPLES, Process, run
+
+LOAD = EXAMPLES / "ledger-load"
+DRIVERS = 2_000_000
+# The settings that docs/ledger.md advises.
+SETTINGS = {
+    "max_connections": "2100",
+    "shared_buffers": "8GB",
+    "max_wal_size": "8GB",
+    "maintenance_work_mem": "1GB",
+}
+# Rows like the load's own. Building the indexes last leaves their pages fuller than use would.
+FILL = """
+    SET search_path = homing;
+    CREATE TEMP TABLE names AS SELECT row_number() OVER () - 1 AS n, name FROM (
+        SELECT ('driver-' || lpad(i::text, 7, '0'))::bytea AS name FROM generate_series(0, {drivers} - 1) AS i) AS made
+        WHERE get_byte(sha256(name), 1) % {parts} = {part};
+    INSERT INTO drivers (id) SELECT substr(sha256(name), 1, 16) FROM names ON CONFLICT DO NOTHING;
+    ALTER TABLE photos DROP CONSTRAINT photos_pkey; DROP INDEX photos_by_time;
+    INSERT INTO photos (driver, delivery, digest, bytes, object, at_us)
+        SELECT name, delivery, sha256(delivery), 250000,
+               'v2/photos/' || name || '/' || delivery || '.' || delivery, round * {drivers}::bigint + n
+        FROM generate_series(1, {rounds}) AS round, names,
+             LATERAL (SELECT substr(md5(round || ' ' || n), 1, 16)::bytea AS delivery) AS made;
+    ALTER TABLE photos ADD PRIMARY KEY (driver, delivery); CREATE INDEX photos_by_time ON photos (at_us)
+"""
+
+
+def cpu_seconds(server: Postgres) -> float:
+    pid, ticks = server.process.child.pid, 0
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    for process in pid, *children:
+        with contextlib.suppress(OSError):
+            stat = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2]
+            ticks += sum(map(int, stat.split()[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def usage(ledgers: list[Ledger]) -> list[float]:
+    """The time, the primaries' and standbys' CPU seconds, and the megabytes of log."""
+    log = "SELECT pg_current_wal_lsn() - '0/0'"
+    return [
+        time.monotonic(),
+        sum(cpu_seconds(it.primary) for it in ledgers),
+        sum(cpu_seconds(it.standby) for it in ledgers),
+        sum(int(it.sql(log)) for it in ledgers) / 1e6,
+    ]
+
+
+def start(parts: int, rows: int) -> list[Ledger]:
+    ledgers = [Ledger(servers=[Postgres()]) for _ in range(parts)]
+    run(LOAD, " ".join(it.url() for it in ledgers), "--seconds=0", "--backends=1")
+
+    def fill(part: int) -> None:
+        ledger = ledgers[part]
+        for name, value in SETTINGS.items():
+            ledger.sql(f"ALTER SYSTEM SET {name} = '{value}'")
+        ledger.primary.stop()
+        run(*AS_USER, program("pg_resetwal"), "--wal-segsize=16", ledger.primary.data)
+        ledger.primary.start("-c", "wal_level=minimal", "-c", "max_wal_senders=0")
+        rounds = rows // DRIVERS
+        ledger.sql(FILL.format(drivers=DRIVERS, parts=parts, part=part, rounds=rounds))
+        ledger.sql("VACUUM ANALYZE")
+        ledger.primary.stop()
+        ledger.primary.start()
+        ledger.servers.append(standbys[part])
+        ledger.primary.set("synchronous_standby_names", "*")
+        ledger.replace_standby()
+
+    standbys = [Postgres() for _ in ledgers]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(fill, range(parts)))
+    os.sync()
+    return ledgers
+
+
+def measure(ledgers: list[Ledger], backends: str, rate: str, seconds: int) -> None:
+    url = " ".join(it.url() for it in ledgers)
+    sizes = "--backends", backends, "--rate", rate, "--seconds", seconds
+    load = Process("load", LOAD, url, *sizes, "--warm-up=5")
+    expect(load.line(300) == "started", "the load did not start")
+    time.sleep(4)
+    for ledger in ledgers:
+        ledger.sql("CHECKPOINT")
+    before = usage(ledgers)
+    timings = load.line(seconds + 300)
+    elapsed, *used = (now - then for now, then in zip(usage(ledgers), before))
+    primaries, standbys, log = (it / elapsed for it in used)
+    verdict = load.line(600)
+    print(f"{backends} backends: {timings}; ", end="")
+    print(f"cores {primaries:.1f} + {standbys:.1f}; log {log:.0f} MB/s; {verdict}")
+    expect(load.child.wait() == 0, load.log())
+
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("loads", nargs="+", metavar="LOAD")
+parser.add_argument("--rows", type=int, default=20_000_000, help="in all parts")
+parser.add_argument("--parts", type=int, default=1, choices=[1, 2, 4, 8])
+parser.add_argument("--seconds", type=int, default=60)
+options = parser.parse_args()
+most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+started = start(options.parts, options.rows)
+for asked in options.loads:
+    backends, rate = asked.split(":")
+    measure(started, backends, rate, options.seconds)

@@ -1,0 +1,241 @@
+//! What a handle adds to the rules: races, parts, and files that come and go.
+
+mod support;
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use futures_util::future::join_all;
+use homing_ledger::*;
+
+fn claim(driver: &str, delivery: &str, digest: u8) -> Claim {
+    Claim {
+        driver: driver.into(),
+        delivery: delivery.into(),
+        digest: [digest; 32],
+        bytes: 1,
+        key: format!("{driver}/{delivery}.{digest}"),
+        label: "label".into(),
+        ..Claim::default()
+    }
+}
+
+async fn opened(location: &Location) -> Ledger {
+    let ledger = Ledger::new(location.clone());
+    // SQLite can refuse one of two creators at once.
+    while let Err(error) = ledger.create().await {
+        assert!(error.to_string().contains("locked"), "{error}");
+    }
+    ledger
+        .run_everywhere(&SetSite(Site {
+            label: "label".into(),
+            ..Site::default()
+        }))
+        .await
+        .unwrap();
+    ledger.run_everywhere(&SetState(State::Open)).await.unwrap();
+    ledger
+}
+
+/// A busy machine may outlast a call's patience.
+async fn insist<T: Operation>(ledger: &Ledger, operation: T) -> T::Output {
+    loop {
+        match ledger.run(&operation).await {
+            Ok(output) => return output,
+            Err(error) => assert!(
+                !matches!(error, Error::Refused(_)) && !error.to_string().contains("deadlock"),
+                "{error}"
+            ),
+        }
+    }
+}
+
+async fn races_have_one_winner(location: Location) {
+    let backends = join_all([(); 4].map(|()| opened(&location))).await;
+    let drivers: Vec<_> = (0..20).map(|n| format!("driver {n}")).collect();
+    for round in 0..10_u64 {
+        let delivery = &round.to_string();
+        let races = drivers.iter().map(async |driver| {
+            let claims = (backends.iter().zip(0..))
+                .map(|(ledger, digest)| insist(ledger, claim(driver, delivery, digest)));
+            let bar = Bar(PhotoKey {
+                driver: driver.clone(),
+                delivery: delivery.clone(),
+                key: claim(driver, delivery, 0).key,
+            });
+            let (claims, barred) = tokio::join!(join_all(claims), insist(&backends[1], bar));
+            let won = Vec::from_iter(
+                claims
+                    .iter()
+                    .map(|claimed| matches!(claimed, Claimed::New(_) | Claimed::Repeat(_))),
+            );
+            assert_eq!(won.iter().filter(|won| **won).count(), 1, "{claims:?}");
+            assert_ne!(won[0], barred);
+        });
+        let relays = backends
+            .iter()
+            .map(|ledger| insist(ledger, NumberEvents { limit: 7 }));
+        tokio::join!(join_all(races), join_all(relays));
+    }
+    insist(&backends[0], NumberEvents { limit: 999 }).await;
+    let events = insist(
+        &backends[0],
+        ReadEvents {
+            after: 0,
+            limit: 999,
+        },
+    )
+    .await
+    .events;
+    assert!(events.iter().map(|event| event.number).eq(1..=200));
+    assert_eq!(
+        events
+            .iter()
+            .map(|event| &event.key)
+            .collect::<HashSet<_>>()
+            .len(),
+        200
+    );
+    assert!(drivers.iter().all(|driver| {
+        events
+            .iter()
+            .filter(|event| event.driver == *driver)
+            .is_sorted_by_key(|event| &event.delivery)
+    }));
+
+    for backend in 0..100 {
+        let revoke = Revoke {
+            driver: backend.to_string(),
+            sequence: Some(1),
+            until_s: 1,
+        };
+        let renew = Renew {
+            backend,
+            ..Renew::default()
+        };
+        let (revoked, renewed) =
+            tokio::join!(insist(&backends[0], revoke), insist(&backends[1], renew));
+        let is_on_the_roll = revoked
+            .roll
+            .members
+            .iter()
+            .any(|member| member.backend == backend);
+        assert!(is_on_the_roll || renewed.revocations.revocations.contains(&revoked.standing));
+    }
+}
+
+#[tokio::test]
+async fn races_in_sqlite_have_one_winner() {
+    let folder = support::new_folder();
+    races_have_one_winner(Location::File(folder.path().join("ledger"))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/run starts"]
+async fn races_in_postgres_have_one_winner() {
+    races_have_one_winner(Location::postgres(&support::new_database().await).unwrap()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/run starts"]
+async fn each_part_keeps_to_its_own_drivers() {
+    let (first, second) = (support::new_database().await, support::new_database().await);
+    let at = |setting: String| Location::postgres(&setting).unwrap();
+    let ledger = opened(&at(format!("{first} {second}"))).await;
+    let claims: Vec<_> = (0..600)
+        .map(|n| claim(&format!("driver {n}"), "d", 1))
+        .collect();
+    let answers = ledger.run_all(claims.clone()).await.unwrap();
+    assert!(
+        claims
+            .iter()
+            .zip(answers)
+            .all(|(claim, answer)| matches!(answer, Claimed::New(photo) if photo.key == claim.key))
+    );
+    let listed = ledger.run_everywhere(&List::default()).await.unwrap();
+    assert!(listed[0].len() + listed[1].len() == 600 && listed[0].len().abs_diff(300) < 50);
+
+    let again = claim(&listed[1][0].driver, "d", 2);
+    let is_refused = |answer| matches!(answer, Err(Error::Refused(Refusal::OtherPart { .. })));
+    assert!(is_refused(ledger.run_on(0, &again).await));
+    for wrong in [
+        first.clone(),
+        second.clone(),
+        format!("{second} {first}"),
+        format!("{first} {first}"),
+    ] {
+        assert!(is_refused(Ledger::new(at(wrong)).run(&again).await));
+    }
+
+    let revoke = |sequence, until_s| Revoke {
+        driver: again.driver.clone(),
+        sequence: Some(sequence),
+        until_s,
+    };
+    // As if a backend had died between the two commits. Even a superseded request finishes its work.
+    ledger.run(&revoke(2, 9)).await.unwrap();
+    assert!(ledger.revoke(&revoke(1, 0)).await.unwrap().superseded);
+    assert_eq!(ledger.run(&again).await, Ok(Claimed::Revoked));
+    ledger.revoke(&revoke(3, 0)).await.unwrap();
+    assert_eq!(ledger.run(&again).await, Ok(Claimed::Conflict));
+}
+
+async fn eventually(
+    ledger: &Ledger,
+    claim: Claim,
+    wanted: impl Fn(Result<Claimed, Error>) -> bool,
+) {
+    for _ in 0..6000 {
+        if wanted(ledger.run(&claim).await) {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    panic!("the answer stays {:?}", ledger.run(&claim).await);
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    std::fs::create_dir(to).unwrap();
+    for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_missing_foreign_or_restored_gives_no_receipt() {
+    let root = support::new_folder();
+    let [store, backup, away, foreign] =
+        ["store", "backup", "away", "foreign"].map(|name| root.path().join(name));
+    let rename = |from, to| std::fs::rename(from, to).unwrap();
+    std::fs::create_dir(&store).unwrap();
+    let location = Location::File(store.join("ledger"));
+    let ledger = opened(&location).await;
+    copy_folder(&store, &backup);
+    assert!(matches!(
+        insist(&ledger, claim("ann", "d", 1)).await,
+        Claimed::New(_) | Claimed::Repeat(_)
+    ));
+    let rival = || claim("ann", "d", 2);
+
+    rename(&store, &away);
+    std::fs::create_dir(&store).unwrap();
+    eventually(&ledger, rival(), |answer| {
+        matches!(answer, Err(Error::Refused(Refusal::Missing(_))))
+    })
+    .await;
+    assert_eq!(std::fs::read_dir(&store).unwrap().count(), 0);
+
+    let _other = opened(&location).await;
+    eventually(&ledger, rival(), |answer| {
+        matches!(answer, Err(Error::Refused(Refusal::OtherLedger { .. })))
+    })
+    .await;
+
+    rename(&store, &foreign);
+    rename(&backup, &store);
+    eventually(&ledger, rival(), |answer| answer.is_ok()).await;
+    assert_eq!(
+        insist(&Ledger::new(location), rival()).await,
+        Claimed::Closed(State::Restored)
+    );
+}
