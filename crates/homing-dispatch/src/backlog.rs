@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::message::Push;
 
 /// An update meets up to three backlogs, and should pass them all before it is retried.
-const STALE: Duration = Duration::from_millis(200);
+pub const STALE: Duration = Duration::from_millis(200);
 /// So few updates are no queue. If they are stale, the process was paused.
 const FEW: usize = 64;
 const MAX_STAGE_BYTES: usize = 16 << 20;
@@ -82,7 +82,7 @@ mod tests {
 
     fn push(sequence: u64, bytes: usize) -> Push {
         Push {
-            sequence,
+            sequence: Some(sequence),
             body: vec![0; bytes].into(),
             ..Push::default()
         }
@@ -109,7 +109,7 @@ mod tests {
                 match backlog.take(now) {
                     Some((Stage::New, push)) => backlog.put(now, Stage::Route, push),
                     Some((Stage::Route, push)) => backlog.put(now, Stage::Deliver, push),
-                    Some((Stage::Deliver, push)) => _ = awaited.remove(&push.sequence),
+                    Some((Stage::Deliver, push)) => _ = awaited.remove(&push.sequence.unwrap()),
                     None => {}
                 }
             }

@@ -1,69 +1,68 @@
-//! Revocations for a backend that has no NATS, and so only the ledger to learn them from.
+//! The lease of a backend that has no NATS, and so only the ledger to learn revocations from.
 
-use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
 
 use homing_courier::Courier;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
 
-use crate::agent::{REREAD, RETRY, Revocations};
-use crate::{Ledger, ledger};
+use crate::lease::{Lease, Outcome};
+use crate::queries::{Membership, Queries, enforce};
 
-/// A store that takes longer than this over the first reading is in trouble.
-const LONGEST_TRY: Duration = Duration::from_secs(5);
-
-/// What sessions wait for when a backend starts. Photos always wait for the first reading.
+/// What sessions wait for when a backend starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// The first reading, since the backend's own code acts on what drivers send.
+    /// The ledger's revocations, since the backend's own code acts on what drivers send.
     UntilRead,
-    /// The first try at one, for up to 5 s. The backend does nothing for a driver but store photos,
-    /// and trouble with the store must hold up nothing else.
+    /// The first try at reading them. The ledger itself refuses a revoked driver's photos, and its
+    /// outage must hold up nothing else.
     UntilTried,
-    /// Nothing, as in a load test that may have no store.
+    /// Nothing, as in a load test that may have no ledger.
     Never,
 }
 
-/// Enforces the ledger's revocations for as long as the future is polled.
-pub fn follow(
-    courier: Courier,
-    ledger: impl Ledger,
-    hold: Hold,
-) -> impl Future<Output = ()> + Send + 'static {
-    courier.allow_photos(false);
-    courier.serve_until((hold != Hold::Never).then(Instant::now));
-    async move {
-        let (mut known, mut has_read) = (Revocations::default(), false);
-        loop {
-            let began = Instant::now();
-            let mut reading = pin!(ledger::read(&ledger));
-            let outcome = match timeout(LONGEST_TRY, &mut reading).await {
-                Ok(outcome) => outcome,
-                Err(_) => {
-                    if hold == Hold::UntilTried {
-                        courier.serve_until(None);
-                    }
-                    reading.await
-                }
-            };
-            match outcome {
-                Ok(mut stored) => {
-                    // Each driver's latest comes first, so that none that was lifted takes effect.
-                    stored.sort_by(|one, other| other.cmp(one));
-                    for revocation in stored.iter().filter(|it| known.merge(it)) {
-                        if let Ok(driver) = revocation.driver.parse() {
-                            courier.revoke(&driver, revocation.until_s);
-                        }
-                    }
-                    has_read = true;
-                }
-                Err(error) => tracing::debug!(%error, "cannot read the revocations in the store"),
-            }
-            if has_read || hold != Hold::UntilRead {
-                courier.serve_until(None);
-            }
-            courier.allow_photos(has_read);
-            sleep_until(began + if has_read { REREAD } else { RETRY }).await;
+/// Keeps a backend on the roll, and enforces the ledger's revocations. Clones share it.
+#[derive(Clone)]
+pub struct Follower(Arc<(Membership, AbortHandle)>);
+
+impl Follower {
+    /// It needs a Tokio runtime.
+    pub fn start(courier: Courier, membership: Membership, hold: Hold) -> Self {
+        let mut lease = Lease::new(membership.backend, membership.name.clone());
+        if hold != Hold::UntilRead {
+            lease.catch_up();
         }
+        let (mut queries, started) = (Queries::new(membership.ledger.clone()), Instant::now());
+        courier.serve_until((hold != Hold::Never).then_some(started));
+        let task = tokio::spawn(async move {
+            loop {
+                while let Some(query) = lease.poll(started.elapsed()) {
+                    queries.begin(query);
+                }
+                let due = lease.deadline();
+                let outcome = tokio::select! {
+                    Some(outcome) = queries.next() => outcome,
+                    () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
+                    else => return,
+                };
+                if let Outcome::Renewed(renewed) = outcome {
+                    let news = lease.renewed(started.elapsed(), renewed);
+                    news.to_enforce.iter().for_each(|it| enforce(&courier, it));
+                } else if let Outcome::Revoked(revoked, _) = outcome
+                    && let Some(news) = lease.revoked(started.elapsed(), revoked.as_ref(), true)
+                {
+                    enforce(&courier, &news);
+                }
+                courier.serve_until((hold != Hold::Never).then(|| started + lease.serves_until()));
+            }
+        });
+        Self(Arc::new((membership, task.abort_handle())))
+    }
+
+    /// Gives up the lease, within a second. Call it once every session is closed.
+    pub async fn stop(&self) {
+        let (membership, task) = &*self.0;
+        membership.say_goodbye().await;
+        task.abort();
     }
 }

@@ -6,24 +6,26 @@
 
 mod agent;
 mod backlog;
+mod deliveries;
 mod events;
 mod follower;
-mod heirs;
-mod ledger;
+mod former;
+mod lease;
 mod link;
 mod message;
 mod nats;
 mod outbox;
 mod publisher;
+mod queries;
 mod request;
 mod service;
-mod stranded;
 mod subject;
 mod switchboard;
 
 pub use events::{EventStats, StreamReport, Streams};
-pub use follower::{Hold, follow};
-pub use ledger::Ledger;
+pub use follower::{Follower, Hold};
+pub use message::BackendId;
 pub use nats::{Access, Login, ServerAddr};
+pub use queries::Membership;
 pub use service::{Dispatch, Settings, Stats};
 pub use subject::{Prefix, escape};

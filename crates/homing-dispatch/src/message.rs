@@ -1,10 +1,20 @@
 //! What backends say to each other, in postcard's encoding, and what they answer a dispatcher.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use homing_courier::UpdateId;
+use homing_ledger::Revocation;
 use serde::{Deserialize, Serialize};
+
+/// The sequences that backends pick. JavaScript holds them exactly, and Unix time in microseconds
+/// reaches them in the year 2219.
+const PICKED: Range<u64> = (1 << 53) - (1 << 50)..1 << 53;
+
+/// Begins each message, so that none of another format is misread. No `u64` begins so in postcard.
+const FORMAT: [u8; 11] = *b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02";
 
 /// One run of one backend. It is drawn at random at each start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,109 +43,45 @@ pub enum Message {
         number: u64,
         drivers: Vec<String>,
         revocations: Vec<Revocation>,
-        /// Say also which of these another phone may yet show.
-        #[serde(skip)]
-        overtaken: Vec<Overtaken>,
     },
-    /// The answer to a call. `fleet` is how many backends live, if the sender can tell.
+    /// The answer to a call.
     Present {
         number: u64,
         drivers: Vec<(String, Since)>,
-        fleet: Option<u32>,
     },
     WantRevocations,
     Revocations(Vec<Revocation>),
-    /// To everyone, with each heartbeat. The sender takes its own only when NATS brings it back.
-    Tick(Tick),
-    /// The answer to a tick of one who is catching up: the digest of a list that is whole.
-    Vouch {
-        asked: Duration,
-        revocations: u64,
-        clock_us: u64,
-    },
-    /// In place of `Present`, where `contrary` revocations stand and undo some of the call's,
-    /// or where another phone has been sent some of its overtaken updates, and `holds` them.
-    Dissent {
-        number: u64,
-        drivers: Vec<(String, Since)>,
-        fleet: Option<u32>,
-        contrary: Vec<Revocation>,
-        holds: Vec<Overtaken>,
-    },
     /// To a keeper: this driver's phone does not answer here, and may have another session.
     Unanswered(String),
     /// To a newcomer: the backends that have gone, with the oldest first.
-    Estates(Vec<BackendId>),
+    Former(Vec<BackendId>),
     /// From a keeper, with each heartbeat: these drivers have newer sessions on other backends.
     Outranked(Vec<String>),
+    /// To a backend that has fallen silent, so that NATS finds out whether it reads.
+    Filler(Bytes),
 }
 
 impl Message {
-    /// An update that is `unnumbered` is followed by its `came_us`, and a call by its `overtaken`.
-    /// Release 0.2 neither writes nor reads those, and takes the provisional sequence.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
-        let mut bytes = postcard::to_allocvec(&(from, self)).expect("a Vec takes any write");
-        if let Self::Route(push) | Self::Deliver(push) = self
-            && push.unnumbered
-        {
-            bytes.extend(push.came_us.to_le_bytes());
-        }
-        if let Self::Call { overtaken, .. } = self {
-            bytes = postcard::to_extend(overtaken, bytes).expect("a Vec takes any write");
-        }
-        bytes
+        postcard::to_allocvec(&(FORMAT, from, self)).expect("a Vec takes any write")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(BackendId, Self)> {
-        let ((from, mut message), rest) = postcard::take_from_bytes(bytes).ok()?;
-        if let Self::Route(push) | Self::Deliver(push) = &mut message
-            && let Some(&came_us) = rest.first_chunk()
-        {
-            (push.unnumbered, push.came_us) = (true, u64::from_le_bytes(came_us));
-        }
-        if let Self::Call { overtaken, .. } = &mut message {
-            *overtaken = postcard::from_bytes(rest).unwrap_or_default();
-        }
-        Some((from, message))
+        postcard::from_bytes(bytes.strip_prefix(&FORMAT)?).ok()
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tick {
-    /// By the sender's own count.
-    pub sent: Duration,
-    /// The fleet's clock, or the sender's wall clock if that is ahead.
-    pub clock_us: u64,
-    pub catching_up: bool,
-    pub count: Count,
-}
-
-/// What the sender numbers updates by.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Count {
-    pub own: Reading,
-    /// The clocks that updates may have been numbered by. A newcomer may never have heard them.
-    pub used: Vec<Reading>,
-    /// It has picked a sequence lately, and may pick more before its next tick.
-    pub is_numbering: bool,
-}
-
-/// What a wall clock reads, and the reading up to which it is followed at full speed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reading {
-    pub time_us: u64,
-    pub limit_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// By the sender's own count.
+    pub sent_at: Duration,
     /// The next heartbeat is due within this time.
     pub every_ms: u32,
     /// The sender is about to exit, and keeps no shard.
     pub leaving: bool,
     /// A digest of the sender's revocations.
     pub revocations: u64,
-    /// Those include every one that has been confirmed.
+    /// It has had the whole list, so a newcomer may copy it.
     pub caught_up: bool,
 }
 
@@ -144,7 +90,8 @@ pub struct Heartbeat {
 pub struct Push {
     pub driver: String,
     pub sender: u64,
-    pub sequence: u64,
+    /// If the dispatcher gave none, it is picked just before the update first goes to a phone.
+    pub sequence: Option<u64>,
     pub body: Bytes,
     /// The subject that the dispatcher awaits its answer on.
     pub reply: Option<String>,
@@ -154,58 +101,40 @@ pub struct Push {
     pub misses: u8,
     /// It was sent on some session, so the phone may have it.
     pub sent: bool,
-    /// Its sequence is only provisional.
-    #[serde(skip)]
-    pub unnumbered: bool,
-    /// When an update that is unnumbered came, by the fleet's clock.
-    #[serde(skip)]
-    pub came_us: u64,
     /// It came straight to this backend, so the keeper may know of other sessions.
     #[serde(skip)]
     pub direct: bool,
     /// In one roll call of this keeper's, every backend has denied having the driver.
     #[serde(skip)]
     pub denied: bool,
-    /// This backend has picked its sequence, in this try.
-    #[serde(skip)]
-    pub picked: bool,
-    /// The session that has answered it here.
-    #[serde(skip)]
-    pub answered_on: Option<Since>,
-    /// The sequence that kept that session's phone from showing it.
-    #[serde(skip)]
-    pub highest: Option<u64>,
-}
-
-/// An update that one phone will not show, since it has read a later one.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Overtaken {
-    pub driver: String,
-    pub sender: u64,
-    pub sequence: u64,
-    /// The one that has refused it.
-    pub phone: Option<u32>,
 }
 
 impl Push {
-    /// The sequence under which it may be tried again, once it has one.
-    pub fn number(&self) -> Option<u64> {
-        (!self.unnumbered).then_some(self.sequence)
+    /// Whether the dispatcher has given it a place among the sender's updates.
+    pub fn is_ordered(&self) -> bool {
+        self.sequence.is_some_and(|it| !PICKED.contains(&it))
     }
 
-    pub fn overtaken(&self) -> Overtaken {
-        Overtaken {
-            driver: self.driver.clone(),
-            sender: self.sender,
-            sequence: self.sequence,
-            phone: self.answered_on.and_then(Since::phone),
-        }
+    /// What the phone knows it by, once it has a sequence. An update without an order is its own
+    /// sender, so the phone shows it once, and compares it with no other.
+    pub fn id(&self) -> Option<UpdateId> {
+        let sequence = self.sequence?;
+        let own = if self.is_ordered() { 0 } else { mix(sequence) };
+        Some(UpdateId {
+            sender: self.sender ^ own,
+            sequence,
+        })
     }
 
     /// About how much memory it holds.
     pub fn weight(&self) -> usize {
         self.body.len() + 512
     }
+}
+
+/// The sequence that stands for a time. It names an update, and gives it no order.
+pub fn picked_sequence(unix_micros: u64) -> u64 {
+    PICKED.start + unix_micros % (PICKED.end - PICKED.start)
 }
 
 /// When a session began, which tells a driver's newest from the others.
@@ -218,11 +147,6 @@ pub struct Since {
 }
 
 impl Since {
-    /// It is the same for runs of an application that share their memory of updates.
-    pub fn phone(self) -> Option<u32> {
-        self.origin.map(|(run, _)| (run >> 32) as u32)
-    }
-
     pub fn is_after(self, other: Self) -> bool {
         match (self.origin, other.origin) {
             (Some(one), Some(other)) if one.0 == other.0 => one.1 > other.1,
@@ -231,13 +155,32 @@ impl Since {
     }
 }
 
-/// Tokens of this driver that expire at or before `until_s` are refused.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revocation {
-    pub driver: String,
-    /// Of two revocations for one driver, the one with the higher stamp stands.
-    pub stamp: u64,
-    pub until_s: u64,
+/// What a dispatcher is told.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub verdict: Verdict,
+    pub sequence: Option<u64>,
+    /// With `revoked`: backends that hold no lease and may be running, and did not confirm it.
+    pub lapsed: Vec<BackendId>,
+    /// With `invalid`: what is wrong.
+    pub error: Option<String>,
+}
+
+impl Answer {
+    pub fn numbered(verdict: Verdict, sequence: Option<u64>) -> Self {
+        Self {
+            verdict,
+            sequence,
+            lapsed: Vec::new(),
+            error: None,
+        }
+    }
+}
+
+impl From<Verdict> for Answer {
+    fn from(verdict: Verdict) -> Self {
+        Self::numbered(verdict, None)
+    }
 }
 
 /// The `result` of a dispatcher's request.

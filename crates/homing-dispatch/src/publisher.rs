@@ -21,10 +21,14 @@ pub async fn letters(shared: Arc<Shared>) {
 }
 
 /// A request for who is online: its reply subject, and how many backends should answer.
-pub type Census = (String, Option<u32>);
+pub type OnlineRequest = (String, Option<usize>);
 
 /// Makes each page only when the socket has taken the last, so that none has to be dropped.
-pub async fn online(shared: Arc<Shared>, courier: Courier, mut requests: mpsc::Receiver<Census>) {
+pub async fn online(
+    shared: Arc<Shared>,
+    courier: Courier,
+    mut requests: mpsc::Receiver<OnlineRequest>,
+) {
     while let Some((reply, backends)) = requests.recv().await {
         let sessions = courier.present();
         let pages = sessions.len().div_ceil(PAGE).max(1);

@@ -21,20 +21,24 @@ pub fn update(name: &str, message: &Message) -> Result<Push, String> {
     Ok(Push {
         driver: unescape(name)?.as_str().to_owned(),
         sender: (message.header("Homing-Sender")).map_or(0, |sender| hash(sender.as_bytes())),
-        sequence: sequence.unwrap_or(0),
-        unnumbered: sequence.is_none(),
+        sequence,
         body: message.payload.clone(),
         reply: reply.map(str::to_owned),
         ..Push::default()
     })
 }
 
-/// The driver, the latest expiry that is refused, and the request's sequence.
-pub fn revocation(
-    name: &str,
-    message: &Message,
-    now_s: u64,
-) -> Result<(String, u64, Option<u64>), String> {
+/// A request to refuse the driver's tokens that expire by `until_s`. 0 lifts a revocation.
+#[derive(Clone, Debug)]
+pub struct RevokeRequest {
+    pub driver: String,
+    pub until_s: u64,
+    pub sequence: Option<u64>,
+    /// The subject that the dispatcher awaits its answer on.
+    pub reply: Option<String>,
+}
+
+pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<RevokeRequest, String> {
     let until_s = match String::from_utf8_lossy(&message.payload).trim() {
         "" => u64::MAX,
         text => (text.parse().ok())
@@ -47,7 +51,18 @@ pub fn revocation(
     if sequence >= Some(1 << 63) {
         return Err("a revocation's Homing-Sequence must be below 2^63".into());
     }
-    Ok((unescape(name)?.as_str().to_owned(), until_s, sequence))
+    if until_s == 0 && sequence.is_none() {
+        let remedy = "a lift needs the header Homing-Sequence, such as Unix time in microseconds";
+        return Err(format!(
+            "{remedy}, so that a late one cannot undo a later revocation"
+        ));
+    }
+    Ok(RevokeRequest {
+        driver: unescape(name)?.as_str().to_owned(),
+        until_s,
+        sequence,
+        reply: message.reply.as_deref().map(str::to_owned),
+    })
 }
 
 fn sequence(message: &Message) -> Result<Option<u64>, String> {

@@ -6,26 +6,29 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use homing_courier::{ActivityKind, Courier, Presence};
+use homing_courier::{ActivityKind, Courier};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 
+use crate::Prefix;
 use crate::agent::{Agent, Figures};
+use crate::deliveries::Deliveries;
 use crate::events::{EventStats, Events, Streams};
+use crate::lease::Reach;
 use crate::link::Link;
-use crate::message::{BackendId, Verdict};
+use crate::message::Verdict;
 use crate::nats::{Access, Client, Event, ServerAddr};
 use crate::outbox::Outbox;
-use crate::publisher::{self, Census};
+use crate::publisher::{self, OnlineRequest};
+use crate::queries::{Membership, Queries};
 use crate::switchboard::Switchboard;
-use crate::{Ledger, Prefix};
 
 /// Arrivals and departures that the agent has yet to see. Losing one costs a roll call.
 const MAX_MOVES: usize = 65_536;
 /// Requests for who is online that wait for their turn.
-const MAX_CENSUSES: usize = 4096;
+const MAX_ONLINE_REQUESTS: usize = 4096;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Settings {
@@ -41,11 +44,12 @@ pub struct Dispatch(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub events: Arc<Events>,
+    membership: Membership,
     pub outbox: Outbox,
-    pub censuses: mpsc::Sender<Census>,
+    pub online_requests: mpsc::Sender<OnlineRequest>,
     pub answers: [AtomicU64; Verdict::ALL.len()],
     pub figures: Mutex<Figures>,
-    pub caught_up_until: watch::Sender<Option<Instant>>,
+    pub serves_until: watch::Sender<Instant>,
     pub reconnected: Notify,
     pub stop: Notify,
     stopped: watch::Sender<bool>,
@@ -58,6 +62,10 @@ pub struct Stats {
     pub connected: bool,
     /// Backends heard over NATS, this one included.
     pub backends: usize,
+    /// Backends that hold a lease, or `None` while the ledger does not answer.
+    pub roll: Option<usize>,
+    /// Backends whose leases lapsed in the last hour, and that have not returned.
+    pub lapsed: usize,
     /// Drivers whose place this backend keeps.
     pub kept_drivers: usize,
     pub revocations: usize,
@@ -73,29 +81,22 @@ pub struct Stats {
 }
 
 impl Dispatch {
-    /// Becomes the courier's observer, and returns without waiting for NATS.
-    ///
-    /// `fleet` gives the server's presence in its fleet.
-    pub fn start(
-        settings: Settings,
-        courier: Courier,
-        ledger: impl Ledger,
-        fleet: impl Fn() -> Option<Presence> + Send + 'static,
-    ) -> io::Result<Self> {
-        let mut id = [0; 8];
-        aws_lc_rs::rand::fill(&mut id).map_err(io::Error::other)?;
-        let backend = BackendId(u64::from_le_bytes(id));
-        let (censuses, asked) = mpsc::channel(MAX_CENSUSES);
+    /// Becomes the courier's observer, and returns without waiting for NATS or the ledger. It needs
+    /// a Tokio runtime.
+    pub fn start(settings: Settings, courier: Courier, membership: Membership) -> io::Result<Self> {
+        let backend = membership.backend;
+        let (online_requests, asked) = mpsc::channel(MAX_ONLINE_REQUESTS);
         let client = Client::default();
         let events = Events::new(backend, settings.prefix, settings.streams, client.clone());
         events.serve(&courier);
         let shared = Arc::new(Shared {
             outbox: Outbox::default(),
-            censuses,
+            online_requests,
             events,
             answers: Default::default(),
             figures: Mutex::default(),
-            caught_up_until: watch::Sender::new(None),
+            membership: membership.clone(),
+            serves_until: watch::Sender::new(Instant::now()),
             reconnected: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
@@ -116,7 +117,12 @@ impl Dispatch {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let link = Link::new(courier.clone(), Arc::clone(&shared), Box::new(fleet));
+        let link = Link {
+            courier: courier.clone(),
+            deliveries: Deliveries::new(courier.clone()),
+            queries: Queries::new(membership.ledger),
+            shared: Arc::clone(&shared),
+        };
         let dispatch = Self(Arc::clone(&shared));
         let run = async move {
             let has_spare = settings.servers.len() > 1;
@@ -128,8 +134,8 @@ impl Dispatch {
                 name,
                 hear,
             ));
-            let agent = Agent::new(backend, link);
-            let switchboard = Switchboard::new(agent, Arc::clone(&shared), ledger);
+            let agent = Agent::new(backend, membership.name, link);
+            let switchboard = Switchboard::new(agent, Arc::clone(&shared));
             // What is ready to go must never wait behind what is coming in.
             let letters = publisher::letters(Arc::clone(&shared));
             tokio::spawn(unconstrained(letters));
@@ -145,26 +151,34 @@ impl Dispatch {
         Ok(dispatch)
     }
 
-    /// Whether NATS is connected, and joins this backend to at least half of the fleet.
+    /// Whether NATS is connected, and joins this backend to at least half of the roll.
     pub fn is_connected(&self) -> bool {
-        self.0.client.is_connected() && !self.0.figures.lock().is_minority
+        self.0.client.is_connected() && self.0.figures.lock().reach == Reach::HalfOrMore
     }
 
-    /// Whether NATS is connected, however few other backends it joins this one to.
-    pub fn reaches_nats(&self) -> bool {
-        self.0.client.is_connected()
+    /// Whether NATS has failed for this backend for 10 s, and worked for half of the others. Its
+    /// phones should then be sent to those.
+    pub fn is_left_out(&self) -> bool {
+        self.0.figures.lock().is_left_out
     }
 
-    /// Whether the revocations are known, from the ledger or from another backend. That ends if the
-    /// balancers may have taken this backend for dead, until it has learnt them again.
+    /// Whether a rolling restart may go on. That is once this backend knows the revocations, and has
+    /// reached the NATS that the others have. Where none has, waiting would protect nothing.
+    pub fn is_ready(&self) -> bool {
+        self.is_caught_up()
+            && (self.0.client.connections() > 0 || !self.0.figures.lock().others_have_nats)
+    }
+
+    /// Whether the revocations are known, from the ledger or from another backend. After a long
+    /// pause it is false until the ledger has been tried again.
     pub fn is_caught_up(&self) -> bool {
-        *self.0.caught_up_until.borrow() > Some(Instant::now())
+        *self.0.serves_until.borrow() > Instant::now()
     }
 
     /// The courier serves no session until then.
     pub async fn caught_up(&self) {
-        let mut until = self.0.caught_up_until.subscribe();
-        let _ = until.wait_for(|&it| it > Some(Instant::now())).await;
+        let mut until = self.0.serves_until.subscribe();
+        let _ = until.wait_for(|&it| it > Instant::now()).await;
     }
 
     /// Waits until NATS and its streams have every event so far, however long they are away. Give
@@ -176,9 +190,11 @@ impl Dispatch {
         self.0.published().await;
     }
 
-    /// Hands this backend's shards to the others and publishes what is queued, within a second.
-    /// It logs how much is left.
+    /// Gives up the lease, hands this backend's shards to the others and publishes what is queued,
+    /// within two seconds. It logs how much is left. Call it once every session is closed.
     pub async fn stop(&self) {
+        // Until this, the others' roll calls need this backend's answers.
+        self.0.membership.say_goodbye().await;
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
         if self.0.client.is_connected() {
@@ -194,7 +210,9 @@ impl Dispatch {
         let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
         Stats {
             connected,
-            backends: figures.backends,
+            backends: figures.heard,
+            roll: figures.roll,
+            lapsed: figures.lapsed,
             kept_drivers: figures.hints,
             revocations: figures.revocations,
             roll_calls: figures.roll_calls,

@@ -222,9 +222,7 @@ impl Service for Backend {
     async fn stop(&self) -> Result<()> {
         self.server.drain(Duration::ZERO);
         let stopped = tokio::time::timeout(LAST_WORDS, self.server.stopped()).await;
-        if let Some(dispatch) = self.courier.dispatch() {
-            dispatch.stop().await;
-        }
+        self.courier.stop().await;
         Ok(stopped.unwrap_or(Ok(()))?)
     }
 }

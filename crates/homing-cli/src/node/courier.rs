@@ -1,18 +1,17 @@
 //! A backend's one courier application, with its store and its link to dispatch.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use homing::{Server, Session};
+use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
-use homing_courier::{Courier, Standing};
-use homing_dispatch::{Dispatch, Hold};
-use homing_store::Fleet;
+use homing_dispatch::{Dispatch, Follower, Hold, Membership};
+use homing_ledger::Ledger;
 
 use super::applications::REFUSED;
-use super::dispatch::{self, Revoked};
+use super::{Role, dispatch};
 use crate::Program;
 use crate::config::{self, Config};
 
@@ -23,15 +22,13 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct CourierSlot {
     service: OnceLock<Arc<CourierService>>,
-    server: Arc<OnceLock<Weak<Server>>>,
-    standing: OnceLock<Standing>,
-    has_logged_in: Arc<AtomicBool>,
     pub photos: crate::photos::Keeper,
 }
 
 pub struct CourierService {
     courier: Courier,
     dispatch: Option<Dispatch>,
+    follower: Option<Follower>,
 }
 
 impl CourierSlot {
@@ -58,59 +55,50 @@ impl CourierSlot {
             return Ok(Arc::clone(service));
         }
         let courier = Courier::new(settings, Some(store.clone()));
-        let dispatch = dispatch.map(|settings| {
-            let server = Arc::clone(&self.server);
-            let fleet = move || server.get()?.upgrade()?.presence();
-            Dispatch::start(settings, courier.clone(), Revoked(store.clone()), fleet)
-        });
+        let name = config.tunnel(Role::Backend)?.to_string();
+        let membership = Membership::new(open_ledger(config, &store)?, name);
+        let dispatch = dispatch.map(|it| Dispatch::start(it, courier.clone(), membership.clone()));
         let dispatch = dispatch.transpose()?;
-        if dispatch.is_none() {
-            tokio::spawn(homing_dispatch::follow(
-                courier.clone(),
-                Revoked(store),
-                hold,
-            ));
-        }
+        let follower =
+            (dispatch.is_none()).then(|| Follower::start(courier.clone(), membership, hold));
         if let Some(setup) = setup {
             setup(courier.clone());
         }
-        let service = Arc::new(CourierService { courier, dispatch });
+        let service = Arc::new(CourierService {
+            courier,
+            dispatch,
+            follower,
+        });
         Ok(Arc::clone(self.service.get_or_init(|| service)))
     }
 
     /// The server starts after the courier, since it needs a handler. A reload may add a courier,
     /// so each one calls this again.
     pub fn attach(&self, config: &Config, server: &Arc<Server>) {
-        let _ = self.server.set(Arc::downgrade(server));
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
-            // The few that have NATS are the best there is, unless a larger part has it too.
-            let fleet = self.standing.get_or_init(|| standing.clone()).clone();
-            let has_logged_in = Arc::clone(&self.has_logged_in);
-            standing.follow_dispatch(move || {
-                has_logged_in.fetch_or(dispatch.reaches_nats(), Relaxed);
-                let is_connected = dispatch.is_connected();
-                let is_minority = !is_connected && dispatch.reaches_nats();
-                fleet.set_dispatch_minority(is_minority);
-                is_connected || is_minority && !fleet.majority_has_dispatch()
-            });
+            standing.follow_dispatch(move || !dispatch.is_left_out());
         }
     }
 
-    /// A rolling restart must not go on before this backend has reached the NATS that others have.
-    /// Where none has, waiting would protect nothing. Later trouble impairs the backend.
-    /// One without dispatch is unready while it holds its sessions to read the revocations.
+    /// A backend is unready while it holds its sessions to learn who is revoked.
     pub fn is_dispatch_ready(&self) -> bool {
-        let none_has_it = |it: &Standing| it.peers().is_some() && !it.others_have_dispatch();
-        self.service.get().is_none_or(|service| {
-            let Some(dispatch) = &service.dispatch else {
-                return service.courier.is_serving();
-            };
-            let has_joined = dispatch.reaches_nats()
-                || self.has_logged_in.load(Relaxed)
-                || self.standing.get().is_none_or(none_has_it);
-            has_joined && dispatch.is_caught_up()
-        })
+        self.service
+            .get()
+            .is_none_or(|service| match &service.dispatch {
+                Some(dispatch) => dispatch.is_ready(),
+                None => service.courier.is_serving(),
+            })
+    }
+
+    /// Gives up the backend's lease. Call it once every session is closed.
+    pub async fn stop(&self) {
+        if let Some(dispatch) = self.dispatch() {
+            dispatch.stop().await;
+        }
+        if let Some(follower) = self.service.get().and_then(|it| it.follower.as_ref()) {
+            follower.stop().await;
+        }
     }
 
     pub fn dispatch(&self) -> Option<&Dispatch> {
@@ -131,6 +119,21 @@ impl CourierService {
             }
         });
     }
+}
+
+/// Until the store names a ledger, the leases are kept in a file beside its photos.
+fn open_ledger(config: &Config, store: &homing_courier::PhotoStore) -> Result<Ledger> {
+    let folder = match store.location() {
+        homing_store::Location::Folder(root) => root.clone(),
+        _ => config.state_dir(Role::Backend)?.join(".."),
+    };
+    let ledger = Ledger::new(homing_ledger::Location::File(folder.join(".leases")));
+    let created = ledger.clone();
+    tokio::spawn(async move {
+        created.create().await?;
+        (created.run(&homing_ledger::SetState(homing_ledger::State::Open))).await
+    });
+    Ok(ledger)
 }
 
 pub fn courier_settings(config: &Config, courier: &config::Courier) -> Result<protocol::Config> {

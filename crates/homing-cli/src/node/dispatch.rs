@@ -1,4 +1,4 @@
-//! A backend's link to NATS: its settings, its metrics, and where it keeps revocations.
+//! A backend's link to NATS: its settings and its metrics.
 
 use std::io;
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use homing_dispatch::{Access, Dispatch, Ledger, Login, ServerAddr, Settings};
+use homing_dispatch::{Access, Dispatch, Login, ServerAddr, Settings};
 use rustls::ClientConfig;
 use rustls::crypto::aws_lc_rs;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -133,31 +133,28 @@ fn log_in(config: &Config, table: &config::Dispatch) -> Result<Login> {
     })
 }
 
-#[derive(Clone)]
-pub struct Revoked(pub homing_courier::PhotoStore);
-
-impl Ledger for Revoked {
-    async fn add(&self, name: &str) -> io::Result<()> {
-        self.0.mark("revoked", name).await
-    }
-
-    async fn names(&self) -> io::Result<Vec<String>> {
-        self.0.marks("revoked").await
-    }
-}
-
 pub fn add_metrics(metrics: &mut Metrics, dispatch: &Dispatch) {
     let stats = dispatch.stats();
     for (name, help, value) in [
         (
             "dispatch_connected",
-            "1 while NATS joins this backend to at least half of the backends",
+            "1 while NATS joins this backend to at least half of the roll",
             stats.connected.into(),
         ),
         (
             "dispatch_backends",
             "Backends heard over NATS",
             stats.backends,
+        ),
+        (
+            "dispatch_roll",
+            "Backends that hold a lease, or 0 while the ledger does not answer",
+            stats.roll.unwrap_or(0),
+        ),
+        (
+            "dispatch_lapsed",
+            "Backends whose leases lapsed in the last hour, and that have not returned",
+            stats.lapsed,
         ),
         (
             "dispatch_kept_drivers",

@@ -165,13 +165,12 @@ impl Fleet for Standing {
     }
 
     fn review(&self, store: Condition) -> bool {
-        let dispatch = match self.has_dispatch.get().map(|is_connected| is_connected()) {
-            Some(true) => Condition::Prompt,
-            Some(false) => Condition::Failing,
-            None => Condition::Uncertain,
-        };
+        let dispatch = Condition::Uncertain;
         let neighbours = self.server.upgrade().and_then(|it| it.neighbours());
-        let (mut vouches, mut left_out_of) = (0, None);
+        let (mut vouches, mut left_out_of) = (
+            0,
+            (self.has_dispatch.get().is_some_and(|has| !has())).then_some(SERVICES[DISPATCH]),
+        );
         let mut comparisons = self.comparisons.lock();
         for (service, own) in [store, dispatch].into_iter().enumerate() {
             let comparison = &mut comparisons[service];

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use homing_ledger::Revocation;
+
 use super::PAGE;
-use super::roster::Roster;
-use crate::message::{BackendId, Message, Overtaken, Push, Revocation};
+use crate::message::{BackendId, Message, Push};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Calls are this far apart for each backend, so a caller gets at most 1,000 answers a second.
@@ -24,100 +25,45 @@ pub struct Calls {
 
 #[derive(Default)]
 pub struct Call {
+    pub number: u64,
     /// The updates for each driver who has not been found.
     pub pushes: BTreeMap<String, Vec<Push>>,
-    /// Each revocation, with the subject that awaits its confirmation.
-    pub revocations: Vec<(Revocation, String)>,
-    /// Updates that are `superseded` unless another phone may yet show them.
-    pub overtaken: Vec<Push>,
-    number: u64,
+    revocations: Vec<Revocation>,
+    /// Only a roll that the ledger has read since this time says whose answers are needed.
+    pub roll_since: Duration,
+    pub answered: BTreeSet<BackendId>,
     expires: Duration,
-    /// The backends in the roster that have not answered.
-    awaited: BTreeSet<BackendId>,
-    /// How many backends have answered.
-    answers: usize,
-    /// The backends that have answered, and that a balancer hears.
-    counted: BTreeSet<BackendId>,
-    /// The most backends that any of those knows the fleet to have.
-    fleet: u32,
 }
 
 impl Call {
-    /// NATS cannot tell a dead backend from one that has lost NATS and still serves phones.
-    /// The balancers can, so the answers are counted against their figure.
-    pub fn reached_everyone(&self) -> bool {
-        self.awaited.is_empty() && self.fleet > 0 && self.counted.len() >= self.fleet as usize
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.expires <= now
     }
 }
 
 impl Calls {
     /// Gives the update back if too many wait already.
-    pub fn hold(&mut self, push: Push) -> Option<Push> {
+    pub fn hold(&mut self, roll_since: Duration, push: Push) -> Option<Push> {
         if self.held_bytes + push.weight() > MAX_HELD_BYTES {
             return Some(push);
         }
         self.held_bytes += push.weight();
-        let pushes = &mut self.with_room().pushes;
+        let pushes = &mut self.with_room(roll_since).pushes;
         pushes.entry(push.driver.clone()).or_default().push(push);
         None
     }
 
-    /// Has the next call ask who else holds this update. Gives it back if too many wait already.
-    pub fn check(&mut self, push: Push) -> Option<Push> {
-        if self.held_bytes + push.weight() > MAX_HELD_BYTES {
-            return Some(push);
-        }
-        self.held_bytes += push.weight();
-        self.with_room().overtaken.push(push);
-        None
-    }
-
-    /// Takes out the overtaken updates that a backend has found another phone to hold.
-    pub fn doubt(&mut self, number: u64, held: &[Overtaken]) -> Vec<Push> {
-        let held = BTreeSet::from_iter(held);
-        self.take_overtaken(
-            |call| call.number == number,
-            |push| held.contains(&push.overtaken()),
-        )
-    }
-
-    /// Takes out the rest, once enough backends have answered to be all that the balancers know of.
-    /// One that they do not know of is like a dead one, whose word never comes.
-    pub fn undisputed(&mut self, number: u64, is_everyone: impl Fn(usize) -> bool) -> Vec<Push> {
-        let is_done = |call: &Call| {
-            call.number == number && call.awaited.is_empty() && is_everyone(call.answers)
-        };
-        self.take_overtaken(is_done, |_| true)
-    }
-
-    fn take_overtaken(
-        &mut self,
-        from: impl Fn(&Call) -> bool,
-        pick: impl Fn(&Push) -> bool,
-    ) -> Vec<Push> {
-        let calls = self.open.iter_mut().filter(|call| from(call));
-        let pushes = calls.flat_map(|call| call.overtaken.extract_if(.., |push| pick(push)));
-        let pushes = Vec::from_iter(pushes);
-        self.held_bytes -= pushes.iter().map(Push::weight).sum::<usize>();
-        pushes
-    }
-
     /// Has the next call ask where a driver is, though no update waits.
     pub fn ask(&mut self, driver: String) {
-        self.with_room().pushes.entry(driver).or_default();
+        let call = self.with_room(Duration::ZERO);
+        call.pushes.entry(driver).or_default();
     }
 
-    pub fn confirm(&mut self, revocation: Revocation, reply: String) {
-        self.with_room().revocations.push((revocation, reply));
-    }
-
-    fn with_room(&mut self) -> &mut Call {
-        let is_full =
-            |call: &Call| call.pushes.len() + call.revocations.len() + call.overtaken.len() >= PAGE;
-        if self.planned.back().is_none_or(is_full) {
-            self.planned.push_back(Call::default());
-        }
-        self.planned.back_mut().expect("one was just added")
+    /// Has a call carry a revocation that is committed, and gives that call's number.
+    pub fn spread(&mut self, now: Duration, revocation: Revocation) -> u64 {
+        let call = self.with_room(now);
+        call.revocations.push(revocation);
+        call.number
     }
 
     /// Takes out the updates that wait for a driver who has been found, oldest first.
@@ -130,61 +76,40 @@ impl Calls {
     }
 
     /// The next call to send to everyone, if one is due.
-    pub fn make(&mut self, now: Duration, roster: &Roster) -> Option<Message> {
+    pub fn make(&mut self, now: Duration, backends: usize) -> Option<Message> {
         let mut call = self.planned.pop_front_if(|_| now >= self.next_at)?;
         self.made += 1;
-        self.next_at = now + GAP_PER_BACKEND * roster.ids().len() as u32;
-        (call.number, call.expires) = (self.made, now + PATIENCE);
-        call.awaited = roster.ids().collect();
+        self.next_at = now + GAP_PER_BACKEND * backends as u32;
+        call.expires = now + PATIENCE;
         let message = Message::Call {
             number: call.number,
             drivers: call.pushes.keys().cloned().collect(),
-            revocations: call.revocations.iter().map(|it| it.0.clone()).collect(),
-            overtaken: call.overtaken.iter().map(Push::overtaken).collect(),
+            revocations: std::mem::take(&mut call.revocations),
         };
         self.open.push_back(call);
         Some(message)
     }
 
-    /// Takes out the subjects that await revocations which a backend has found undone by these.
-    pub fn withdraw(&mut self, number: u64, contrary: &[Revocation]) -> Vec<String> {
-        let later = BTreeMap::from_iter(contrary.iter().map(|it| (&it.driver, it)));
-        let is_undone = |(own, _): &mut (Revocation, String)| {
-            (later.get(&own.driver)).is_some_and(|&it| it > own && it.until_s != own.until_s)
-        };
-        let Some(call) = self.open.iter_mut().find(|call| call.number == number) else {
-            return Vec::new();
-        };
-        let undone = call.revocations.extract_if(.., is_undone);
-        undone.map(|(_, reply)| reply).collect()
-    }
-
-    /// Gives the call if this answer completes it.
-    pub fn answer(&mut self, number: u64, from: BackendId, fleet: Option<u32>) -> Option<Call> {
-        let index = self.open.iter().position(|call| call.number == number)?;
-        let call = &mut self.open[index];
-        call.answers += usize::from(call.awaited.remove(&from));
-        if let Some(fleet) = fleet {
-            call.counted.insert(from);
-            call.fleet = call.fleet.max(fleet);
+    pub fn answer(&mut self, number: u64, from: BackendId) {
+        if let Some(call) = self.open.iter_mut().find(|call| call.number == number) {
+            call.answered.insert(from);
         }
-        call.reached_everyone().then(|| self.close(index))
     }
 
-    pub fn overdue(&mut self, now: Duration) -> Option<Call> {
-        (self.open.front()?.expires <= now).then(|| self.close(0))
-    }
-
-    fn close(&mut self, index: usize) -> Call {
-        let call = self.open.remove(index).expect("the call is open");
+    /// Takes out the oldest open call that is done.
+    pub fn close(&mut self, is_done: impl Fn(&Call) -> bool) -> Option<Call> {
+        let call = self.open.remove(self.open.iter().position(is_done)?)?;
         self.held_bytes -= call
             .pushes
             .values()
             .flatten()
-            .chain(&call.overtaken)
             .map(Push::weight)
             .sum::<usize>();
-        call
+        Some(call)
+    }
+
+    pub fn has_overdue(&self, now: Duration) -> bool {
+        self.open.front().is_some_and(|call| call.is_overdue(now))
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -195,5 +120,18 @@ impl Calls {
 
     pub fn made(&self) -> u64 {
         self.made
+    }
+
+    fn with_room(&mut self, roll_since: Duration) -> &mut Call {
+        let is_full = |call: &Call| call.pushes.len() + call.revocations.len() >= PAGE;
+        if self.planned.back().is_none_or(is_full) {
+            self.planned.push_back(Call {
+                number: self.made + self.planned.len() as u64,
+                ..Call::default()
+            });
+        }
+        let call = self.planned.back_mut().expect("one was just added");
+        call.roll_since = call.roll_since.max(roll_since);
+        call
     }
 }

@@ -1,90 +1,78 @@
 //! One backend's part in dispatch, with no I/O and no clock.
 //!
-//! An update comes to any backend, goes to the driver's keeper, and from there to the backend that
-//! has the driver. A keeper holds only hints. Where it has none it calls the roll, and it answers
-//! `offline` only once every backend has denied having the driver, twice. `read` is the phone's own word, and
-//! so is `superseded`, once every backend has denied that another phone holds the update.
-//! So a lost message, or two backends that disagree on a keeper, can cost time but not the truth.
+//! The *roll* is the backends that hold a lease in the ledger, and every `offline` and `revoked`
+//! rests on it. The *roster* is the backends that are heard over NATS. It is a guess, which says
+//! where to look first.
 
-mod barred;
 mod calls;
-mod clock;
-mod counter;
-mod estates;
-mod floors;
-mod footing;
+mod former;
 mod hints;
-mod numbering;
+mod pauses;
 mod ranks;
-mod revocations;
 mod revoking;
 mod roster;
-#[cfg(test)]
-mod tests;
+mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use homing_courier::Presence;
+use homing_ledger::{Revocation, Roll};
 
-use self::barred::Barred;
 use self::calls::{Call, Calls};
-use self::clock::Clock;
-use self::counter::Counter;
-use self::estates::Estates;
-use self::floors::Floors;
-use self::footing::Footing;
+use self::former::Former;
 use self::hints::Hints;
-use self::numbering::Numbering;
+use self::pauses::Pauses;
 use self::ranks::Outranked;
-pub use self::revocations::Revocations;
-use self::revoking::Readings;
-pub use self::revoking::{REREAD, RETRY};
+use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
-use crate::message::{BackendId, Heartbeat, Message, Overtaken, Push, Revocation, Since, Verdict};
+pub use self::updates::MAX_MISSES;
+use crate::lease::{Lapse, Lease, Query, Reach};
+use crate::message::{Answer, BackendId, Heartbeat, Message, Push, Since, Verdict};
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
 pub const PAGE: usize = 2000;
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Heartbeats slow down past this many backends, so that each backend hears 200 a second at most.
 const BACKENDS_PER_HEARTBEAT: usize = 200;
+const REVIEW: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(60);
-pub const MAX_MISSES: u8 = 4;
+/// A silent backend is sent this much at each review.
+const FILLER_BYTES: usize = 480 << 10;
 
 /// The backend that an agent runs in.
 pub trait Host {
     /// The driver's session here that updates go on.
     fn session(&self, driver: &str) -> Option<Since>;
     fn sessions(&self) -> Vec<(String, Since)>;
-    /// The balancers' word, unless they may have taken this backend for dead.
-    fn presence(&self) -> Option<Presence>;
     fn unix_micros(&self) -> u64;
-    /// Sends to one other backend, or to all. The message may be lost.
+    fn is_connected(&self) -> bool;
+    /// Sends to one other backend, or to all, this one included. The message may be lost.
     fn send(&mut self, to: Option<BackendId>, message: &Message);
-    fn answer(&mut self, reply: Option<&str>, verdict: Verdict, sequence: Option<u64>);
+    fn answer(&mut self, reply: Option<&str>, answer: Answer);
     /// Hands the update to the phone, and later calls [`Agent::delivered`].
     fn deliver(&mut self, push: Push);
-    /// Whether a phone other than the one that refused it was sent this update, and has not answered.
-    fn holds(&self, update: &Overtaken) -> bool;
+    /// Asks the ledger, and later calls [`Agent::outcome`].
+    fn query(&mut self, query: Query);
+    /// Closes the sessions that the revocation refuses, and admits no more of them.
     fn enforce(&mut self, revocation: &Revocation);
+    /// Publishes `arrived` for every session here.
+    fn announce_again(&mut self);
+    fn announce_lapse(&mut self, lapse: &Lapse);
 }
 
 pub struct Agent<H> {
     pub host: H,
     id: BackendId,
+    lease: Lease,
     roster: Roster,
     hints: Hints,
     calls: Calls,
-    barred: Barred,
-    revocations: Revocations,
-    footing: Footing,
-    clock: Clock,
-    counter: Counter,
-    estates: Estates,
-    numbering: Numbering,
-    floors: Floors,
+    revoking: Revoking,
+    former: Former,
     outranked: Outranked,
-    readings: Readings,
+    pauses: Pauses,
+    /// The time from which the latest sequence was picked.
+    picked_us: u64,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
     told: [Option<BackendId>; SHARDS],
@@ -96,24 +84,37 @@ pub struct Agent<H> {
     review_at: Duration,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Figures {
+    /// Backends heard over NATS, this one included.
+    pub heard: usize,
+    /// Backends that hold a lease, if the ledger has said so lately.
+    pub roll: Option<usize>,
+    pub lapsed: usize,
+    /// Drivers whose place this backend keeps.
+    pub hints: usize,
+    pub revocations: usize,
+    pub roll_calls: u64,
+    pub reach: Reach,
+    pub is_left_out: bool,
+    pub others_have_nats: bool,
+}
+
 impl<H: Host> Agent<H> {
-    pub fn new(id: BackendId, host: H) -> Self {
+    /// `name` tells people which backend this is.
+    pub fn new(id: BackendId, name: String, host: H) -> Self {
         Self {
             host,
             id,
+            lease: Lease::new(id, name),
             roster: Roster::new(id),
             hints: Hints::default(),
             calls: Calls::default(),
-            barred: Barred::default(),
-            revocations: Revocations::default(),
-            footing: Footing::default(),
-            clock: Clock::default(),
-            counter: Counter::default(),
-            estates: Estates::default(),
-            numbering: Numbering::default(),
-            floors: Floors::default(),
+            revoking: Revoking::default(),
+            former: Former::default(),
             outranked: Outranked::default(),
-            readings: Readings::default(),
+            pauses: Pauses::default(),
+            picked_us: 0,
             leaving: false,
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
@@ -126,85 +127,47 @@ impl<H: Host> Agent<H> {
 
     /// Does what is due, and says when to call again. Call it after any other method too.
     pub fn poll(&mut self, now: Duration) -> Duration {
-        self.review(now);
-        self.notice_hang(now);
+        self.notice_pause(now);
         if now >= self.heartbeat_at {
             self.beat(now);
+        }
+        if now >= self.review_at {
+            self.review(now);
         }
         loop {
             if let Some(message) = self.own_mail.pop_front() {
                 self.receive(now, self.id, message);
-            } else if let Some(call) = self.calls.make(now, &self.roster) {
-                self.broadcast(call);
-            } else if let Some(call) = self.calls.overdue(now) {
-                self.conclude(call);
+            } else if let Some(call) = self.calls.make(now, self.roster.count()) {
+                self.host.send(None, &call);
+                self.own_mail.push_back(call);
+            } else if self.calls.has_overdue(now) {
+                self.conclude_calls(now);
+            } else if let Some(query) = self.lease.poll(now) {
+                self.host.query(query);
             } else {
-                let calls = self.calls.deadline();
-                let routine = self.heartbeat_at.min(self.review_at);
-                return calls.map_or(routine, |due| due.min(routine));
+                let deadlines = self
+                    .calls
+                    .deadline()
+                    .into_iter()
+                    .chain(self.lease.deadline());
+                return deadlines.fold(self.heartbeat_at.min(self.review_at), Duration::min);
             }
         }
     }
 
-    /// Takes an update from a dispatcher.
-    pub fn push(&mut self, push: Push) {
-        self.send(self.roster.keeper(&push.driver), Message::Route(push));
-    }
-
-    /// Takes what became of an update here. `Offline` means only that there was no session.
-    pub fn delivered(&mut self, now: Duration, push: Push, verdict: Verdict) {
-        let Some(mut push) = self.renumber(now, push) else {
-            return;
-        };
-        if verdict == Verdict::Superseded && !push.sent {
-            push.body = Default::default();
-            if let Some(refused) = self.calls.check(push) {
-                self.answer(&refused, Verdict::Unknown);
-            }
-            return;
+    /// Takes a message that has come through NATS.
+    pub fn hear(&mut self, now: Duration, from: BackendId, message: Message) {
+        match message {
+            Message::Heartbeat(heartbeat) => self.hear_heartbeat(now, from, &heartbeat),
+            _ if from == self.id => {}
+            message => self.receive(now, from, message),
         }
-        if !matches!(
-            verdict,
-            Verdict::Offline | Verdict::BackedUp | Verdict::Unknown
-        ) {
-            return self.answer(&push, verdict);
-        }
-        // Only a session's end removes its hint, since a phone that is slow is still the driver's.
-        let news = match verdict {
-            Verdict::Offline => Some(Message::Gone(push.driver.clone())),
-            _ => (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone())),
-        };
-        if let Some(news) = news {
-            self.send(self.roster.keeper(&push.driver), news);
-        }
-        push.sent |= verdict == Verdict::Unknown;
-        if std::mem::take(&mut push.direct) {
-            self.push(push);
-        } else if let Some(next) = push.others.pop() {
-            self.send(next, Message::Deliver(push));
-        } else if verdict != Verdict::Offline {
-            self.answer(&push, verdict);
-        } else if push.sent || push.misses >= MAX_MISSES {
-            self.answer(&push, Verdict::Unknown);
-        } else {
-            push.misses += 1;
-            self.push(push);
-        }
-    }
-
-    /// Tells the keeper that a session of the driver's has begun or ended here.
-    pub fn moved(&mut self, driver: String) {
-        let keeper = self.roster.keeper(&driver);
-        let message = match self.host.session(&driver) {
-            Some(since) => Message::Here(vec![(driver, since)]),
-            None => Message::Gone(driver),
-        };
-        self.send(keeper, message);
     }
 
     /// NATS has a new connection, and whatever was sent before may have been lost.
     pub fn reconnected(&mut self) {
         (self.told, self.heartbeat_at) = ([None; SHARDS], Duration::ZERO);
+        self.roster.forget_silent();
     }
 
     /// NATS has said that nobody listens for this backend.
@@ -212,241 +175,187 @@ impl<H: Host> Agent<H> {
         self.roster.remove(backend);
     }
 
+    /// Hands this backend's shards to the others.
     pub fn leave(&mut self) {
         (self.leaving, self.heartbeat_at) = (true, Duration::ZERO);
     }
 
-    pub fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
-        self.review(now);
-        match message {
-            Message::Heartbeat(heartbeat) => self.hear(now, from, &heartbeat),
-            Message::Route(push) => self.route(push),
-            Message::Deliver(push) => self.deliver(now, push),
-            Message::Unanswered(driver) => self.calls.ask(driver),
-            Message::Estates(gone) => self.estates.learn(&gone),
-            Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
-            Message::Here(drivers) => self.found(from, drivers),
-            Message::Gone(driver) => self.hints.forget(&driver, from),
-            Message::Call {
-                number,
-                drivers,
-                revocations,
-                overtaken: mut holds,
-            } => {
-                self.merge(now, &revocations);
-                for denied in holds.extract_if(.., |it| !self.host.holds(it)) {
-                    self.barred.add(&denied);
-                }
-                let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
-                let drivers = drivers.into_iter().filter_map(here).collect();
-                let fleet = self.host.presence().and_then(|it| it.backends);
-                let answer = match self.contrary(&revocations) {
-                    contrary if contrary.is_empty() && holds.is_empty() => Message::Present {
-                        number,
-                        drivers,
-                        fleet,
-                    },
-                    contrary => Message::Dissent {
-                        number,
-                        drivers,
-                        fleet,
-                        contrary,
-                        holds,
-                    },
-                };
-                self.send(from, answer);
-            }
-            Message::Present {
-                number,
-                drivers,
-                fleet,
-            } => self.count(from, number, drivers, fleet),
-            Message::Dissent {
-                number,
-                drivers,
-                fleet,
-                contrary,
-                holds,
-            } => {
-                for push in self.calls.doubt(number, &holds) {
-                    self.answer(&push, Verdict::Unknown);
-                }
-                self.merge(now, &contrary);
-                for reply in self.calls.withdraw(number, &contrary) {
-                    self.host.answer(Some(&reply), Verdict::Unknown, None);
-                }
-                self.count(from, number, drivers, fleet);
-            }
-            Message::WantRevocations => {
-                for page in self.revocations.all().chunks(PAGE) {
-                    self.send(from, Message::Revocations(page.to_vec()));
-                }
-                self.send(from, self.heartbeat());
-            }
-            Message::Revocations(revocations) => self.merge(now, &revocations),
-            Message::Tick(tick) => self.hear_tick(now, from, &tick),
-            Message::Vouch {
-                asked,
-                revocations,
-                clock_us,
-            } => {
-                self.clock.witness(now, clock_us, self.host.unix_micros());
-                if revocations == self.revocations.digest() {
-                    self.footing.learnt(asked);
-                }
-            }
-        }
-    }
-
-    pub fn figures(&self) -> Figures {
-        Figures {
-            backends: self.roster.ids().len(),
-            hints: self.hints.len(),
-            revocations: self.revocations.len(),
-            roll_calls: self.calls.made(),
-            is_minority: self.footing.is_minority(self.roster.ids().len()),
-        }
-    }
-
-    /// Takes an update whose driver this backend keeps.
-    pub fn route(&mut self, mut push: Push) {
-        push.denied = false;
-        let places = self.hints.places(&push.driver);
-        push.others = places.filter(|&id| self.roster.contains(id)).collect();
-        if let Some(newest) = push.others.pop() {
-            self.send(newest, Message::Deliver(push));
-        } else {
-            self.hold(push);
-        }
+    /// Until when the backend may serve drivers.
+    pub fn serves_until(&self) -> Duration {
+        self.lease.serves_until()
     }
 
     /// The backends whose `via` subjects this one should answer.
     pub fn gone(&mut self) -> Vec<BackendId> {
         let staying = BTreeSet::from_iter(self.roster.staying().chain([self.id]));
-        self.estates.review(&staying)
+        self.former.review(staying)
     }
 
-    fn hold(&mut self, push: Push) {
-        if let Some(refused) = self.calls.hold(push) {
-            self.answer(&refused, Verdict::Unknown);
+    pub fn figures(&self, now: Duration) -> Figures {
+        let roll = self.lease.recent_roll(now);
+        Figures {
+            heard: self.roster.count(),
+            roll: roll.map(|it| it.members.len()),
+            lapsed: roll.map_or(0, |it| it.lapsed.len()),
+            hints: self.hints.len(),
+            revocations: self.lease.revocations.count(),
+            roll_calls: self.calls.made(),
+            reach: self.lease.reach(),
+            is_left_out: self.lease.is_left_out(now),
+            others_have_nats: (self.lease.others_reach(now)).any(|it| it > Reach::Nothing),
         }
     }
 
-    fn found(&mut self, backend: BackendId, drivers: Vec<(String, Since)>) {
-        for (driver, since) in drivers {
-            self.hints.note(&driver, backend, since);
-            self.tell_outranked([driver.as_str()]);
-            for push in self.calls.release(&driver) {
-                self.send(backend, Message::Deliver(push));
+    fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
+        match message {
+            Message::Heartbeat(_) | Message::Filler(_) => {}
+            Message::Route(push) => self.route(now, push),
+            Message::Deliver(push) => self.deliver(now, push),
+            Message::Unanswered(driver) => self.calls.ask(driver),
+            Message::Former(gone) => self.former.learn(&gone),
+            Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
+            Message::Here(drivers) => self.found(now, from, drivers),
+            Message::Gone(driver) => self.hints.forget(&driver, from),
+            Message::Call {
+                number,
+                drivers,
+                revocations,
+            } => {
+                self.merge(now, &revocations);
+                let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
+                let drivers = drivers.into_iter().filter_map(here).collect();
+                self.send(from, Message::Present { number, drivers });
+            }
+            Message::Present { number, drivers } => {
+                self.found(now, from, drivers);
+                self.calls.answer(number, from);
+                self.conclude_calls(now);
+            }
+            Message::WantRevocations => {
+                for page in self.lease.revocations.all().chunks(PAGE) {
+                    self.send(from, Message::Revocations(page.to_vec()));
+                }
+                self.send(from, Message::Heartbeat(self.heartbeat(now)));
+            }
+            Message::Revocations(revocations) => self.merge(now, &revocations),
+        }
+    }
+
+    /// A call needs the answer of everyone on the roll. While it has time, it also waits for the
+    /// others that are heard, since a backend that has lost only the ledger still serves drivers.
+    fn conclude_calls(&mut self, now: Duration) {
+        loop {
+            let (lease, roster) = (&self.lease, &self.roster);
+            let whole_roll = |call: &Call| {
+                lease.roll_since(call.roll_since).filter(|roll| {
+                    let mut members = roll.members.iter().map(|it| BackendId(it.backend));
+                    call.answered.len() >= members.len()
+                        && members.all(|it| call.answered.contains(&it))
+                })
+            };
+            let all_heard = |call: &Call| roster.staying().all(|it| call.answered.contains(&it));
+            let is_done =
+                |call: &Call| call.is_overdue(now) || whole_roll(call).is_some() && all_heard(call);
+            let Some(call) = self.calls.close(is_done) else {
+                return;
+            };
+            let lapsed =
+                whole_roll(&call).map(|roll| self.beyond(roll, |it| call.answered.contains(it)));
+            let pushes = call.pushes.into_values().flatten();
+            match lapsed {
+                Some(lapsed) => {
+                    pushes.for_each(|push| self.denied(push));
+                    self.confirm_call(call.number, &lapsed);
+                }
+                None => pushes.for_each(|push| self.answer(&push, Verdict::Unknown)),
             }
         }
     }
 
-    fn count(
-        &mut self,
-        from: BackendId,
-        number: u64,
-        drivers: Vec<(String, Since)>,
-        fleet: Option<u32>,
-    ) {
-        self.found(from, drivers);
-        if let Some(call) = self.calls.answer(number, from, fleet) {
-            self.conclude(call);
-        }
-        let is_everyone = |answers| self.footing.is_everyone(answers);
-        for push in self.calls.undisputed(number, is_everyone) {
-            self.answer(&push, Verdict::Superseded);
-        }
-    }
-
-    fn conclude(&mut self, call: Call) {
-        let [absent, revoked, superseded] = match call.reached_everyone() {
-            true => [Verdict::Offline, Verdict::Revoked, Verdict::Superseded],
-            false => [Verdict::Unknown; 3],
+    /// The backends that may be serving drivers without a lease, and have not answered.
+    fn beyond(&self, roll: &Roll, has_answered: impl Fn(&BackendId) -> bool) -> Vec<BackendId> {
+        let is_member = |id: &BackendId| {
+            roll.members
+                .binary_search_by_key(&id.0, |it| it.backend)
+                .is_ok()
         };
-        for push in &call.overtaken {
-            self.answer(push, superseded);
-        }
-        for mut push in call.pushes.into_values().flatten() {
-            // The backends answer at different times, so one call can miss a driver who is moving.
-            if absent == Verdict::Offline && !std::mem::replace(&mut push.denied, true) {
-                self.hold(push);
-            } else {
-                self.answer(&push, absent);
-            }
-        }
-        for (revocation, reply) in &call.revocations {
-            let stands = self.contrary(std::slice::from_ref(revocation)).is_empty();
-            let verdict = if stands { revoked } else { Verdict::Unknown };
-            self.host.answer(Some(reply), verdict, None);
-        }
+        let lapsed = roll.lapsed.iter().map(|it| BackendId(it.backend));
+        let mut beyond = BTreeSet::from_iter(lapsed.chain(self.roster.staying()));
+        beyond.retain(|it| !is_member(it) && !has_answered(it));
+        beyond.into_iter().collect()
     }
 
-    /// `offline` and `backed-up` promise that this request sent nothing, and `superseded` that no
-    /// phone will show it.
-    fn answer(&mut self, push: &Push, verdict: Verdict) {
-        let verdict = match verdict {
-            Verdict::Offline | Verdict::BackedUp | Verdict::Superseded if push.sent => {
-                Verdict::Unknown
-            }
-            other => other,
-        };
-        let reply = push.reply.as_deref();
-        self.host.answer(reply, verdict, push.number());
-    }
-
-    fn hear(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
-        let is_new = self.roster.hear(now, from, heartbeat);
+    fn hear_heartbeat(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
         if from == self.id {
-            return;
+            return self.pauses.hear_echo(now, heartbeat.sent_at);
         }
-        if is_new {
-            self.send(from, self.tick(now));
-            self.send(from, self.heartbeat());
+        if self.roster.hear(now, from, heartbeat) {
+            self.send(from, Message::Heartbeat(self.heartbeat(now)));
             let gone = self.gone();
-            self.send(from, Message::Estates(gone));
+            self.send(from, Message::Former(gone));
         }
         if heartbeat.leaving {
-            self.estates.left(from);
             // A keeper that has heard of only a driver's dead session would send updates there.
             self.tell_new_keepers();
         }
-        let differs = heartbeat.revocations != self.revocations.digest();
-        let has_any = heartbeat.caught_up || heartbeat.revocations != 0;
-        if differs && has_any && now >= self.may_ask_at {
+        if heartbeat.revocations == self.lease.revocations.digest() {
+            if heartbeat.caught_up {
+                self.lease.catch_up();
+            }
+        } else if (heartbeat.caught_up || heartbeat.revocations != 0) && now >= self.may_ask_at {
             self.may_ask_at = now + HEARTBEAT;
             self.send(from, Message::WantRevocations);
         }
     }
 
-    fn heartbeat_interval(&self) -> Duration {
-        HEARTBEAT * (1 + self.roster.ids().len() / BACKENDS_PER_HEARTBEAT) as u32
+    fn notice_pause(&mut self, now: Duration) {
+        if self.pauses.run(now) {
+            self.heartbeat_at = now;
+        }
     }
 
-    fn heartbeat(&self) -> Message {
-        Message::Heartbeat(Heartbeat {
+    fn heartbeat_interval(&self) -> Duration {
+        HEARTBEAT * (1 + self.roster.count() / BACKENDS_PER_HEARTBEAT) as u32
+    }
+
+    fn heartbeat(&self, now: Duration) -> Heartbeat {
+        Heartbeat {
+            sent_at: now,
             every_ms: self.heartbeat_interval().as_millis() as u32,
             leaving: self.leaving,
-            revocations: self.revocations.digest(),
-            caught_up: self.is_caught_up(),
-        })
+            revocations: self.lease.revocations.digest(),
+            caught_up: self.lease.is_caught_up(),
+        }
     }
 
     fn beat(&mut self, now: Duration) {
         self.heartbeat_at = now + self.heartbeat_interval();
-        self.broadcast(self.heartbeat());
-        self.host.send(None, &self.tick(now));
+        let heartbeat = self.heartbeat(now);
+        self.roster.hear(now, self.id, &heartbeat);
+        self.host.send(None, &Message::Heartbeat(heartbeat));
         self.roster.expire(now);
-        self.counter.expire(now, self.host.unix_micros());
         self.tell_new_keepers();
         self.review_ranks(now);
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;
             let (roster, own) = (&self.roster, self.id);
-            self.hints
+            (self.hints)
                 .retain(|driver, place| roster.keeper(driver) == own && roster.contains(place));
-            let (host, count) = (&self.host, self.counter.read(now, self.host.unix_micros()));
-            (self.floors).sweep(count, |driver| host.session(driver).is_some());
+        }
+    }
+
+    fn review(&mut self, now: Duration) {
+        self.review_at = now + REVIEW;
+        self.expire_revocations(now);
+        let is_connected = self.host.is_connected();
+        (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());
+        // NATS gives a hung backend its share of all requests until a write to it stalls. So one of
+        // the others fills its socket. `journal/hung-backends.md` has the alternatives.
+        if is_connected
+            && self.pauses.is_clear(now)
+            && let Some(silent) = self.roster.next_to_fill()
+        {
+            self.send(silent, Message::Filler(vec![0; FILLER_BYTES].into()));
         }
     }
 
@@ -477,21 +386,4 @@ impl<H: Host> Agent<H> {
             self.host.send(Some(to), &message);
         }
     }
-
-    fn broadcast(&mut self, message: Message) {
-        self.host.send(None, &message);
-        self.own_mail.push_back(message);
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Figures {
-    /// Backends heard over NATS, this one included.
-    pub backends: usize,
-    /// Drivers whose place this backend keeps.
-    pub hints: usize,
-    pub revocations: usize,
-    pub roll_calls: u64,
-    /// It hears fewer than half of the backends over NATS.
-    pub is_minority: bool,
 }

@@ -43,7 +43,11 @@ impl<H: Host> Agent<H> {
     ) {
         for driver in drivers {
             match self.host.session(&driver) {
-                Some(_) => _ = self.outranked.insert(driver, now + self.follow()),
+                Some(_) => {
+                    _ = self
+                        .outranked
+                        .insert(driver, now + 10 * self.heartbeat_interval())
+                }
                 None => self.send(keeper, Message::Gone(driver)),
             }
         }

@@ -1,184 +1,173 @@
-//! How an agent takes requests to revoke, and keeps its list, the others' and the ledger alike.
+//! Requests to revoke, and what an agent does with the ledger's answers.
+//!
+//! A request is committed, and then every backend of the roll must show that it has enforced it. A
+//! backend shows that by answering a roll call, or else by its next renewal.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use homing_ledger::{Renewed, Revocation, Revoked};
+
 use super::{Agent, Host};
-use crate::message::{BackendId, Message, Revocation, Tick, Verdict};
+use crate::lease::{Outcome, Query};
+use crate::message::{Answer, BackendId, Message, Verdict};
+use crate::request::RevokeRequest;
 
-/// Between readings of the ledger, where they are needed.
-pub const REREAD: Duration = Duration::from_secs(5);
-pub const RETRY: Duration = Duration::from_secs(1);
-/// Between looks at the balancers' word.
-const REVIEW: Duration = Duration::from_millis(100);
+/// Time for a backend that NATS does not reach to read a revocation, and to say so to the ledger.
+const CONFIRM_LIMIT: Duration = Duration::from_millis(3500);
+/// The most requests that wait for the ledger or for the backends.
+const MAX_OPEN: usize = 16_384;
 
-/// The agent's dealings with the ledger.
 #[derive(Default)]
-pub struct Readings {
-    /// When the last began, and whether that was late enough to catch up by.
-    last: Option<(Duration, bool)>,
-    is_open: bool,
-    /// The ledger has been compared with the list since the agent caught up.
-    is_compared: bool,
+pub struct Revoking {
+    /// How many requests the ledger has yet to answer.
+    committing: usize,
+    /// Oldest first.
+    committed: Vec<Committed>,
+}
+
+struct Committed {
+    reply: String,
+    revocation: Revocation,
+    revision: u64,
+    at: Duration,
+    /// The roll call that carries it.
+    call: u64,
 }
 
 impl<H: Host> Agent<H> {
-    /// Applies a dispatcher's revocation everywhere, and gives it to be stored. Or else it answers.
-    ///
-    /// Call this before passing on any mail that NATS delivered after the request.
-    pub fn revoke(
-        &mut self,
-        now: Duration,
-        (driver, until_s, sequence): (String, u64, Option<u64>),
-        reply: Option<&str>,
-    ) -> Option<Revocation> {
-        self.review(now);
-        let revocation = match sequence {
-            Some(stamp) => Revocation {
-                driver,
-                stamp,
-                until_s,
-            },
-            None if self.is_caught_up() && self.is_current(now) => {
-                (self.revocations).draft(driver, until_s, self.clock.read(now))
-            }
-            // The dispatcher may have given up on this request long ago, and sent another.
-            None => {
-                self.host.answer(reply, Verdict::Unknown, None);
-                return None;
-            }
+    /// Takes a dispatcher's request to revoke or to lift.
+    pub fn revoke(&mut self, now: Duration, request: RevokeRequest) {
+        if self.revoking.committing + self.revoking.committed.len() >= MAX_OPEN {
+            return (self.host).answer(request.reply.as_deref(), Verdict::BackedUp.into());
+        }
+        let standing = self.lease.revocations.get(&request.driver);
+        let (passed, refused_until_s) = standing.map_or((0, 1), |it| (it.sequence, it.until_s));
+        let refuses_less = request.until_s < refused_until_s.max(1);
+        // A request may have been held up for any time, so only a sequence lets it refuse less.
+        let picked = match refuses_less {
+            true => 0,
+            false => self.host.unix_micros().max(passed.saturating_add(1)),
         };
-        if let Some(later) = self.revocations.later_than(&revocation) {
-            (self.host).answer(reply, Verdict::Superseded, Some(later.stamp));
-            return None;
+        let revocation = Revocation {
+            driver: request.driver.clone(),
+            sequence: request.sequence.unwrap_or(picked),
+            until_s: request.until_s,
+        };
+        if !refuses_less {
+            // It takes effect even while the ledger is away, and some backend commits it later.
+            self.merge(now, std::slice::from_ref(&revocation));
+            let news = Message::Revocations(vec![revocation.clone()]);
+            self.host.send(None, &news);
         }
-        self.merge(now, std::slice::from_ref(&revocation));
-        let message = Message::Revocations(vec![revocation.clone()]);
-        self.host.send(None, &message);
-        Some(revocation)
+        self.revoking.committing += 1;
+        self.host.query(Query::Revoke(revocation, Some(request)));
     }
 
-    /// Answers a revocation that has been stored, once it is in force on every backend.
-    pub fn confirm(&mut self, revocation: Revocation, reply: String) {
-        self.calls.confirm(revocation, reply);
-    }
-
-    /// Says whether to read the ledger now, and then call [`Agent::load`].
-    ///
-    /// One backend always reads it, for a store that was restored or imported into. The others do
-    /// while NATS may not be bringing them all the news.
-    pub fn begin_reading(&mut self, now: Duration) -> bool {
-        if self.readings.is_open {
-            return false;
-        }
-        let heard = self.roster.ids().len();
-        let counts = self.footing.is_awaited(now, heard);
-        let hears_all = self.is_current(now) && self.footing.is_everyone(heard);
-        let is_wanted =
-            !hears_all || !self.readings.is_compared || self.roster.first_keeper() == self.id;
-        let is_due = match self.readings.last {
-            None => counts || now >= REREAD,
-            Some((began, counted)) if counts && self.footing.is_catching_up() => {
-                !counted || now >= began + RETRY
+    /// Takes what came of a [`Host::query`].
+    pub fn outcome(&mut self, now: Duration, outcome: Outcome) {
+        match outcome {
+            Outcome::Renewed(renewed) => self.renewed(now, renewed),
+            Outcome::Lapsed => self.lease.renew_soon(),
+            Outcome::Revoked(revoked, request) => {
+                if let Some(news) = self.lease.revoked(now, revoked.as_ref(), request.is_none()) {
+                    self.host.enforce(&news);
+                }
+                if let Some(request) = request {
+                    self.revoking.committing -= 1;
+                    self.committed(now, request, revoked);
+                }
             }
-            Some((began, _)) => is_wanted && now >= began + REREAD,
-        };
-        if is_due {
-            (self.readings.last, self.readings.is_open) = (Some((now, counts)), true);
-        }
-        is_due
-    }
-
-    /// Takes all that the ledger holds, if it could be read. Gives what must be added to it.
-    pub fn load(&mut self, now: Duration, stored: Option<&[Revocation]>) -> Vec<Revocation> {
-        self.review(now);
-        self.readings.is_open = false;
-        let Some(stored) = stored else {
-            return Vec::new();
-        };
-        self.readings.is_compared = self.is_caught_up();
-        self.merge(now, stored);
-        if let Some((began, true)) = self.readings.last {
-            self.footing.learnt(began);
-        }
-        let stored = BTreeSet::from_iter(stored);
-        let mut lacking = self.revocations.all();
-        lacking.retain(|it| !stored.contains(it));
-        lacking
-    }
-
-    /// Until when it is sure to know every confirmed revocation. It may admit a driver until then.
-    pub fn caught_up_until(&self) -> Option<Duration> {
-        self.footing.caught_up_until()
-    }
-
-    pub(super) fn is_caught_up(&self) -> bool {
-        self.caught_up_until().is_some()
-    }
-
-    pub(super) fn is_current(&self, now: Duration) -> bool {
-        self.footing.is_current(now, self.heartbeat_interval())
-    }
-
-    /// Whatever asserts something calls this first, since the process may just have been paused.
-    pub(super) fn review(&mut self, now: Duration) {
-        if now < self.review_at {
-            return;
-        }
-        let was_catching_up = self.footing.is_catching_up();
-        self.footing.review(now, self.host.presence());
-        self.review_at = now + REVIEW;
-        if self.footing.is_catching_up() && !was_catching_up {
-            self.heartbeat_at = now;
         }
     }
 
     pub(super) fn merge(&mut self, now: Duration, revocations: &[Revocation]) {
         for revocation in revocations {
-            if self.revocations.merge(revocation) {
-                (self.clock).witness(now, revocation.stamp, self.host.unix_micros());
+            if self.lease.revocations.merge(now, revocation) {
                 self.host.enforce(revocation);
             }
         }
     }
 
-    /// Those in force here that undo any of these.
-    pub(super) fn contrary(&self, revocations: &[Revocation]) -> Vec<Revocation> {
-        let contrary = |it: &Revocation| {
-            let later = self.revocations.later_than(it);
-            later.filter(|later| later.until_s != it.until_s)
+    /// Every backend of the roll has answered this call. Those of `lapsed` have not.
+    pub(super) fn confirm_call(&mut self, call: u64, lapsed: &[BackendId]) {
+        self.confirm(|it| it.call == call, lapsed);
+    }
+
+    pub(super) fn expire_revocations(&mut self, now: Duration) {
+        let committed = &mut self.revoking.committed;
+        let expired = committed.partition_point(|it| it.at + CONFIRM_LIMIT <= now);
+        for it in committed.drain(..expired) {
+            self.host.answer(Some(&it.reply), Verdict::Unknown.into());
+        }
+    }
+
+    fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) {
+        let news = self.lease.renewed(now, renewed);
+        news.to_enforce.iter().for_each(|it| self.host.enforce(it));
+        if news.is_granted {
+            self.host.announce_again();
+        }
+        for lapse in news.lapses {
+            self.roster.suspect(lapse.backend);
+            if self.lease.is_leader() {
+                self.host.announce_lapse(&lapse);
+            }
+        }
+        self.conclude_calls(now);
+        if let Some(roll) = self.lease.recent_roll(now) {
+            let (lapsed, applied) = (self.beyond(roll, |_| false), self.lease.least_applied());
+            let read = self.revoking.committed.iter().map(|it| it.at);
+            let read_by = read
+                .take_while(|&at| self.lease.roll_since(at).is_some())
+                .last();
+            self.confirm(
+                |it| Some(it.at) <= read_by && it.revision <= applied,
+                &lapsed,
+            );
+        }
+    }
+
+    fn committed(&mut self, now: Duration, request: RevokeRequest, revoked: Option<Revoked>) {
+        let reply = request.reply.as_deref();
+        let Some(Revoked {
+            standing,
+            revision,
+            superseded,
+            ..
+        }) = revoked
+        else {
+            return self.host.answer(reply, Verdict::Unknown.into());
         };
-        revocations.iter().filter_map(contrary).collect()
+        let has_its_effect = request.sequence.is_none() && standing.until_s == request.until_s;
+        if superseded && !has_its_effect {
+            let answer = Answer::numbered(Verdict::Superseded, Some(standing.sequence));
+            return self.host.answer(reply, answer);
+        }
+        let call = self.calls.spread(now, standing.clone());
+        self.lease.renew_soon();
+        self.revoking
+            .committed
+            .extend(request.reply.map(|reply| Committed {
+                reply,
+                revocation: standing,
+                revision,
+                at: now,
+                call,
+            }));
     }
 
-    pub(super) fn tick(&self, now: Duration) -> Message {
-        Message::Tick(Tick {
-            sent: now,
-            clock_us: self.fleet_micros(now),
-            catching_up: self.footing.is_catching_up(),
-            count: self
-                .counter
-                .report(now, self.host.unix_micros(), self.follow()),
-        })
-    }
-
-    pub(super) fn hear_tick(&mut self, now: Duration, from: BackendId, tick: &Tick) {
-        let (wall_us, follow) = (self.host.unix_micros(), self.follow());
-        self.clock.witness(now, tick.clock_us, wall_us);
-        self.counter.hear(now, wall_us, follow, &tick.count);
-        if from == self.id {
-            return self.footing.hear_echo(tick.sent);
-        }
-        if self.roster.contains(from) {
-            self.estates.shares(from);
-        }
-        if tick.catching_up && self.is_caught_up() {
-            let vouch = Message::Vouch {
-                asked: tick.sent,
-                revocations: self.revocations.digest(),
-                clock_us: self.clock.read(now),
+    fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {
+        for it in self.revoking.committed.extract_if(.., |it| is_enforced(it)) {
+            // Another request may have overridden it meanwhile. A retry then learns which stands.
+            let in_force = self.lease.revocations.get(&it.revocation.driver);
+            let answer = match in_force.is_some_and(|own| own.until_s == it.revocation.until_s) {
+                true => Answer {
+                    lapsed: lapsed.to_vec(),
+                    ..Answer::numbered(Verdict::Revoked, Some(it.revocation.sequence))
+                },
+                false => Verdict::Unknown.into(),
             };
-            self.send(from, vouch);
+            self.host.answer(Some(&it.reply), answer);
         }
     }
 }

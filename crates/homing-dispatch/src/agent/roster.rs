@@ -7,6 +7,8 @@ use crate::message::{BackendId, Heartbeat, hash, mix};
 
 /// This bounds how many backends call the roll, and so what the calls cost the fleet.
 pub const SHARDS: usize = 64;
+/// So many messages of filler are more than the buffers of a socket hold.
+const FILLS: u32 = 32;
 
 pub fn shard(driver: &str) -> usize {
     hash(driver.as_bytes()) as usize % SHARDS
@@ -15,6 +17,8 @@ pub fn shard(driver: &str) -> usize {
 pub struct Roster {
     own: BackendId,
     members: BTreeMap<BackendId, Member>,
+    /// Those that fell silent, and that NATS may still be sending to, with the filler left for each.
+    silent: BTreeMap<BackendId, u32>,
     keepers: [BackendId; SHARDS],
 }
 
@@ -28,6 +32,7 @@ impl Roster {
         Self {
             own,
             members: BTreeMap::new(),
+            silent: BTreeMap::new(),
             keepers: [own; SHARDS],
         }
     }
@@ -38,6 +43,7 @@ impl Roster {
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 7 / 2,
             leaving: heartbeat.leaving,
         };
+        self.silent.remove(&id);
         let before = self.members.insert(id, member).map(|old| old.leaving);
         if before != Some(heartbeat.leaving) {
             self.choose_keepers();
@@ -45,18 +51,47 @@ impl Roster {
         before.is_none()
     }
 
+    /// Takes out a backend that NATS no longer sends to.
     pub fn remove(&mut self, id: BackendId) {
+        self.silent.remove(&id);
         if self.members.remove(&id).is_some() {
             self.choose_keepers();
         }
     }
 
+    /// Takes a backend for silent until its next heartbeat.
+    pub fn suspect(&mut self, id: BackendId) {
+        if let Some(member) = self.members.get_mut(&id) {
+            member.expires = Duration::ZERO;
+        }
+    }
+
     pub fn expire(&mut self, now: Duration) {
         let before = self.members.len();
-        self.members.retain(|_, member| now < member.expires);
+        let expired = self
+            .members
+            .extract_if(.., |_, member| now >= member.expires);
+        self.silent.extend(expired.map(|(id, _)| (id, FILLS)));
         if self.members.len() != before {
             self.choose_keepers();
         }
+    }
+
+    /// A silent backend that it falls to this one to fill. Each falls to the next in order of ID.
+    pub fn next_to_fill(&mut self) -> Option<BackendId> {
+        let next = |id: BackendId| self.members.range(id..).chain(&self.members).next();
+        let own = self
+            .silent
+            .iter_mut()
+            .filter(|(id, _)| next(**id).is_some_and(|it| *it.0 == self.own));
+        let (&id, fills) = own.max_by_key(|(_, fills)| **fills)?;
+        *fills -= 1;
+        self.silent.retain(|_, fills| *fills > 0);
+        Some(id)
+    }
+
+    pub fn forget_silent(&mut self) {
+        self.silent.clear();
     }
 
     /// By rendezvous hashing, so a backend that comes or goes moves only its own shards.
@@ -70,10 +105,6 @@ impl Roster {
 
     pub fn keeper(&self, driver: &str) -> BackendId {
         self.keepers[shard(driver)]
-    }
-
-    pub fn first_keeper(&self) -> BackendId {
-        self.keepers[0]
     }
 
     pub fn keepers(&self) -> [BackendId; SHARDS] {
@@ -90,7 +121,8 @@ impl Roster {
         members.filter_map(|(&id, member)| (id != self.own && !member.leaving).then_some(id))
     }
 
-    pub fn ids(&self) -> impl ExactSizeIterator<Item = BackendId> {
-        self.members.keys().copied()
+    /// How many backends are heard, this one included.
+    pub fn count(&self) -> usize {
+        self.members.len()
     }
 }

@@ -114,7 +114,6 @@ impl Events {
     }
 
     /// Announces each session's arrival once more.
-    #[allow(dead_code)]
     pub fn announce_again(&self, courier: &Courier) {
         // While this is held, no session that is present can announce its departure.
         let state = &mut self.state.lock();
@@ -128,7 +127,6 @@ impl Events {
     }
 
     /// Announces that a backend's lease has lapsed. Other backends may announce the same lapse.
-    #[allow(dead_code)]
     pub fn gone(&self, backend: BackendId, lease: u64, body: &Value) {
         let name = backend.to_string().parse().expect("an ID is a short name");
         let id = format_args!("{backend}-gone-{lease}");

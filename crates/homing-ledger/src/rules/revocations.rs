@@ -7,7 +7,7 @@ use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
 /// Tokens of this driver that expire at or before `until_s` are refused. An `until_s` of 0 is a lift.
 ///
 /// Of two for one driver, the greater stands: the higher sequence, or else the later `until_s`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Revocation {
     pub driver: String,
     pub sequence: u64,
@@ -24,6 +24,16 @@ pub struct Revoke {
     /// sequence if that is higher. Such a request overrides whatever came between its tries.
     pub sequence: Option<u64>,
     pub until_s: u64,
+}
+
+impl From<Revocation> for Revoke {
+    fn from(revocation: Revocation) -> Self {
+        Self {
+            driver: revocation.driver,
+            sequence: Some(revocation.sequence),
+            until_s: revocation.until_s,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token, update};
+use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, show, token, update};
 use super::sessions::abandon_session;
 use crate::support::{Fleet, Role, any_port, until};
 
@@ -42,7 +42,7 @@ impl Traffic {
             };
             let receive = async {
                 loop {
-                    let got = phone.updates.recv().await;
+                    let got = show(&mut phone.updates).await;
                     read.set(read.get() + 1);
                     assert_eq!(got, Some(update(&driver, read.get())));
                 }

@@ -17,7 +17,7 @@ use async_nats::Request;
 use futures_util::future::join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use self::rig::{Dispatcher, Nats, Phone, fleet, json, next, update};
+use self::rig::{Dispatcher, Nats, Phone, fleet, json, next, show, update};
 use crate::support::fleet::homing;
 use crate::support::{Fleet, Role, any_port, until, within};
 
@@ -44,14 +44,14 @@ async fn a_dispatcher_hears_and_reaches_each_driver_whatever_the_name() {
 
         // A reload must not lose the drivers who are here.
         fleet.reload("reloaded").await;
-        let (answer, read) = tokio::join!(dispatcher.push(driver, 5), phone.updates.recv());
+        let (answer, read) = tokio::join!(dispatcher.push(driver, 5), show(&mut phone.updates));
         assert_eq!((&*answer, read), ("read", Some(update(driver, 5))));
         let repeats = async {
             assert_eq!(dispatcher.push(driver, 5).await, "read");
             assert_eq!(dispatcher.push(driver, 4).await, "superseded");
             assert_eq!(dispatcher.push(driver, 6).await, "read");
         };
-        let ((), read) = tokio::join!(repeats, phone.updates.recv());
+        let ((), read) = tokio::join!(repeats, show(&mut phone.updates));
         assert_eq!(read, Some(update(driver, 6)));
 
         phone.courier.ping(b"\0here").await.unwrap();
@@ -89,7 +89,7 @@ async fn an_update_by_way_of_any_backend_is_read_and_its_answer_names_the_right_
         let backend = json(&next(&mut pages).await)["backend"].clone();
         let subject = format!("homing.via.{}.ann", backend.as_str().unwrap());
         let asked = dispatcher.0.request(subject, "route".into());
-        let (answer, read) = tokio::join!(asked, within("the update", phone.updates.recv()));
+        let (answer, read) = tokio::join!(asked, within("the update", show(&mut phone.updates)));
         assert_eq!(read.unwrap(), b"route");
         assert_eq!(json(&answer.unwrap())["via"], holder);
     }
@@ -153,6 +153,7 @@ async fn a_phone_that_does_not_read_backs_up_and_a_bad_request_is_invalid() {
         ("update.ann", Request::new().payload(vec![0; 65_537].into())),
         ("update.100%", Request::new()),
         ("revoke.ann", Request::new().payload("3600".into())),
+        ("revoke.ann", Request::new().payload("0".into())),
     ] {
         let answer = dispatcher.ask(format!("homing.{subject}"), request).await;
         assert_eq!(answer, "invalid", "{subject}");
@@ -245,7 +246,10 @@ async fn the_python_dispatcher_routes_a_driver_who_arrives() {
     expect("listening").await;
     let mut phone = Phone::of(&fleet, "ann.lee").await;
     expect("arrived ann.lee").await;
-    assert_eq!(phone.updates.recv().await.unwrap(), b"route for ann.lee");
+    assert_eq!(
+        show(&mut phone.updates).await.unwrap(),
+        b"route for ann.lee"
+    );
     expect("route ann.lee read").await;
     phone.courier.ping(b"here").await.unwrap();
     expect("ping ann.lee here").await;
@@ -277,14 +281,14 @@ async fn a_burst_of_updates_without_a_sequence_is_shown_as_it_was_answered() {
             }
         }
     };
-    let show = async {
-        while let Some(update) = phone.updates.recv().await {
+    let showing = async {
+        while let Some(update) = show(&mut phone.updates).await {
             assert!(shown.insert(update));
         }
     };
     tokio::select! {
         () = bursts => {}
-        () = show => panic!("the phone has stopped"),
+        () = showing => panic!("the phone has stopped"),
     }
     assert!(!read.is_empty() && read.is_subset(&shown));
 }

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet};
+use super::rig::{Dispatcher, Nats, Phone, fleet, numbered_now};
 use crate::support::{Role, until};
 
 async fn is_refused(phone: &Phone) -> bool {
@@ -28,12 +28,13 @@ async fn a_lift_that_waited_in_a_hung_backend_does_not_undo_a_later_revocation()
 
     hung.signal(Signal::SIGSTOP);
     for driver in drivers.iter().cycle().take(160) {
-        let lift = dispatcher
-            .0
-            .publish(format!("homing.revoke.{driver}"), "0".into());
-        lift.await.unwrap();
+        let subject = format!("homing.revoke.{driver}");
+        let bare = dispatcher.0.publish(subject.clone(), "0".into());
+        bare.await.unwrap();
+        let numbered = (dispatcher.0).publish_with_headers(subject, numbered_now(), "0".into());
+        numbered.await.unwrap();
     }
-    // This takes until the backend is held dead.
+    // This takes until the backend's lease has lapsed.
     assert_eq!(dispatcher.revoke("bob", "").await, "revoked");
     for answer in join_all(drivers.iter().map(|it| dispatcher.revoke(it, ""))).await {
         assert_eq!(answer, "revoked");
@@ -74,7 +75,8 @@ async fn a_lift_with_a_lower_sequence_is_superseded_however_late_it_comes() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_backend_on_a_nats_server_of_its_own_reads_the_store_and_sends_its_phones_away() {
+async fn a_backend_on_a_nats_server_of_its_own_confirms_through_the_ledger_and_sends_its_phones_away()
+ {
     let (nats, island) = (Nats::start(1, &[]).await, Nats::start(1, &[]).await);
     let mut fleet = fleet(&nats, 3).await;
     let mut lone = fleet.nodes(Role::Backend).remove(0);
@@ -84,28 +86,12 @@ async fn a_backend_on_a_nats_server_of_its_own_reads_the_store_and_sends_its_pho
     fleet.start_again(&lone).await;
 
     let dispatcher = Dispatcher::connect(&nats).await;
-    until("the revocation to reach it", async || {
-        let request = Request::new().timeout(Some(Duration::from_secs(2)));
-        assert_eq!(
-            dispatcher.ask("homing.revoke.ann".into(), request).await,
-            "unknown"
-        );
-        lone.metric("homing_dispatch_revocations").await == 1.0
+    until("the revocation to be confirmed", async || {
+        let request = Request::new().timeout(Some(Duration::from_secs(10)));
+        dispatcher.ask("homing.revoke.ann".into(), request).await == "revoked"
     })
     .await;
+    assert_eq!(lone.metric("homing_dispatch_revocations").await, 1.0);
     let is_impaired = async || lone.get("/ready").await.unwrap().1.contains("impaired");
     until("it to stand aside", is_impaired).await;
-}
-
-#[tokio::test]
-#[ignore = "needs nats-server"]
-async fn a_revocation_that_the_store_has_lost_is_saved_again() {
-    let nats = Nats::start(1, &[]).await;
-    let fleet = fleet(&nats, 2).await;
-    let dispatcher = Dispatcher::connect(&nats).await;
-    assert_eq!(dispatcher.revoke("ann", "").await, "revoked");
-    let marks = fleet.dir().join("photos/v1/marks/revoked");
-    let saved = || marks.read_dir().unwrap().map(|it| it.unwrap().path());
-    saved().for_each(|mark| std::fs::remove_file(mark).unwrap());
-    until("the revocation in the store", async || saved().count() > 0).await;
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_nats::{Client, ConnectOptions, HeaderMap, Message, Request, Subscriber};
 use futures_util::StreamExt;
@@ -170,8 +170,15 @@ impl Dispatcher {
 
     pub async fn revoke(&self, driver: &str, body: &str) -> String {
         let patience = Some(Duration::from_secs(2));
+        // Only a lift must have a sequence.
+        let headers = if body == "0" {
+            numbered_now()
+        } else {
+            HeaderMap::new()
+        };
         let request = || {
             Request::new()
+                .headers(headers.clone())
                 .timeout(patience)
                 .payload(body.to_owned().into())
         };
@@ -191,8 +198,24 @@ async fn known(mut ask: impl AsyncFnMut() -> String) -> String {
     answer
 }
 
+pub fn numbered_now() -> HeaderMap {
+    let mut headers = HeaderMap::new();
+    headers.insert(
+        "Homing-Sequence",
+        UNIX_EPOCH.elapsed().unwrap().as_micros().to_string(),
+    );
+    headers
+}
+
 pub fn update(driver: &str, sequence: u64) -> Vec<u8> {
     format!("{sequence} for {driver}").into()
+}
+
+/// Takes the next update, and tells its backend that it has been read.
+pub async fn show(updates: &mut Updates) -> Option<Vec<u8>> {
+    let update = updates.recv().await;
+    updates.confirm();
+    update
 }
 
 pub async fn next(subscriber: &mut Subscriber) -> Message {

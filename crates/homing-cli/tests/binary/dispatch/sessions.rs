@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_nats::{Request, Subscriber};
 use nix::sys::signal::Signal;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token, update};
+use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, show, token, update};
 use crate::support::{Fleet, Role, until, within};
 
 /// Leaves a session that is silent, as a killed app does.
@@ -48,7 +48,7 @@ async fn is_read_via(dispatcher: &Dispatcher, backend: &str, phone: &mut Phone) 
         Request::new().headers(headers).payload("route".into())
     };
     let is_read = async || dispatcher.ask(subject.clone(), request()).await == "read";
-    let ((), read) = tokio::join!(until("`read`", is_read), phone.updates.recv());
+    let ((), read) = tokio::join!(until("`read`", is_read), show(&mut phone.updates));
     assert_eq!(read.unwrap(), b"route");
 }
 
@@ -68,7 +68,7 @@ async fn a_new_phone_that_reads_slowly_keeps_its_updates_from_the_old_one() {
         for sequence in 1..=2 {
             let read = async {
                 tokio::time::sleep(Duration::from_millis(2500)).await;
-                within("the update", new.updates.recv()).await
+                within("the update", show(&mut new.updates)).await
             };
             let (answer, read) = tokio::join!(dispatcher.push("ann", sequence), read);
             assert_eq!((&*answer, read), ("read", Some(update("ann", sequence))));
@@ -76,7 +76,7 @@ async fn a_new_phone_that_reads_slowly_keeps_its_updates_from_the_old_one() {
     };
     tokio::select! {
         () = pushes => {}
-        shown = old.updates.recv() => panic!("the old phone showed {shown:?}"),
+        shown = show(&mut old.updates) => panic!("the old phone showed {shown:?}"),
     }
 }
 
@@ -89,7 +89,7 @@ async fn a_dead_session_does_not_hide_a_living_one_on_the_same_backend() {
     let mut phone = Phone::of(&fleet, "ann").await;
     phone.upload("1").await.unwrap();
     abandon_session(&fleet, "ann").await;
-    let read = within("the update", phone.updates.recv());
+    let read = within("the update", show(&mut phone.updates));
     let answer = async { assert_eq!(dispatcher.push("ann", 1).await, "read") };
     assert_eq!(tokio::join!(answer, read).1, Some(update("ann", 1)));
 }
@@ -121,13 +121,13 @@ async fn via_reaches_a_newer_phone_on_another_backend() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     tokio::select! {
         () = is_read_via(&dispatcher, &first, &mut new) => {}
-        shown = old.updates.recv() => panic!("the old phone showed {shown:?}"),
+        shown = show(&mut old.updates) => panic!("the old phone showed {shown:?}"),
     }
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn an_update_that_an_older_phone_may_yet_show_is_not_called_superseded() {
+async fn superseded_is_the_word_of_the_newest_phone_which_never_shows_that_update() {
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 2).await;
     let dispatcher = Dispatcher::connect(&nats).await;
@@ -137,13 +137,18 @@ async fn an_update_that_an_older_phone_may_yet_show_is_not_called_superseded() {
     let first = backend_of_next(&mut arrivals).await;
     assert_eq!(dispatcher.push_once("ann", 3, 10).await, "unknown");
     let mut new = phone_elsewhere(&fleet, &mut arrivals, &first).await;
-    tokio::spawn(async move { while new.updates.recv().await.is_some() {} });
+    tokio::spawn(async move {
+        assert_eq!(show(&mut new.updates).await, Some(update("ann", 4)));
+        assert_eq!(show(&mut new.updates).await, Some(update("ann", 5)));
+        show(&mut new.updates).await
+    });
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(dispatcher.push("ann", 4).await, "read");
     assert_eq!(dispatcher.push("ann", 2).await, "superseded");
-    assert_eq!(dispatcher.push_once("ann", 3, 10).await, "unknown");
-    assert_eq!(old.updates.recv().await, Some(update("ann", 3)));
     assert_eq!(dispatcher.push("ann", 3).await, "superseded");
+    // Each phone has its own order.
+    assert_eq!(show(&mut old.updates).await, Some(update("ann", 3)));
+    assert_eq!(dispatcher.push("ann", 5).await, "read");
 }
 
 #[tokio::test]
@@ -169,14 +174,14 @@ async fn via_works_after_its_backend_has_drained() {
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn an_update_that_the_newest_phone_may_yet_show_is_never_called_superseded() {
+async fn a_request_that_went_to_a_silent_phone_is_not_called_superseded_by_another() {
     let nats = Nats::start(1, &[]).await;
     let fleet = fleet(&nats, 1).await;
     let dispatcher = Dispatcher::connect(&nats).await;
     let mut old = Phone::of(&fleet, "ann").await;
     old.upload("1").await.unwrap();
     abandon_session(&fleet, "ann").await;
-    tokio::spawn(async move { while old.updates.recv().await.is_some() {} });
+    tokio::spawn(async move { while show(&mut old.updates).await.is_some() {} });
     // Both go to the silent phone first, and the higher is the first to give up on it.
     let lower = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -185,5 +190,4 @@ async fn an_update_that_the_newest_phone_may_yet_show_is_never_called_superseded
     let (higher, lower) = tokio::join!(dispatcher.push("ann", 2), lower);
     assert_eq!(higher, "read");
     assert_ne!(lower, "superseded");
-    assert_ne!(dispatcher.push_once("ann", 1, 10).await, "superseded");
 }

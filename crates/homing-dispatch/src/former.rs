@@ -12,12 +12,12 @@ use crate::subject::Prefix;
 pub const GROUP: &str = "backends";
 
 #[derive(Default)]
-pub struct Heirs {
+pub struct FormerSubjects {
     gone: BTreeMap<BackendId, AbortHandle>,
     pub requests: SelectAll<Abortable<Subscriber>>,
 }
 
-impl Heirs {
+impl FormerSubjects {
     /// Listens for these backends, and no others.
     pub fn follow(&mut self, gone: &[BackendId], client: &Client, prefix: &Prefix) {
         for (_, handle) in self.gone.extract_if(.., |it, _| !gone.contains(it)) {

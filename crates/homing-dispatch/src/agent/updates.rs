@@ -1,0 +1,149 @@
+//! An update's way from a dispatcher to a phone, and its answer.
+//!
+//! It comes to any backend, goes to the driver's keeper, and from there to the backend that has the
+//! driver. A keeper holds only hints. Where it has none it calls the roll, and it answers `offline`
+//! only once everyone on the roll has denied having the driver. `read` and `superseded` are the
+//! phone's own words. So a lost message, or a wrong hint, can cost time but not the truth.
+
+use std::time::Duration;
+
+use super::{Agent, Host};
+use crate::message::{Answer, BackendId, Message, Push, Since, Verdict, picked_sequence};
+
+pub const MAX_MISSES: u8 = 4;
+
+impl<H: Host> Agent<H> {
+    /// Takes an update from a dispatcher.
+    pub fn push(&mut self, now: Duration, push: Push) {
+        self.forward(now, self.roster.keeper(&push.driver), Message::Route, push);
+    }
+
+    /// Takes an update whose driver this backend keeps.
+    pub fn route(&mut self, now: Duration, mut push: Push) {
+        let places = self.hints.places(&push.driver);
+        push.others = places.filter(|&id| self.roster.contains(id)).collect();
+        if let Some(newest) = push.others.pop() {
+            self.forward(now, newest, Message::Deliver, push);
+        } else if let Some(mut push) = self.unless_stale(now, push) {
+            push.denied = false;
+            self.hold(now, push);
+            self.lease.renew_soon();
+        }
+    }
+
+    /// Takes an update for a driver who may be here.
+    pub fn deliver(&mut self, now: Duration, mut push: Push) {
+        if push.direct && self.outranked.contains_key(&push.driver) {
+            push.direct = false;
+            return self.push(now, push);
+        }
+        let Some(mut push) = self.unless_stale(now, push) else {
+            return;
+        };
+        // One backend picks all of a session's sequences, so no two of them are the same.
+        if push.sequence.is_none() && self.host.session(&push.driver).is_some() {
+            self.picked_us = self.host.unix_micros().max(self.picked_us + 1);
+            push.sequence = Some(picked_sequence(self.picked_us));
+        }
+        self.host.deliver(push);
+    }
+
+    /// Takes what became of an update here. `Offline` means only that there was no session.
+    pub fn delivered(&mut self, now: Duration, mut push: Push, verdict: Verdict) {
+        // Only a session's end removes its hint, since a phone that is slow is still the driver's.
+        let news = match verdict {
+            Verdict::Offline => Some(Message::Gone(push.driver.clone())),
+            Verdict::BackedUp | Verdict::Unknown => {
+                (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone()))
+            }
+            _ => return self.answer(&push, verdict),
+        };
+        if let Some(news) = news {
+            self.send(self.roster.keeper(&push.driver), news);
+        }
+        push.sent |= verdict == Verdict::Unknown;
+        if std::mem::take(&mut push.direct) {
+            self.push(now, push);
+        } else if let Some(next) = push.others.pop() {
+            self.forward(now, next, Message::Deliver, push);
+        } else if verdict != Verdict::Offline {
+            self.answer(&push, verdict);
+        } else if push.sent || push.misses >= MAX_MISSES {
+            self.answer(&push, Verdict::Unknown);
+        } else {
+            push.misses += 1;
+            self.push(now, push);
+        }
+    }
+
+    /// Tells the keeper that a session of the driver's has begun or ended here.
+    pub fn moved(&mut self, driver: String) {
+        let keeper = self.roster.keeper(&driver);
+        let message = match self.host.session(&driver) {
+            Some(since) => Message::Here(vec![(driver, since)]),
+            None => Message::Gone(driver),
+        };
+        self.send(keeper, message);
+    }
+
+    pub(super) fn found(
+        &mut self,
+        now: Duration,
+        backend: BackendId,
+        drivers: Vec<(String, Since)>,
+    ) {
+        for (driver, since) in drivers {
+            self.hints.note(&driver, backend, since);
+            self.tell_outranked([driver.as_str()]);
+            for push in self.calls.release(&driver) {
+                self.forward(now, backend, Message::Deliver, push);
+            }
+        }
+    }
+
+    /// Takes an update whose driver everyone on the roll has denied having.
+    pub(super) fn denied(&mut self, mut push: Push) {
+        // The backends answer at different times, so one call can miss a driver who is moving.
+        // The second needs no newer roll than the first had.
+        match std::mem::replace(&mut push.denied, true) {
+            true => self.answer(&push, Verdict::Offline),
+            false => self.hold(Duration::ZERO, push),
+        }
+    }
+
+    /// `offline` and `backed-up` promise that this request sent nothing. `superseded` would hide that
+    /// it went to a phone which has not answered.
+    pub(super) fn answer(&mut self, push: &Push, verdict: Verdict) {
+        let verdict = match verdict {
+            Verdict::Offline | Verdict::BackedUp | Verdict::Superseded if push.sent => {
+                Verdict::Unknown
+            }
+            other => other,
+        };
+        let answer = Answer::numbered(verdict, push.sequence);
+        self.host.answer(push.reply.as_deref(), answer);
+    }
+
+    fn hold(&mut self, roll_since: Duration, push: Push) {
+        if let Some(refused) = self.calls.hold(roll_since, push) {
+            self.answer(&refused, Verdict::Unknown);
+        }
+    }
+
+    fn forward(&mut self, now: Duration, to: BackendId, message: fn(Push) -> Message, push: Push) {
+        if let Some(push) = self.unless_stale(now, push) {
+            self.send(to, message(push));
+        }
+    }
+
+    /// No phone can tell that an update without an order is old. So it is refused if it may have
+    /// waited out a pause of this backend, since its dispatcher may have sent a newer one meanwhile.
+    fn unless_stale(&mut self, now: Duration, push: Push) -> Option<Push> {
+        self.notice_pause(now);
+        if push.is_ordered() || self.pauses.is_clear(now) {
+            return Some(push);
+        }
+        self.answer(&push, Verdict::Unknown);
+        None
+    }
+}

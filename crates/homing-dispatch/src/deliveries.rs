@@ -1,0 +1,140 @@
+//! The updates that this backend has handed to its phones, until each has a verdict.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, Shared};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use homing_courier::{Courier, Name, UpdateError, UpdateId, UpdateOutcome, Visit};
+use tokio::time::timeout;
+
+use crate::agent::MAX_MISSES;
+use crate::message::{Push, Since, Verdict};
+
+/// How long a phone gets to read an update before the dispatcher is told `unknown`.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+const MAX_AWAITED_BYTES: usize = 64 << 20;
+
+pub struct Deliveries {
+    courier: Courier,
+    awaited: FuturesUnordered<BoxFuture<'static, Try>>,
+    awaited_bytes: usize,
+    /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
+    /// for the same answer, so that an impatient dispatcher adds nothing to a slow phone's queue.
+    unanswered: HashMap<(Name, UpdateId), (Visit, Pending)>,
+}
+
+/// An update, the session that it went on, and what came of it.
+type Try = (Push, Option<(Name, Visit)>, Verdict);
+type Pending = Shared<BoxFuture<'static, UpdateOutcome>>;
+
+impl Deliveries {
+    pub fn new(courier: Courier) -> Self {
+        Self {
+            courier,
+            awaited: FuturesUnordered::new(),
+            awaited_bytes: 0,
+            unanswered: HashMap::new(),
+        }
+    }
+
+    pub fn begin(&mut self, push: Push) {
+        self.awaited_bytes += push.weight();
+        let driver = push.driver.parse().ok();
+        let visit = driver
+            .as_ref()
+            .and_then(|driver| self.courier.visit(driver));
+        // An update that has no ID found no session a moment ago.
+        let (Some(driver), Some(visit), Some(id)) = (driver, visit, push.id()) else {
+            return self
+                .awaited
+                .push(async { (push, None, Verdict::Offline) }.boxed());
+        };
+        let (courier, sent) = (self.courier.clone(), self.send(&driver, visit, id, &push));
+        let outcome = async move {
+            let mut pending = match sent {
+                Ok(pending) => pending,
+                Err(verdict) => return (push, Some((driver, visit)), verdict),
+            };
+            let mut outcome = timeout(Courier::SILENCE, &mut pending).await;
+            if outcome.is_err()
+                && courier.visit(&driver) == Some(visit)
+                && !goes_elsewhere(&courier, &driver, &push)
+            {
+                outcome = timeout(READ_PATIENCE - Courier::SILENCE, pending).await;
+            }
+            let verdict = match outcome {
+                Ok(UpdateOutcome::Read) => Verdict::Read,
+                Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
+                Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
+            };
+            (push, Some((driver, visit)), verdict)
+        };
+        self.awaited.push(outcome.boxed());
+    }
+
+    /// What became of the next update to be settled, or `None` if none is awaited. One that has no
+    /// verdict is to be delivered again, since its driver has another session here.
+    pub async fn settled(&mut self) -> Option<(Push, Option<Verdict>)> {
+        let (mut push, tried, verdict) = self.awaited.next().await?;
+        self.awaited_bytes -= push.weight();
+        let Some(((driver, tried), id)) = tried.zip(push.id()) else {
+            return Some((push, Some(verdict)));
+        };
+        let key = (driver, id);
+        self.unanswered.remove(&key);
+        if let Verdict::Unknown | Verdict::BackedUp = verdict
+            && let Some(visit) = self.courier.visit(&key.0)
+        {
+            if visit != tried && push.misses < MAX_MISSES {
+                push.misses += 1;
+                push.sent |= verdict == Verdict::Unknown;
+                return Some((push, None));
+            }
+            // A phone that is heard keeps its updates, however slowly it reads them.
+            if !self.courier.is_silent(&key.0) {
+                push.others.clear();
+                push.direct &= verdict == Verdict::BackedUp;
+            }
+        }
+        Some((push, Some(verdict)))
+    }
+
+    fn send(
+        &mut self,
+        driver: &Name,
+        visit: Visit,
+        id: UpdateId,
+        push: &Push,
+    ) -> Result<Pending, Verdict> {
+        if self.awaited_bytes > MAX_AWAITED_BYTES || goes_elsewhere(&self.courier, driver, push) {
+            return Err(Verdict::BackedUp);
+        }
+        let key = (driver.clone(), id);
+        if let Some((_, pending)) = self.unanswered.get(&key).filter(|it| it.0 == visit) {
+            return Ok(pending.clone());
+        }
+        let sent = self.courier.send_numbered_update(driver, id, &push.body);
+        let sent = sent.map_err(|error| match error {
+            UpdateError::NoSession => Verdict::Offline,
+            UpdateError::Backlog => Verdict::BackedUp,
+            UpdateError::TooLarge => Verdict::Invalid,
+        });
+        let pending = sent?.boxed().shared();
+        self.unanswered.insert(key, (visit, pending.clone()));
+        Ok(pending)
+    }
+}
+
+/// Whether the driver is silent here, and another backend may have a session that is not.
+fn goes_elsewhere(courier: &Courier, driver: &Name, push: &Push) -> bool {
+    (push.direct || !push.others.is_empty()) && courier.is_silent(driver)
+}
+
+pub fn since(visit: Visit) -> Since {
+    Since {
+        micros: visit.since_us,
+        origin: visit.origin.map(|origin| (origin.instance, origin.session)),
+    }
+}

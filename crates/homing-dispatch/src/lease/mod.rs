@@ -1,0 +1,301 @@
+//! One backend's dealings with the ledger, with no I/O and no clock.
+//!
+//! A renewal keeps the backend on the roll, and brings back the roll and any new revocations. No
+//! answer to a dispatcher rests on a lease's timing: each uses a roll that the ledger read after the
+//! request came. `model/` checks these rules, and `journal/leases.md` gives the reasons.
+
+mod reach;
+mod revocations;
+mod watch;
+
+use std::time::Duration;
+
+use homing_ledger::{Quiet, Renew, Renewed, Revocation, Revoked, Roll, State};
+
+pub use self::reach::Reach;
+use self::reach::ReachHistory;
+pub use self::revocations::Revocations;
+use self::watch::Watch;
+use crate::message::BackendId;
+use crate::request::RevokeRequest;
+
+/// A lease lapses once another backend has watched it go unrenewed for this long.
+pub const TERM: Duration = Duration::from_secs(8);
+/// A renewal that takes longer has failed. Two of these must fit in a term.
+pub const RENEWAL_LIMIT: Duration = Duration::from_secs(3);
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// The least time between renewals, however many requests wait for a roll.
+const RENEWAL_GAP: Duration = Duration::from_millis(50);
+/// The ledger points out leases that have been quiet for this long.
+const QUIET: Duration = Duration::from_secs(2);
+/// So many backends do at once what any backend may do. The others wait, or do less.
+const LEADERS: usize = 2;
+/// How many revocations that the ledger lacks a leader commits at a time.
+const MAX_MENDING: usize = 16;
+
+/// Something to ask of the ledger. Each gets one [`Outcome`].
+#[derive(Clone, Debug)]
+pub enum Query {
+    Renew(Renew),
+    Lapse(Quiet),
+    /// With the dispatcher's request, unless the ledger was found to lack this revocation.
+    Revoke(Revocation, Option<RevokeRequest>),
+}
+
+/// What came of a [`Query`]. `None` means that the ledger did not answer.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Renewed(Option<Renewed>),
+    Lapsed,
+    Revoked(Option<Revoked>, Option<RevokeRequest>),
+}
+
+/// What a renewal obliges the backend to do, before it next calls [`Lease::poll`].
+#[derive(Debug, Default)]
+pub struct News {
+    pub to_enforce: Vec<Revocation>,
+    /// The lease is new. Rolls have been without this backend, so it announces its drivers again.
+    pub is_granted: bool,
+    /// Leases that have just lapsed.
+    pub lapses: Vec<Lapse>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lapse {
+    pub backend: BackendId,
+    pub name: String,
+    /// Tells this lease from the backend's others.
+    pub lease: u64,
+}
+
+pub struct Lease {
+    pub revocations: Revocations,
+    /// The next renewal, which holds how much of the ledger is known.
+    renew: Renew,
+    joined: Option<u64>,
+    roll: Roll,
+    /// When the renewal began that last brought the roll.
+    roll_asked_at: Option<Duration>,
+    least_applied: u64,
+    is_leader: bool,
+    watch: Watch,
+    reach: ReachHistory,
+    /// When the latest renewal began, and when the latest did that has ended.
+    began_at: Option<Duration>,
+    tried_at: Option<Duration>,
+    is_renewing: bool,
+    is_urgent: bool,
+    /// Since when every renewal has been answered.
+    in_touch_since: Option<Duration>,
+    is_caught_up: bool,
+    mending: usize,
+    due: Vec<Query>,
+}
+
+impl Lease {
+    /// `name` tells people which backend this is.
+    pub fn new(backend: BackendId, name: String) -> Self {
+        Self {
+            revocations: Revocations::default(),
+            renew: Renew {
+                backend: backend.0,
+                name,
+                quiet_us: QUIET.as_micros() as u64,
+                ..Renew::default()
+            },
+            joined: None,
+            roll: Roll::default(),
+            roll_asked_at: None,
+            least_applied: 0,
+            is_leader: true,
+            watch: Watch::default(),
+            reach: ReachHistory::default(),
+            began_at: None,
+            tried_at: None,
+            is_renewing: false,
+            is_urgent: false,
+            in_touch_since: None,
+            is_caught_up: false,
+            mending: 0,
+            due: Vec::new(),
+        }
+    }
+
+    /// The next query that is due.
+    pub fn poll(&mut self, now: Duration) -> Option<Query> {
+        if self.deadline().is_some_and(|due| due <= now) {
+            (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
+            self.renew.note = self.reach.steady(now) as u8;
+            return Some(Query::Renew(self.renew.clone()));
+        }
+        self.due.pop()
+    }
+
+    /// When to call [`Self::poll`] again, unless an outcome is awaited.
+    pub fn deadline(&self) -> Option<Duration> {
+        let gap = match self.is_urgent && self.in_touch_since.is_some() {
+            true => RENEWAL_GAP,
+            false => RENEW_EVERY,
+        };
+        (!self.is_renewing).then(|| self.began_at.map_or(Duration::ZERO, |began| began + gap))
+    }
+
+    /// Brings the next renewal forward, unless the ledger is failing.
+    pub fn renew_soon(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) -> News {
+        let began_at = self.began_at.expect("a renewal was asked for");
+        let is_prompt = |since: Duration| now <= since + RENEWAL_LIMIT;
+        if renewed.is_none() || !self.tried_at.is_some_and(is_prompt) {
+            (self.in_touch_since, self.watch) = (None, Watch::default());
+        }
+        (self.tried_at, self.is_renewing) = (Some(began_at), false);
+        let Some(renewed) = renewed else {
+            return News::default();
+        };
+        self.in_touch_since.get_or_insert(now);
+
+        let page = renewed.revocations;
+        let has_gone_back = page.epoch == self.renew.epoch && page.revision < self.renew.revision;
+        if has_gone_back || page.epoch != self.renew.epoch {
+            self.revocations.doubt_all(now);
+        }
+        let mut news = News {
+            to_enforce: page.revocations,
+            is_granted: std::mem::replace(&mut self.joined, renewed.joined) != renewed.joined,
+            lapses: renewed.roll.map_or(Vec::new(), |roll| self.take_roll(roll)),
+        };
+        news.to_enforce
+            .retain(|it| self.revocations.merge_saved(now, it));
+        if has_gone_back {
+            // The ledger has been restored. No epoch is 0, so the next answer is read from the start.
+            (self.renew.epoch, self.renew.revision, self.is_urgent) = (0, 0, true);
+            return news;
+        }
+        self.is_urgent |= page.more || page.revision != self.renew.revision;
+        (self.renew.epoch, self.renew.revision) = (page.epoch, page.revision);
+        self.is_caught_up |= !page.more && renewed.state == State::Open;
+        // Until a migration has ended, backends may run that hold no lease.
+        if renewed.state != State::Importing {
+            (self.roll_asked_at, self.least_applied) = (Some(began_at), renewed.least_applied);
+        }
+
+        let term = if self.is_leader { TERM } else { TERM + QUIET };
+        let overdue = self.watch.look(now, &renewed.quiet, term);
+        self.due.extend(overdue.into_iter().map(Query::Lapse));
+        if !page.more && self.mending == 0 {
+            self.mend(began_at);
+        }
+        news
+    }
+
+    /// Takes the outcome of a [`Query::Revoke`], and gives the revocation to enforce, if it is news.
+    pub fn revoked(
+        &mut self,
+        now: Duration,
+        revoked: Option<&Revoked>,
+        is_mending: bool,
+    ) -> Option<Revocation> {
+        self.mending -= usize::from(is_mending);
+        let standing = &revoked?.standing;
+        self.is_urgent |= is_mending && self.is_leader;
+        (self.revocations.merge_saved(now, standing)).then(|| standing.clone())
+    }
+
+    /// Another backend that is caught up has no revocation that this one lacks.
+    pub fn catch_up(&mut self) {
+        self.is_caught_up = true;
+    }
+
+    /// Whether it has had the whole list of revocations, from the ledger or from another backend.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    /// Until when drivers may be served. A renewal that fails counts too, so an outage of the ledger
+    /// stops nothing, but a backend that wakes from a long pause first asks what it has missed.
+    pub fn serves_until(&self) -> Duration {
+        let tried_at = self.tried_at.filter(|_| self.is_caught_up);
+        tried_at.map_or(Duration::ZERO, |at| at + TERM)
+    }
+
+    /// The roll, if the ledger has read it since `time`.
+    pub fn roll_since(&self, time: Duration) -> Option<&Roll> {
+        (self.roll_asked_at >= Some(time)).then_some(&self.roll)
+    }
+
+    /// The roll, if this backend is in touch with the ledger.
+    pub fn recent_roll(&self, now: Duration) -> Option<&Roll> {
+        self.roll_since(now.saturating_sub(RENEWAL_LIMIT))
+    }
+
+    /// Every backend of the roll has enforced the revocations up to this revision.
+    pub fn least_applied(&self) -> u64 {
+        self.least_applied
+    }
+
+    /// Whether this is one of the few backends that announce a lapse.
+    pub fn is_leader(&self) -> bool {
+        self.is_leader
+    }
+
+    /// Takes how many backends NATS joins this one to, itself included. It is 0 with no connection.
+    pub fn set_heard(&mut self, now: Duration, heard: usize) {
+        self.reach
+            .set(now, Reach::of(heard, self.roll.members.len()));
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.reach.current()
+    }
+
+    /// Whether this backend's phones would be better off with the others.
+    pub fn is_left_out(&self, now: Duration) -> bool {
+        let others = self.others_reach(now);
+        (self.in_touch_since).is_some_and(|since| self.reach.is_left_out(now, since, others))
+    }
+
+    /// What each other backend has steadily reached through NATS, as far as that is known.
+    pub fn others_reach(&self, now: Duration) -> impl Iterator<Item = Reach> {
+        let members = self.recent_roll(now).into_iter().flat_map(|it| &it.members);
+        let others = members.filter(|it| it.backend != self.renew.backend);
+        // The note of one that has stopped renewing says nothing of the present.
+        let others = others.filter(|it| !self.watch.is_quiet(it.backend));
+        others.map(|it| Reach::from_note(it.note))
+    }
+
+    fn take_roll(&mut self, roll: Roll) -> Vec<Lapse> {
+        let has_lapsed = |backend| roll.lapsed.iter().any(|it| it.backend == backend);
+        let before = std::mem::take(&mut self.roll.members).into_iter();
+        let lapses = before.filter(|it| has_lapsed(it.backend)).map(|it| Lapse {
+            backend: BackendId(it.backend),
+            name: it.name,
+            lease: it.joined,
+        });
+        let lapses = lapses.collect();
+        // Those that NATS joins to the others come first.
+        let own = roll
+            .members
+            .iter()
+            .find(|it| it.backend == self.renew.backend);
+        let own = own.map(|it| (it.note, it.backend));
+        let ahead = (roll.members.iter()).filter(|it| Some((it.note, it.backend)) > own);
+        self.is_leader = ahead.count() < LEADERS;
+        (self.renew.roll_version, self.roll) = (roll.version, roll);
+        lapses
+    }
+
+    /// Commits revocations that the ledger still lacks, well after this backend learnt of them.
+    fn mend(&mut self, read_at: Duration) {
+        let count = if self.is_leader { MAX_MENDING } else { 1 };
+        let Some(learnt_by) = read_at.checked_sub(RENEW_EVERY) else {
+            return;
+        };
+        for revocation in self.revocations.unsaved(learnt_by).take(count) {
+            self.due.push(Query::Revoke(revocation, None));
+            self.mending += 1;
+        }
+    }
+}

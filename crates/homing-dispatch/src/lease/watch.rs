@@ -1,0 +1,34 @@
+//! The other backends' leases that the ledger has pointed out as quiet.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use homing_ledger::Quiet;
+
+/// Start a new one whenever a renewal fails or is late, since the others' may have too.
+#[derive(Default)]
+pub struct Watch {
+    /// When each was first seen with its present count of renewals.
+    since: BTreeMap<Quiet, Duration>,
+}
+
+impl Watch {
+    pub fn is_quiet(&self, backend: u64) -> bool {
+        let mut from = self.since.range(
+            Quiet {
+                backend,
+                renewals: 0,
+            }..,
+        );
+        from.next()
+            .is_some_and(|(quiet, _)| quiet.backend == backend)
+    }
+
+    /// Takes the leases that are quiet now, and gives those that have been so for a whole term.
+    pub fn look(&mut self, now: Duration, quiet: &[Quiet], term: Duration) -> Vec<Quiet> {
+        let first_seen = |it: &Quiet| (*it, self.since.get(it).copied().unwrap_or(now));
+        self.since = quiet.iter().map(first_seen).collect();
+        let overdue = self.since.iter().filter(|(_, since)| now >= **since + term);
+        overdue.map(|(quiet, _)| *quiet).collect()
+    }
+}
