@@ -144,6 +144,8 @@ class Fleet:
         if ledger:
             config.put(self.config, "courier.ledger", ledger.url())
         self.homing("photos", "create")
+        for other in endpoints[1:]:
+            self.homing("photos", "create", f"--set=courier.s3.endpoint={other}")
 
     @property
     def nodes(self) -> list[Node]:

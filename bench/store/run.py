@@ -76,12 +76,6 @@ def compare(kind: str, args: argparse.Namespace) -> None:
         }
         if kind == "folder":
             clients["the backend's writes alone"] = ([*bare, "--writes=homing"], None)
-        if kind == "garage":
-            clients["bare, a put and a copy"] = ([*bare, "--writes=put-and-copy"], None)
-            clients["bare, an empty put and a put"] = (
-                [*bare, "--writes=empty-and-put"],
-                None,
-            )
         runs = defaultdict(list)
         for repeat in range(args.repeats):
             for number, (name, (argv, pid)) in enumerate(clients.items()):

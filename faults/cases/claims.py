@@ -1,12 +1,17 @@
-"""What a bucket's claims cost when a photo is tried again."""
+"""What a photo costs in a bucket when it is tried again, and keys that a service mishandles."""
 
 import os
-import re
 import signal
 import threading
 import time
 
-from faults.cases.buckets import PHOTO, give_a_receipt, running_fleet
+from faults.cases.buckets import (
+    give_a_receipt,
+    is_photo,
+    last_sent,
+    running_fleet,
+    stored,
+)
 from faults.cases.store import have_receipts, upload
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet
@@ -16,14 +21,14 @@ from rig.service import Answer, Objects, Request, Service
 
 @case()
 def retries_fill_a_bucket_with_claims(control: bool) -> None:
-    """A photo of 2 MB is tried again in a bucket with room for 3 MB, which then gets room for 5 MB. In the control it has 5 MB at once."""
-    room = 5_000_000 if control else 3_000_000
-    ballots: set[str] = set()
+    """A photo of 2 MB is tried again in a bucket with room for 1.5 MB, which then gets room for 3 MB. In the control it has 3 MB at once."""
+    room = 3_000_000 if control else 1_500_000
+    writes: set[str] = set()
 
     class Small(Request):
         def act(self, objects: Objects, key: str, body: bytes) -> Answer:
-            if re.fullmatch(r"v1/claims/ann/parcel/\d+-\w{16}", key):
-                ballots.add(key)
+            if is_photo(key):
+                writes.add(key)
             used = sum(len(it[0]) for it in objects.values())
             if self.command != "PUT" or used + len(body) <= room:
                 return super().act(objects, key, body)
@@ -31,21 +36,21 @@ def retries_fill_a_bucket_with_claims(control: bool) -> None:
 
     Service().RequestHandlerClass = Small
     app = upload(running_fleet(), "ann", "parcel", 2_000_000)
-    need(control or until(lambda: len(ballots) > 1, 60), "the photo is not tried again")
-    room = 5_000_000
-    expect(have_receipts([app], 45), "a photo with room for two gets no receipt")
+    need(control or until(lambda: len(writes) > 1, 60), "the photo is not tried again")
+    room = 3_000_000
+    expect(have_receipts([app], 45), "a photo that now fits gets no receipt")
 
 
 @case()
 def resent_photo_duels_with_itself(control: bool) -> None:
     """A photo takes 3 s to reach the bucket, and its phone sends it to a second backend meanwhile. In the control it does not."""
-    claims: list[str] = []
+    writes: list[str] = []
     may_land = threading.Event()
 
     class Slow(Request):
         def serve(self) -> None:
-            if "/claims/" in self.path and self.headers["content-length"] == "5000":
-                claims.append(self.path)
+            if is_photo(self.path):
+                writes.append(self.path)
                 may_land.wait()
                 time.sleep(3)
             super().serve()
@@ -55,7 +60,7 @@ def resent_photo_duels_with_itself(control: bool) -> None:
     Service().RequestHandlerClass = Slow
     fleet = running_fleet(2)
     apps = [upload(fleet, "ann", "parcel", 5000)]
-    need(until(lambda: claims, 30), "no photo is claimed")
+    need(until(lambda: writes, 30), "no photo is written")
     if not control:
         # It finishes the photo in flight, and new phones go to the other.
         busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
@@ -63,18 +68,18 @@ def resent_photo_duels_with_itself(control: bool) -> None:
         need(until(lambda: "draining" in busy.process.log(), 30), "there is no drain")
         phone = PUBLIC, "localhost", fleet.ca, fleet.token("ann")
         apps.append(Process("again", UPLOAD, *phone, "parcel", "ann-parcel.jpg"))
-        need(until(lambda: len(claims) == 2, 30), "the photo is not claimed again")
+        need(until(lambda: len(writes) == 2, 30), "the photo is not written again")
         time.sleep(0.5)
     may_land.set()
     is_stored = have_receipts(apps, 60)
-    expect(len(claims) <= len(apps), "a backend sends a photo's claim more than once")
+    expect(len(writes) <= len(apps), "a backend sends a photo more than once")
     expect(is_stored, "there is no receipt")
 
 
 @case()
 def copied_bucket_skips_the_longest_key(control: bool) -> None:
-    """A store is copied, label and all, to where the longest claims do not fit. In the control they fit."""
-    longest = 1024 if control else 426
+    """A store is copied, label and all, to where the longest keys do not fit. In the control they fit."""
+    longest = 1024 if control else 412
 
     class Short(Request):
         def act(self, objects: Objects, key: str, body: bytes) -> Answer:
@@ -97,23 +102,20 @@ def copied_bucket_skips_the_longest_key(control: bool) -> None:
 
 @case()
 def stray_read_overwrites_a_photo(control: bool) -> None:
-    """A delivery's claims are deleted, and a rival's first read of its photo reaches an empty bucket. In the control it reaches the store."""
+    """A rival's first request reaches an empty bucket. In the control it reaches the store."""
     service, fleet = Service(refuses_overwrites=False), running_fleet()
     give_a_receipt(fleet)
-    first = service.objects[PHOTO][0]
-    with service.lock:
-        for key in [it for it in service.objects if it.startswith("v1/claims/")]:
-            del service.objects[key]
+    first = last_sent()
     others = [service.objects if control else {}]
 
     def route(key: str) -> Objects:
-        return others.pop() if others and key == PHOTO else service.objects
+        return others.pop() if others and is_photo(key) else service.objects
 
     service.route = route
     rival = upload(fleet, "ann", "parcel", 5000)
     need(until(lambda: rival.child.poll() is not None, 90), "there is no answer")
-    need(not others, "the photo is not read")
-    expect(service.objects[PHOTO][0] == first, "a stored photo is replaced")
+    need(not others, "the rival is not written")
+    expect(stored(service, fleet) == first, "a stored photo is replaced")
     expect("different photo" in rival.log(), "the rival is not told of the conflict")
 
 

@@ -1,4 +1,4 @@
-"""A repeat gets its receipt, and is dated, even where the time of its photo cannot be set."""
+"""A repeat gets its receipt even where its photo cannot be changed."""
 
 from faults.cases.store import have_receipts, upload, wait_for_store
 from rig.case import case, expect, need
@@ -18,5 +18,4 @@ def read_only_photo_gets_no_second_receipt(control: bool) -> None:
     login = PUBLIC, "localhost", fleet.ca, fleet.token("ann")
     repeat = Process("ann", UPLOAD, *login, "parcel", "ann-parcel.jpg")
     expect(have_receipts([repeat], 60), "the repeat has no receipt in 60 s")
-    is_dated = control or (v1 / "renewals/ann.d/parcel.p").exists()
-    expect(is_dated, "nothing gives the time of the second receipt")
+    expect(fleet.homing("photos", "verify").returncode == 0, "the photo is not whole")

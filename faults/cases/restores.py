@@ -6,15 +6,21 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from faults.cases.buckets import PHOTO, back_up, give_a_receipt, running_fleet
+from faults.cases.buckets import (
+    back_up,
+    give_a_receipt,
+    is_photo,
+    is_refusing,
+    last_sent,
+    running_fleet,
+    stored,
+)
 from faults.cases.store import upload, wait_for_store
 from rig.case import case, expect, need, until
-from rig.fleet import PUBLIC, Fleet, Node
+from rig.fleet import PUBLIC, Fleet
 from rig.network import drop
 from rig.process import HOMING, Process
 from rig.service import Answer, Objects, Request, Service
-
-CLAIMS = "v1/claims/ann/parcel/"
 
 
 def send_a_rival(
@@ -39,10 +45,6 @@ def send_a_rival(
     return rival
 
 
-def is_of_the_delivery(key: str) -> bool:
-    return key == PHOTO or key.startswith(CLAIMS)
-
-
 def copy_what_is_missing(service: Service, backup: Objects) -> None:
     with service.lock:
         for key, (body, _) in backup.items():
@@ -50,9 +52,10 @@ def copy_what_is_missing(service: Service, backup: Objects) -> None:
 
 
 def import_the_photo(fleet: Fleet, photo: bytes) -> None:
-    file = Path("damaged", PHOTO)
+    file = Path("damaged/v1/photos/ann/parcel")
     file.parent.mkdir(parents=True)
     file.write_bytes(photo)
+    fleet.homing("photos", "create")
     imported = fleet.homing("photos", "import", "damaged", check=False)
     expect(imported.returncode == 0, "the photo with the receipt is not imported")
 
@@ -64,7 +67,7 @@ def expect_the_first_photo_to_stand(
     need(until(lambda: rival.child.poll() is not None, 90), "there is no answer")
     expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
     need("different photo" in rival.log(), "the rival fails for another reason")
-    expect(service.objects[PHOTO][0] == first, "a stored photo is replaced")
+    expect(stored(service, fleet) == first, "a stored photo is replaced")
 
 
 @case()
@@ -72,11 +75,11 @@ def rival_slips_into_restored_bucket(control: bool) -> None:
     """The rival meets an empty bucket, which a tool then fills with the keys that it lacks. In the control it meets the store."""
     service, fleet = Service(), running_fleet()
     give_a_receipt(fleet)
-    backup = back_up(service)
+    backup, first = back_up(service), last_sent()
     other = service.objects if control else {}
-    rival = send_a_rival(service, fleet, other, is_of_the_delivery)
+    rival = send_a_rival(service, fleet, other, is_photo)
     copy_what_is_missing(service, backup)
-    expect_the_first_photo_to_stand(service, fleet, rival, backup[PHOTO][0])
+    expect_the_first_photo_to_stand(service, fleet, rival, first)
 
 
 def restore_and_import(control: bool, later_by: float) -> None:
@@ -84,9 +87,9 @@ def restore_and_import(control: bool, later_by: float) -> None:
     service, fleet = Service(refuses_overwrites=False), running_fleet()
     older = {k: (body, at + later_by) for k, (body, at) in back_up(service).items()}
     give_a_receipt(fleet)
-    first = service.objects[PHOTO][0]
+    first = last_sent()
     other = service.objects if control else older
-    rival = send_a_rival(service, fleet, other, is_of_the_delivery)
+    rival = send_a_rival(service, fleet, other, is_photo)
     import_the_photo(fleet, first)
     expect_the_first_photo_to_stand(service, fleet, rival, first)
 
@@ -110,13 +113,13 @@ def unheard_receipt_lets_a_rival_in(control: bool) -> None:
     is_held, may_go_on = threading.Event(), threading.Event()
 
     def hold(_: str, key: str) -> None:
-        if key.startswith(CLAIMS) and not is_held.is_set():
+        if is_photo(key) and not is_held.is_set():
             is_held.set()
             may_go_on.wait()
 
     service.hold = hold
     rival = upload(fleet, "ann", "parcel", 5000)
-    need(is_held.wait(60), "no ballot is opened")
+    need(is_held.wait(60), "the rival is not written")
     busy = max(fleet.backends, key=lambda it: it.metric("homing_sessions "))
     # It would send its photo to the other backend.
     rival.kill()
@@ -127,11 +130,12 @@ def unheard_receipt_lets_a_rival_in(control: bool) -> None:
     may_go_on.set()
     snapshot = service.objects if control else back_up(service)
     give_a_receipt(fleet)
-    first = service.objects[PHOTO][0]
+    first = last_sent()
     service.objects = snapshot
     busy.signal(signal.SIGCONT)
-    until(lambda: PHOTO in service.objects, 30)
+    until(lambda: not any(map(is_photo, back_up(service))) or control, 30)
     import_the_photo(fleet, first)
+    expect(stored(service, fleet) == first, "a stored photo is replaced")
 
 
 def with_clock(ahead: float) -> type[Request]:
@@ -147,13 +151,9 @@ def with_clock(ahead: float) -> type[Request]:
     return Skewed
 
 
-def is_refusing(backend: Node) -> bool:
-    return "it lacks photos" in backend.process.log()
-
-
 @case()
 def fast_copy_excuses_later_receipts(control: bool) -> None:
-    """A copy whose clock is an hour ahead is accepted, and the fleet moves there after one more receipt. In the control its clock is right."""
+    """A copy whose clock is an hour ahead is accepted, then the old store is again, and the fleet moves to the copy after one more receipt. In the control its clock is right."""
     service = Service()
     fleet = running_fleet()
     [backend], old = fleet.backends, service.objects
@@ -163,6 +163,7 @@ def fast_copy_excuses_later_receipts(control: bool) -> None:
     service.RequestHandlerClass = with_clock(0 if control else 3600)
     fleet.homing("photos", "create")
     service.objects, service.RequestHandlerClass = old, Request
+    fleet.homing("photos", "create")
     wait_for_store(backend.start())
     give_a_receipt(fleet)
     backend.process.kill()
@@ -176,37 +177,29 @@ def fast_copy_excuses_later_receipts(control: bool) -> None:
 
 @case(tries=3)
 def unheard_step_stops_a_restored_fleet(control: bool) -> None:
-    """A backend dies before it announces a step, and returns after a restore. The store's clock is an hour behind, and in the control it is right."""
-    service, has_stepped = Service(), threading.Event()
+    """A backend dies between a write and its commit, and returns after a restore. The store's clock is an hour behind, and in the control it is right."""
+    service, has_written = Service(), threading.Event()
     service.RequestHandlerClass = with_clock(0 if control else -3600)
     fleet = Fleet(on_service=True)
     backup = dict(service.objects)
     [away] = fleet.start(1, 1, PUBLIC, HOMING).backends
     wait_for_store(away)
     give_a_receipt(fleet)
-    with service.lock:
-        earlier = set(service.objects)
 
     def hold(method: str, key: str) -> None:
-        if method == "PUT" and key.endswith("/mark") and key not in earlier:
-            has_stepped.set()
+        if method == "PUT" and is_photo(key, "bob"):
+            has_written.set()
             time.sleep(600)
 
     service.hold = hold
     app = upload(fleet, "bob", "parcel", 5000)
-    need(has_stepped.wait(30), "no step is taken")
+    need(has_written.wait(30), "no photo is written")
     app.kill()
     away.process.kill()
     service.objects, service.hold = backup, lambda *_: None
     other = fleet.backend(program=HOMING).start()
-    need(until(lambda: is_refusing(other), 30), "the backup is not refused")
-
-    def has_noted_a_loss() -> bool:
-        with service.lock:
-            return any(key.endswith("/mark") and it[0] for key, it in backup.items())
-
-    need(until(has_noted_a_loss, 30), "no loss is noted")
     fleet.homing("photos", "create")
     wait_for_store(other)
     away.start()
-    expect(not until(lambda: is_refusing(away), 20), "the accepted store is refused")
+    is_used = until(lambda: away.metric("homing_photo_store_ready"), 20)
+    expect(is_used, "the accepted store is refused")

@@ -161,41 +161,26 @@ def restarted_balancer_forgets_the_store(control: bool) -> None:
     expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
 
 
-def saved_state(node: Node) -> list[bytes]:
-    """Of a node that is stopped."""
-    files = sorted((node.folder / "state").rglob("*"))
-    return [it.read_bytes() for it in files if it.is_file()]
+def lose_photo(fleet: Fleet) -> None:
+    """The folder's photos go back to before Ann's. Its ledger stays."""
+    sh(f"cd {fleet.home}/photos; rm -r v1/photos/ann v2/photos/ann")
 
 
 @case()
 def killed_balancer_forgets_the_last_second(control: bool) -> None:
-    """Both nodes are killed just after a receipt, the backend loses its state, and the store goes back by that photo. In the control 3 s pass first."""
+    """Both nodes are killed just after a receipt, both lose their state, and the store goes back by that photo. In the control 3 s pass first."""
     fleet = Fleet().start(1, 1, PUBLIC, HOMING)
-    [balancer], [backend] = fleet.balancers, fleet.backends
-    store = fleet.home / "photos/v1"
-    wait_for_store(backend)
-    # The balancer may happen to write its state between a receipt and its end, so that is tried again.
-    for delivery in (f"parcel{n}" for n in range(20)):
-        balancer.signal(signal.SIGCONT)
-        time.sleep(1.3)
-        backend.signal(signal.SIGSTOP)
-        sh(f"rm -rf checks; cp -a {store}/checks checks")
-        saved = saved_state(balancer)
-        backend.signal(signal.SIGCONT)
-        need(have_receipts([upload(fleet, "ann", delivery, 5000)], 30), "no receipt")
-        time.sleep(3 * control)
-        balancer.signal(signal.SIGSTOP)
-        time.sleep(0.1)
-        if control or saved_state(balancer) == saved:
-            break
+    need(have_receipts([upload(fleet, "ann", "parcel", 5000)], 30), "no receipt")
+    time.sleep(3 * control)
     for node in fleet.nodes:
         node.process.kill()
-    sh(f"rm -r {store}/checks {store}/photos/ann/{delivery}; cp -a checks {store}")
-    backend.lose_state()
-    balancer.start()
-    backend.start()
-    rival = upload(fleet, "ann", delivery, 5000)
-    expect(not have_receipts([rival], 30), "one delivery has receipts for two photos")
+    lose_photo(fleet)
+    for node in fleet.nodes:
+        node.lose_state()
+        node.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+    until(lambda: rival.child.poll() is not None, 30)
+    expect(rival.child.poll() != 0, "one delivery has receipts for two photos")
 
 
 def slow_down_disk(node: Node, seconds: int) -> None:
@@ -209,10 +194,7 @@ def receipt_outruns_a_slow_balancers_disk(control: bool) -> None:
     """A balancer's disk takes 3 s over each sync. At a receipt both nodes are killed, the backend loses its state, and the store goes back. In the control the disk is prompt."""
     fleet = Fleet().start(1, 1, PUBLIC, HOMING)
     [balancer], [backend] = fleet.balancers, fleet.backends
-    store = fleet.home / "photos/v1"
     wait_for_store(backend)
-    time.sleep(1.3)
-    sh(f"cp -a {store}/checks checks")
     if not control:
         slow_down_disk(balancer, 3)
     app = upload(fleet, "ann", "parcel", 5000)
@@ -220,7 +202,7 @@ def receipt_outruns_a_slow_balancers_disk(control: bool) -> None:
     expect(balancer.is_ready(), "a slow disk takes a balancer out of service")
     for node in fleet.nodes:
         node.process.kill()
-    sh(f"rm -r {store}/checks {store}/photos/ann/parcel; cp -a checks {store}")
+    lose_photo(fleet)
     backend.lose_state()
     balancer.start()
     backend.start()
@@ -313,7 +295,7 @@ def check_passes_an_older_store(control: bool) -> None:
     need(not (control and check.returncode), check.stderr)
     backend.start()
     is_used = have_receipts([upload(fleet, "bob", "parcel", 5000)], 30)
-    need(is_used or "unproven" in backend.process.log(), "there is no receipt")
+    need(is_used or "cannot be used" in backend.process.log(), "there is no receipt")
     expect(
         is_used or check.returncode, "the check passes a store that the backend refuses"
     )
@@ -324,22 +306,17 @@ def young_copy_gets_receipts(control: bool) -> None:
     """One of two backends gives a receipt and dies, and the store goes back to just before it. In the control it stays."""
     fleet = Fleet().start(1, 2, PUBLIC, HOMING)
     wait_for_store(*fleet.backends)
-    store = fleet.home / "photos/v1"
     app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
     app.do("ping", seconds=60)
     survivor, giver = sorted(
         fleet.backends, key=lambda it: it.metric("homing_sessions ")
     )
-    # The copy fails if a file vanishes meanwhile.
-    copy = "sh", "-c", f"rm -rf checks; cp -a {store}/checks checks"
-    need(until(lambda: not run(*copy, check=False).returncode, 30), "there is no copy")
     app.do("upload parcel", seconds=60)
     app.kill()
     giver.process.kill()
     if not control:
-        # The folder keeps its inode, as it does when a whole disk is rolled back.
         survivor.signal(signal.SIGSTOP)
-        sh(f"mv {store}/checks later; mv checks {store}; rm {store}/photos/ann/parcel")
+        lose_photo(fleet)
         survivor.signal(signal.SIGCONT)
     rival = upload(fleet, "ann", "parcel", 5000)
     until(lambda: rival.child.poll() is not None, 30)

@@ -24,7 +24,7 @@ HUNG_PORTS = """table inet router {
 
 
 class NarrowLink(Request):
-    """It carries a photo or its claim in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
+    """It carries a photo in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
 
     carrying: list["NarrowLink"]
     takes_turns: bool
@@ -33,7 +33,7 @@ class NarrowLink(Request):
     is_open = threading.Event()
 
     def serve(self) -> None:
-        is_photo = any(it in self.path for it in ("/v1/photos/", "/v1/claims/"))
+        is_photo = "/v2/photos/" in self.path
         has_body = int(self.headers.get("content-length", 0)) > 0
         if not (is_photo and has_body) or self.carry():
             super().serve()
@@ -85,7 +85,7 @@ def buffered_photos_jam_a_slow_link(control: bool) -> None:
 
 @case(tries=2)
 def photos_wait_behind_buffered_claims(control: bool) -> None:
-    """32 claims take turns on such a link, and each photo is then sent again. In the control the service copies it into place."""
+    """32 photos take turns on such a link, to a service that refuses to overwrite. In the control it does not refuse."""
     NarrowLink.has_buffers = True
     burst_on_a_narrow_link(takes_turns=True, is_sent_twice=not control)
 

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use homing_fleet::AddressError;
-use homing_store::Location;
 use nix::errno::Errno;
 use nix::unistd::{AccessFlags, access};
 
@@ -60,25 +59,9 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             lines.extend(report);
             lack = doubt.or(lack);
             if config.served_courier().is_some_and(|it| !it.discard) {
-                let store = photos::connect(&config).await?;
-                let fault = || format!("courier.photos: cannot use {}", store.location());
-                store.check_copy().await.with_context(fault)?;
-                if let Location::Folder(root) = store.location() {
-                    // Any other refusal may be this user's alone.
-                    let is_read_only = access(root, AccessFlags::W_OK) == Err(Errno::EROFS);
-                    ensure!(!is_read_only, "{}: it is mounted read-only", fault());
-                }
-                let memories = photos::memories(&config)?;
-                for dir in &memories {
-                    let by = format!("{}, by what {} remembers", fault(), dir.display());
-                    store.check_memory(dir.clone()).await.context(by)?;
-                }
-                store.check_races().await.with_context(fault)?;
-                if let Err(error) = store.check_prefix().await {
-                    lack.get_or_insert(NotYet(format!("courier.photos: {error}")));
-                }
-                lines.push(format!("photos        {}", photos::describe(&store)));
-                lines.push(format!("state         {}", compared(&memories)));
+                let (report, doubt) = photos::check(&config).await?;
+                lines.extend(report);
+                lack = lack.or(doubt);
             }
             if let Some(table) = &config.dispatch {
                 lines.push(log_in(&config, table).await?);
@@ -87,14 +70,6 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         }
     }
     lack.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
-}
-
-fn compared(memories: &[PathBuf]) -> String {
-    if memories.is_empty() {
-        return "none found that remembers a store (name one with --set node.state=DIR)".into();
-    }
-    let dirs = Vec::from_iter(memories.iter().map(|it| it.display().to_string()));
-    format!("the store has what is noted in {}", dirs.join(", "))
 }
 
 /// A backend can work with some of its servers, so that is not an error.

@@ -78,7 +78,11 @@ impl InitArgs {
             files::write(&self.dir.join(name), contents, readers)?;
         }
         let photos = self.dir.join("photos");
-        homing_store::PhotoStore::open(&photos)
+        let settings = homing_store::Settings {
+            id_file: Some(self.dir.join(crate::photos::ID_FILE)),
+            ..Default::default()
+        };
+        homing_store::PhotoStore::open_with(&photos, settings)
             .with_context(|| format!("cannot make {}", photos.display()))?;
         Ok(())
     }

@@ -96,11 +96,16 @@ pub async fn run(args: UpArgs) -> Result<()> {
         () = signals.stop() => return Ok(()),
     }
     // Each node's `argv` is in it, with any password that a URL holds.
-    let has_password = fleet
-        .nodes
-        .iter()
-        .flat_map(|node| &node.argv)
-        .any(|it| it.starts_with("dispatch.nats=") && it.contains('@'));
+    let has_password =
+        fleet
+            .nodes
+            .iter()
+            .flat_map(|node| &node.argv)
+            .any(|it| match it.split_once('=') {
+                Some(("dispatch.nats", urls)) => urls.contains('@'),
+                Some(("courier.ledger", urls)) => crate::photos::has_password(urls),
+                _ => false,
+            });
     let readers = if has_password {
         Readers::Owner
     } else {
@@ -213,16 +218,7 @@ impl Manifest {
         }
         let config = settings.load()?;
         if config.served_courier().is_some() {
-            // Making a store that a backend remembers would hide a volume that is not mounted.
-            let store = match crate::photos::memories(&config)?.is_empty() {
-                false => crate::photos::connect(&config).await?,
-                true => crate::photos::create(&config).await?,
-            };
-            let fault = || format!("courier.photos: cannot use {}", store.location());
-            store.check_copy().await.with_context(fault)?;
-            for dir in crate::photos::memories(&config)? {
-                store.check_memory(dir).await.with_context(fault)?;
-            }
+            crate::photos::prepare(&config, dir.join("state").try_exists()?).await?;
         }
         let seed = config.seeds().await?[0];
         let ports = config.fleet.backend_ports;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use homing::Server;
-use homing_store::Location;
 pub use homing_store::StoreError;
+use homing_store::{Location, Settings};
 
 use crate::{Name, Standing};
 
@@ -17,27 +17,33 @@ pub struct PhotoStore(homing_store::PhotoStore);
 
 impl PhotoStore {
     /// The fleet's store, which must exist. It gives no receipt until it is [watched](Self::watch).
-    pub fn new(location: Location) -> io::Result<Self> {
-        homing_store::PhotoStore::new(location).map(Self)
+    pub fn new(location: Location, settings: Settings) -> io::Result<Self> {
+        homing_store::PhotoStore::new(location, settings).map(Self)
     }
 
-    /// Creates or opens a folder, for one machine. Nothing checks that backends share it.
+    /// Creates or opens a folder, with its own ledger, for one machine.
     pub fn open(root: &Path) -> io::Result<Self> {
         homing_store::PhotoStore::open(root).map(Self)
     }
 
-    /// Proves that this is the store of `server`'s fleet, and impairs `server` whenever the store
-    /// cannot be used. Call it once. It takes the server's note, and ends with the server.
-    /// With a `state_dir`, the backend remembers its store across restarts.
-    pub fn watch(&self, server: &Arc<Server>, state_dir: Option<PathBuf>) -> Standing {
+    /// Keeps checking the store, and impairs `server` whenever it cannot be used. Call it once. It
+    /// ends with the server.
+    pub fn watch(&self, server: &Arc<Server>) -> Standing {
         let standing = Standing::new(server);
-        self.0.watch(standing.clone(), state_dir);
+        self.0.watch(standing.clone().reviewer());
         standing
     }
 
-    /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
+    /// The file that holds a folder's photo once it has a receipt. A bucket's photo has only the
+    /// key that its event and listing give, so there the path is empty.
     pub fn path(&self, driver: &Name, delivery: &Name) -> PathBuf {
-        self.0.path(driver.as_str(), delivery.as_str())
+        (self.0.path(driver.as_str(), delivery.as_str())).unwrap_or_default()
+    }
+}
+
+impl From<homing_store::PhotoStore> for PhotoStore {
+    fn from(store: homing_store::PhotoStore) -> Self {
+        Self(store)
     }
 }
 

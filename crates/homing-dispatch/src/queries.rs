@@ -23,18 +23,6 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Draws the ID of this run of the backend.
-    pub fn new(ledger: Ledger, name: String) -> Self {
-        let mut id = [0; 8];
-        aws_lc_rs::rand::fill(&mut id).expect("the system has a source of randomness");
-        let backend = BackendId(u64::from_le_bytes(id));
-        Self {
-            ledger,
-            backend,
-            name,
-        }
-    }
-
     /// Leaves the roll. Call it only once every session is closed. If it fails, the lease lapses.
     pub(crate) async fn say_goodbye(&self) {
         let goodbye = Goodbye {

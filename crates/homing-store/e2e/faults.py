@@ -5,6 +5,7 @@ Run it with `rig/run`, after `cargo build --workspace --bins --examples`.
 """
 
 import argparse
+import json
 import random
 import subprocess
 import time
@@ -98,10 +99,9 @@ def judge(outcomes: list[list[str]], stored: dict[tuple[str, str], str]) -> list
     ]
 
 
-def read_back(
-    node: GarageNode, outcomes: list[list[str]]
-) -> dict[tuple[str, str], str]:
-    asked = "".join({f"{driver} {delivery}\n" for driver, delivery, *_ in outcomes})
+def read_back(node: GarageNode, listing: str) -> dict[tuple[str, str], str]:
+    photos = map(json.loads, listing.splitlines())
+    asked = "".join(f"{it['driver']} {it['delivery']} {it['key']}\n" for it in photos)
     read = [str(load.LOAD), "read", node.endpoint, str(bucket.write_keys(Path("keys")))]
     found = map(
         str.split, subprocess.check_output(read, input=asked, text=True).splitlines()
@@ -133,7 +133,8 @@ def play(args: argparse.Namespace, site: Site) -> None:
     expect(phones.child.wait(120) == 0, "the phones failed")
 
     outcomes = [line.split() for line in record.read_text().splitlines()]
-    copies = [read_back(node, outcomes) for node in site.garage.nodes]
+    listing = site.fleet.homing("photos", "list").stdout
+    copies = [read_back(node, listing) for node in site.garage.nodes]
     wrong = [fault for stored in copies for fault in judge(outcomes, stored)]
     conflicts = sum(outcome[3] == "conflict" for outcome in outcomes)
     print(

@@ -7,6 +7,8 @@ use http::header::{CONTENT_TYPE, ETAG};
 use http::{HeaderMap, Method, StatusCode};
 use object_store::client::{HttpError, HttpRequest, HttpResponse};
 
+use crate::layout::HIDING_SUFFIX;
+
 /// Is put on an object that may be a front's page. Any bytes can be a photo, so only a listing can tell.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Doubtful;
@@ -15,7 +17,6 @@ pub(crate) struct Doubtful;
 pub(crate) enum Asked {
     Read,
     List,
-    Copy,
     Write,
     Delete,
 }
@@ -24,7 +25,6 @@ impl Asked {
     pub fn by(request: &HttpRequest) -> Self {
         let query = request.uri().query().unwrap_or_default();
         match *request.method() {
-            Method::PUT if request.headers().contains_key("x-amz-copy-source") => Self::Copy,
             Method::PUT => Self::Write,
             Method::DELETE => Self::Delete,
             _ if query.contains("list-type=") => Self::List,
@@ -33,7 +33,7 @@ impl Asked {
     }
 
     /// Turns an answer that is not the service's into the 502 that its front should have given.
-    /// Other failures pass, since none settles anything. Nor does a 412, which only leads to a read.
+    /// Other failures pass, since none settles anything.
     pub async fn vet(self, mut response: HttpResponse) -> Result<HttpResponse, HttpError> {
         let status = response.status();
         if !status.is_success() && !matches!(status.as_u16(), 304 | 404) {
@@ -52,11 +52,14 @@ impl Asked {
         let is_the_services = match self {
             _ if status == StatusCode::NOT_FOUND => text.contains("<Code>"),
             Self::List => text.contains("<ListBucketResult") || text.contains("<IsTruncated>"),
-            // A copy that fails late has sent its status already.
-            Self::Copy => text.contains("<CopyObjectResult") || text.contains("<Error><Code>"),
             Self::Delete if status == StatusCode::NO_CONTENT => true,
             Self::Read | Self::Write | Self::Delete => is_bare && has_s3_marks(&head.headers),
         };
+        if is_the_services && matches!(self, Self::List) {
+            // MinIO lists that suffix as a slash, which `object_store` would drop.
+            let text = text.replace("/</Key>", &format!("{HIDING_SUFFIX}</Key>"));
+            return Ok(HttpResponse::from_parts(head, text.into()));
+        }
         if is_the_services {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }

@@ -1,21 +1,23 @@
-//! A store that is an S3 bucket: how to reach it, and how it settles a race for one delivery.
+//! A store that is an S3 bucket. No error reads as "absent".
 
+use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
-use std::{fmt, io};
+use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt, future};
+use object_store::aws::{AmazonS3Builder, Checksum};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, PutMode, PutPayload, RetryConfig};
+use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::StoreError;
-use crate::claims;
+use crate::Credentials;
+use crate::answer::{Doubtful, not_the_services};
 use crate::client::Clients;
-use crate::layout::{self, CLAIMS, LABEL};
-use crate::listing::renewals::Written;
-use crate::shelf::{Confirm, Objects};
+use crate::shelf::Object;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Bucket {
     /// `s3://BUCKET` or `s3://BUCKET/PREFIX`.
     pub url: String,
@@ -25,124 +27,144 @@ pub struct Bucket {
     pub credentials: Credentials,
 }
 
-/// Static keys. They are required, so that no metadata address is ever asked for any.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Credentials {
-    pub key_id: String,
-    pub secret: String,
-}
-
-impl fmt::Debug for Credentials {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the keys of {}", self.key_id)
+/// Two are equal if they name one place, whatever signs their requests.
+impl PartialEq for Bucket {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.url, &self.endpoint, &self.region) == (&other.url, &other.endpoint, &other.region)
     }
 }
 
-/// How a bucket keeps a delivery to one photo. The two ways are not safe together, so the choice
-/// is made when the store is created, and every backend reads it from the label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Races {
-    /// The service refuses a write if the key exists. Claims come first, in case it stops doing so.
-    CreateIfAbsent,
-    /// Claims alone, which stay, for a service that ignores that condition.
-    Claims,
+#[derive(Clone, Debug)]
+pub(crate) struct Service {
+    repeating: Arc<dyn ObjectStore>,
+    /// Never repeats a request, since on Garage an interrupted write erases what its key held.
+    once: Arc<dyn ObjectStore>,
 }
 
-impl Bucket {
-    pub(crate) fn connect(&self) -> io::Result<Objects> {
+impl Service {
+    /// Touches no network.
+    pub fn new(bucket: &Bucket) -> io::Result<Self> {
         let invalid = |text: String| io::Error::new(io::ErrorKind::InvalidInput, text);
-        let place = self.url.strip_prefix("s3://").unwrap_or_default();
+        let Bucket { url, endpoint, .. } = bucket;
+        let place = url.strip_prefix("s3://").unwrap_or_default();
         let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
         if name.is_empty() || !name.chars().all(is_plain) {
-            return Err(invalid(format!("{:?} is not s3://BUCKET/PREFIX", self.url)));
+            return Err(invalid(format!("{url:?} is not s3://BUCKET/PREFIX")));
         }
-        let endpoint = self.endpoint.parse::<http::Uri>().ok();
-        if !endpoint.is_some_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))) {
-            return Err(invalid(format!("{:?} is not an HTTP URL", self.endpoint)));
+        let uri = endpoint.parse::<http::Uri>().ok();
+        if !uri.is_some_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))) {
+            return Err(invalid(format!("{endpoint:?} is not an HTTP URL")));
         }
-        // These go into a header, where the client would panic at a control character.
-        let mut header = self.region.chars().chain(self.credentials.key_id.chars());
-        if !header.all(|c| c.is_ascii_graphic()) {
-            return Err(invalid("the region or key ID is not plain text".into()));
+        // It goes into a header, where the client would panic at a control character.
+        if !bucket.region.chars().all(|c| c.is_ascii_graphic()) {
+            return Err(invalid("the region is not plain text".into()));
         }
-        // A backend whose store is away does better to say so than to insist.
-        let retry = |max_retries| RetryConfig {
-            max_retries,
-            retry_timeout: Duration::from_secs(5),
-            ..RetryConfig::default()
-        };
         let builder = AmazonS3Builder::new()
-            .with_http_connector(Clients::new().map_err(io::Error::other)?)
-            .with_endpoint(&self.endpoint)
-            .with_region(&self.region)
+            .with_http_connector(Clients::new(endpoint).map_err(io::Error::other)?)
+            .with_endpoint(endpoint)
+            .with_region(&bucket.region)
             .with_bucket_name(name)
-            .with_access_key_id(&self.credentials.key_id)
-            .with_secret_access_key(&self.credentials.secret)
+            .with_credentials(bucket.credentials.provider(&bucket.region)?)
+            // A bucket with Object Lock takes no write without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_disable_bulk_delete(true);
-        let client = |retries| builder.clone().with_retry(retry(retries)).build();
-        let (repeating, prefix) = (client(3)?, layout::path(prefix)?);
-        let within = |client| Arc::new(PrefixStore::new(client, prefix.clone()));
-        let (objects, once) = (within(repeating.clone()), within(client(0)?));
-        Ok(Objects(objects, once, None, Some((repeating, prefix))))
-    }
-}
-
-impl Races {
-    pub(crate) fn label(self) -> &'static str {
-        match self {
-            Self::CreateIfAbsent => "create-if-absent\n",
-            Self::Claims => "claims\n",
-        }
-    }
-
-    /// Reads the label, and when it was written. A bucket without one is not a store.
-    pub(crate) async fn of(objects: &Objects) -> io::Result<(Self, SystemTime)> {
-        let (label, written) = objects
-            .get_dated(LABEL)
-            .await?
-            .ok_or(io::ErrorKind::NotFound)?;
-        [Self::CreateIfAbsent, Self::Claims]
-            .into_iter()
-            .find(|races| label == races.label())
-            .map(|races| (races, written))
-            .ok_or_else(|| {
-                let fault = format!("{LABEL} is not a bucket's: run `homing photos create`");
-                io::Error::new(io::ErrorKind::InvalidData, fault)
-            })
+        let client = |max_retries| {
+            // A backend whose store is away does better to say so than to insist.
+            let retry = RetryConfig {
+                max_retries,
+                retry_timeout: Duration::from_secs(5),
+                ..RetryConfig::default()
+            };
+            let client = builder.clone().with_retry(retry).build()?;
+            io::Result::Ok(Arc::new(PrefixStore::new(client, path(prefix)?)))
+        };
+        Ok(Self {
+            repeating: client(3)?,
+            once: client(0)?,
+        })
     }
 
-    pub(crate) async fn put(
-        self,
-        objects: &Objects,
-        (driver, delivery): &(String, String),
-        photo: PutPayload,
-        confirm: Confirm<'_>,
-    ) -> Result<Written, StoreError> {
-        let key = layout::key(driver, delivery);
-        let claims = layout::under(CLAIMS, driver, delivery);
-        claims::put(objects, self, &key, &claims, photo, confirm).await
+    /// Makes one request.
+    pub async fn put(&self, key: &str, pieces: &[Bytes]) -> io::Result<()> {
+        let payload = pieces.iter().cloned().collect();
+        Ok(self.once.put(&path(key)?, payload).await.map(drop)?)
     }
-}
 
-impl Objects {
-    /// Writes an object unless its key exists, and says whether it did.
-    ///
-    /// MinIO hangs up after it refuses a write, so the next request on that connection fails at once.
-    /// `object_store` does not repeat a conditional write, though that is safe here.
-    pub(crate) async fn create(&self, key: &str, payload: PutPayload) -> io::Result<bool> {
-        let (path, began) = (layout::path(key)?, Instant::now());
-        let mut tries_left = 8;
-        loop {
-            let create = self
-                .0
-                .put_opts(&path, payload.clone(), PutMode::Create.into());
-            match create.await {
-                Ok(_) => return Ok(true),
-                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
-                Err(_) if tries_left > 0 && began.elapsed().as_secs() < 1 => tries_left -= 1,
-                Err(error) => return Err(error.into()),
+    /// Begins to read an object. A missing bucket or a proxy also answers 404, so only the service's
+    /// own word for a missing key is believed. The answer to a `HEAD` would have no words.
+    pub async fn open(&self, key: &str) -> io::Result<Option<GetResult>> {
+        match self.repeating.get(&path(key)?).await {
+            Err(object_store::Error::NotFound { source, .. })
+                if source.to_string().contains("<Code>NoSuchKey<") =>
+            {
+                Ok(None)
             }
+            Ok(object) if object.extensions.get::<Doubtful>().is_some() => {
+                match self.lists(key, &object.meta).await? {
+                    true => Ok(Some(object)),
+                    false => Err(io::Error::other(not_the_services(http::StatusCode::OK))),
+                }
+            }
+            opened => Ok(Some(opened?)),
+        }
+    }
+
+    /// Whether the service lists `key` with the size and tag of what was read.
+    async fn lists(&self, key: &str, read: &ObjectMeta) -> io::Result<bool> {
+        let parent = path(key.rsplit_once('/').map_or("", |it| it.0))?;
+        let mut before = key.to_owned();
+        before.pop();
+        let listing = match path(&before) {
+            Ok(before) => self.repeating.list_with_offset(Some(&parent), &before),
+            Err(_) => self.repeating.list(Some(&parent)),
+        };
+        let mut found = listing.try_filter(|it| future::ready(it.location.as_ref() == key));
+        let tag = |it: &ObjectMeta| {
+            let tag = it.e_tag.as_deref()?.trim_start_matches("W/");
+            Some(tag.trim_matches('"').to_owned())
+        };
+        Ok(found.try_next().await?.is_some_and(|listed| {
+            listed.size == read.size && tag(&listed).zip(tag(read)).is_none_or(|(a, b)| a == b)
+        }))
+    }
+
+    pub async fn delete(&self, key: &str) -> io::Result<()> {
+        match self.repeating.delete(&path(key)?).await {
+            Err(object_store::Error::NotFound { source, .. })
+                if source.to_string().contains("<Code>NoSuchKey<") =>
+            {
+                Ok(())
+            }
+            deleted => Ok(deleted?),
+        }
+    }
+
+    pub fn list(&self, parent: &str) -> BoxStream<'static, io::Result<Object>> {
+        match path(parent) {
+            Ok(parent) => {
+                let objects = self.repeating.list(Some(&parent));
+                objects.map_ok(Object::from).err_into().boxed()
+            }
+            Err(error) => stream::once(future::err(error)).boxed(),
         }
     }
 }
+
+impl From<ObjectMeta> for Object {
+    fn from(object: ObjectMeta) -> Self {
+        Self {
+            key: object.location.into(),
+            bytes: object.size,
+            stored: object.last_modified.into(),
+        }
+    }
+}
+
+/// A key as `object_store` takes it, with no further escaping.
+fn path(key: &str) -> io::Result<Path> {
+    Path::parse(key).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests;

@@ -16,7 +16,7 @@ const DRIVER_BLOCKS: usize = 128;
 /// A write outlives its stream and its session, so their limits do not bound the writes.
 const WRITES: usize = 256;
 const DRIVER_WRITES: usize = 16;
-/// A bucket takes a photo whole, so a spooled one comes back into memory to be sent.
+/// A photo is written in one go, so a spooled one comes back into memory.
 const SENDING_BLOCKS: usize = 4096;
 /// One photo of the largest size.
 const DRIVER_SENDING_BLOCKS: usize = 1024;

@@ -17,7 +17,6 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::answer::Asked;
-use crate::repeats::Repeats;
 
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
@@ -26,11 +25,6 @@ const SMALL_BYTES: usize = 1 << 20;
 /// A large request's progress is seen in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
-tokio::task_local! {
-    /// Is told whenever the service answers a request of the work that it is set for, unless to put it off.
-    pub(crate) static PROGRESS: Arc<Notify>;
-}
-
 #[derive(Clone, Debug)]
 pub(crate) struct Clients {
     small: Client,
@@ -38,15 +32,11 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new() -> reqwest::Result<Self> {
+    pub fn new(endpoint: &str) -> reqwest::Result<Self> {
         let builder = || {
-            ClientBuilder::new()
-                .user_agent("homing")
-                // The page that a redirect leads to would pass for a stored photo, or for a write.
-                .redirect(redirect::Policy::none())
+            builder_for(endpoint)
                 .http1_only()
                 .dns_resolver(Shuffled)
-                .connect_timeout(Duration::from_secs(5))
                 // An outage can leave every idle connection dead, and each would then hang a request.
                 .pool_idle_timeout(Duration::from_secs(3))
         };
@@ -54,15 +44,6 @@ impl Clients {
             small: builder().read_timeout(STALL).build()?,
             large: builder().build()?,
         })
-    }
-
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Asked::by(&request);
-        let response = match request.body().content_length() {
-            ..=SMALL_BYTES => self.small.call(request).await?,
-            _ => self.send_large(request).await?,
-        };
-        asked.vet(response).await
     }
 
     /// The client's own timeouts would count the time that the body takes to be sent.
@@ -114,25 +95,26 @@ impl HttpConnector for Clients {
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let may_repeat = request.body().content_length() == 0
-            && matches!(
-                Asked::by(&request),
-                Asked::Read | Asked::List | Asked::Write
-            );
-        let outcome = match Repeats::allowed().filter(|_| may_repeat) {
-            Some(repeats) => repeats.send(|| self.send(request.clone()), is_answer).await,
-            None => self.send(request).await,
+        let asked = Asked::by(&request);
+        let response = match request.body().content_length() {
+            ..=SMALL_BYTES => self.small.call(request).await?,
+            _ => self.send_large(request).await?,
         };
-        if is_answer(&outcome) {
-            _ = PROGRESS.try_with(|it| it.notify_one());
-        }
-        outcome
+        asked.vet(response).await
     }
 }
 
-fn is_answer(outcome: &Result<HttpResponse, HttpError>) -> bool {
-    let status = outcome.as_ref().map(HttpResponse::status);
-    status.is_ok_and(|it| !it.is_server_error() && it != http::StatusCode::TOO_MANY_REQUESTS)
+pub(crate) fn builder_for(endpoint: &str) -> ClientBuilder {
+    let builder = ClientBuilder::new()
+        .user_agent("homing")
+        // The page that a redirect leads to would pass for a stored photo, or for a write.
+        .redirect(redirect::Policy::none())
+        .connect_timeout(Duration::from_secs(5));
+    match endpoint.to_ascii_lowercase().starts_with("http://") {
+        // The machine may have no roots to load.
+        true => builder.tls_certs_only([]),
+        false => builder,
+    }
 }
 
 /// Spreads connections over the nodes that one name stands for.

@@ -2,7 +2,7 @@
 //!
 //! Linux reports a failed write to those that had the directory open, and then counts the block as
 //! clean, so a later `fsync` succeeds and writes nothing. Two rules follow. A directory is opened
-//! before a name is written into it. And a new file or directory is *in doubt*, which its sticky bit
+//! before a name is written into it. And a new directory is *in doubt*, which its sticky bit
 //! says to every process, until a sync of its name has succeeded. Whoever finds one in doubt writes
 //! its name anew.
 
@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -23,14 +23,8 @@ pub(crate) struct Directory {
     pub path: PathBuf,
 }
 
-/// A file for [`Directory::add`] or [`Directory::replace`], which only its owner can read.
-pub(crate) fn new_file(directory: &Path) -> io::Result<NamedTempFile> {
-    let permissions = Permissions::from_mode(0o600 | IN_DOUBT);
-    (tempfile::Builder::new().permissions(permissions)).tempfile_in(directory)
-}
-
-pub(crate) fn is_in_doubt(file: &File) -> io::Result<bool> {
-    Ok(file.metadata()?.mode() & IN_DOUBT != 0)
+fn is_in_doubt(directory: &File) -> io::Result<bool> {
+    Ok(directory.metadata()?.mode() & IN_DOUBT != 0)
 }
 
 impl Directory {
@@ -41,7 +35,7 @@ impl Directory {
         })
     }
 
-    pub fn read(&self, name: &str) -> io::Result<File> {
+    fn read(&self, name: &str) -> io::Result<File> {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC;
         Ok(rustix::fs::openat(&self.file, name, flags, Mode::empty())?.into())
     }
@@ -72,29 +66,23 @@ impl Directory {
         Ok(Self { file, path })
     }
 
-    /// Durably gives a synced file `name`, unless that is taken. It says whether it did.
-    pub fn add(&self, file: &mut NamedTempFile, name: &str) -> io::Result<bool> {
-        let (from, flags) = (file.path(), RenameFlags::NOREPLACE);
-        let added = match rustix::fs::renameat_with(CWD, from, &self.file, name, flags) {
-            // NFS knows no such flag.
-            Err(Errno::INVAL) => rustix::fs::linkat(CWD, from, &self.file, name, AtFlags::empty()),
-            renamed => renamed.inspect(|()| file.disable_cleanup(true)),
-        };
-        if added == Err(Errno::EXIST) {
-            return Ok(false);
-        }
-        added?;
-        self.confirm(file.as_file()).map(|()| true)
-    }
-
     /// Durably gives a synced file `name`, in place of what has it.
-    pub fn replace(&self, file: &mut NamedTempFile, name: &str) -> io::Result<()> {
+    pub fn take(&self, file: &mut NamedTempFile, name: &str) -> io::Result<()> {
         rustix::fs::renameat(CWD, file.path(), &self.file, name)?;
         file.disable_cleanup(true);
-        self.confirm(file.as_file())
+        self.sync()
     }
 
-    pub fn sync(&self) -> io::Result<()> {
+    /// Durably gives `file` one more name, unless that is taken.
+    pub fn link(&self, file: &Path, name: &str) -> io::Result<()> {
+        match rustix::fs::linkat(CWD, file, &self.file, name, AtFlags::empty()) {
+            Err(Errno::EXIST) => {}
+            linked => linked?,
+        }
+        self.sync()
+    }
+
+    fn sync(&self) -> io::Result<()> {
         #[cfg(test)]
         tests::fault()?;
         self.file.sync_all()
@@ -115,8 +103,8 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-    use crate::StoreError;
     use crate::folder::Folder;
+    use crate::layout;
 
     thread_local!(static SYNCS_BEFORE_FAULT: Cell<i32> = const { Cell::new(-1) });
 
@@ -128,42 +116,26 @@ mod tests {
     }
 
     /// Each call has a handle of its own, as after a restart.
-    fn store(root: &Path, delivery: &str, photo: &[u8]) -> Result<(), StoreError> {
-        let mut draft = Folder::new(root)?.begin(crate::key("ann", delivery))?;
-        draft.write(photo)?;
-        draft.commit().map(drop)
+    fn store(root: &Path) -> io::Result<()> {
+        Folder::new(root)?.write(&layout::fresh_key("ann", "1"), &["porch".into()])
     }
 
     #[test]
-    fn a_name_whose_sync_failed_is_written_anew_before_a_receipt_rests_on_it() {
-        for (syncs, entry) in [(0, "v1/photos/ann"), (1, "v1/photos/ann/1")] {
-            let root = tempfile::tempdir().unwrap();
-            let (root, entry) = (root.path(), root.path().join(entry));
-            Folder::new(root).unwrap().create().unwrap();
-            SYNCS_BEFORE_FAULT.set(syncs);
-            store(root, "1", b"porch").unwrap_err();
-            let doubted = File::open(&entry).unwrap();
-            store(root, "1", b"porch").unwrap();
-            assert_eq!(doubted.metadata().unwrap().nlink(), 0, "{entry:?}");
-
-            let confirmed = entry.metadata().unwrap().ino();
-            store(root, "1", b"porch").unwrap();
-            assert_eq!(entry.metadata().unwrap().ino(), confirmed);
-            assert!(matches!(
-                store(root, "1", b"shed"),
-                Err(StoreError::Conflict)
-            ));
-        }
-    }
-
-    #[test]
-    fn a_photo_in_doubt_is_not_replaced_by_another() {
+    fn a_directory_whose_sync_failed_is_made_anew_before_a_receipt_rests_on_it() {
         let root = tempfile::tempdir().unwrap();
-        Folder::new(root.path()).unwrap().create().unwrap();
-        SYNCS_BEFORE_FAULT.set(1);
-        store(root.path(), "1", b"porch").unwrap_err();
-        let other = store(root.path(), "1", b"shed");
-        assert!(matches!(other, Err(StoreError::Conflict)));
+        let (root, entry) = (root.path(), root.path().join("v2/photos/ann"));
+        Folder::new(root).unwrap().create().unwrap();
+        SYNCS_BEFORE_FAULT.set(0);
+        store(root).unwrap_err();
+        let doubted = File::open(&entry).unwrap();
+        store(root).unwrap();
+        assert_eq!(doubted.metadata().unwrap().nlink(), 0);
+
+        let confirmed = entry.metadata().unwrap().ino();
+        store(root).unwrap();
+        assert_eq!(entry.metadata().unwrap().ino(), confirmed);
+        SYNCS_BEFORE_FAULT.set(0);
+        store(root).unwrap_err();
     }
 
     #[test]
@@ -173,14 +145,14 @@ mod tests {
             let (root, start) = (root.path(), &std::sync::Barrier::new(16));
             Folder::new(root).unwrap().create().unwrap();
             std::thread::scope(|threads| {
-                for writer in 0..16 {
+                for _ in 0..16 {
                     threads.spawn(move || {
                         start.wait();
-                        store(root, &(writer % 8).to_string(), b"porch").unwrap();
+                        store(root).unwrap();
                     });
                 }
             });
-            assert_eq!(root.join("v1/photos/ann").read_dir().unwrap().count(), 8);
+            assert_eq!(root.join("v2/photos/ann").read_dir().unwrap().count(), 16);
         }
     }
 }

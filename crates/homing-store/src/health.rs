@@ -4,15 +4,11 @@ use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::StoreError;
-use crate::pace::Pace;
-use crate::places::Places;
-use crate::shelf::Identity;
-use crate::trail::step::Step;
+use crate::label::{Accepted, Mismatch};
 
 /// How long a photo waits for a store in trouble. Then it is refused, and waits on the phone.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -30,8 +26,11 @@ pub struct Trouble {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
-    /// The backend has not shown that its store is the fleet's.
-    Unproven,
+    /// Nothing is known yet.
+    Unchecked,
+    /// The folder or bucket does not go with the ledger.
+    Wrong,
+    Ledger,
     Missing,
     Full,
     Stalled,
@@ -41,7 +40,9 @@ pub enum Cause {
 impl Cause {
     pub fn name(self) -> &'static str {
         match self {
-            Self::Unproven => "unproven",
+            Self::Unchecked => "unchecked",
+            Self::Wrong => "wrong",
+            Self::Ledger => "ledger",
             Self::Missing => "missing",
             Self::Full => "full",
             Self::Stalled => "stalled",
@@ -50,6 +51,9 @@ impl Cause {
     }
 
     pub(crate) fn of(error: &io::Error) -> Self {
+        if let Some(trouble) = error.get_ref().and_then(|it| it.downcast_ref::<Trouble>()) {
+            return trouble.cause;
+        }
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
             ErrorKind::NotFound => Self::Missing,
@@ -71,6 +75,27 @@ impl From<io::Error> for Trouble {
     }
 }
 
+impl From<Mismatch> for Trouble {
+    fn from(mismatch: Mismatch) -> Self {
+        match mismatch {
+            Mismatch::NoLabel => Cause::Missing.because(mismatch),
+            _ => Cause::Wrong.because(mismatch),
+        }
+    }
+}
+
+impl From<homing_ledger::Error> for Trouble {
+    fn from(error: homing_ledger::Error) -> Self {
+        Cause::Ledger.because(error)
+    }
+}
+
+impl From<Mismatch> for io::Error {
+    fn from(mismatch: Mismatch) -> Self {
+        Trouble::from(mismatch).into()
+    }
+}
+
 impl From<Trouble> for io::Error {
     fn from(trouble: Trouble) -> Self {
         let kind = match trouble.cause {
@@ -86,6 +111,8 @@ impl From<Trouble> for io::Error {
 pub struct Stats {
     pub stored: u64,
     pub conflicts: u64,
+    /// For a revocation or a quota.
+    pub refusals: u64,
     pub failures: u64,
     pub buffered_bytes: u64,
 }
@@ -93,37 +120,30 @@ pub struct Stats {
 #[derive(Debug)]
 pub(crate) struct Health {
     /// The store that photos may go to.
-    pub proven: watch::Sender<Option<Identity>>,
+    pub accepted: watch::Sender<Option<Accepted>>,
     /// What is wrong with the store. A failed trial shows here, and holds no photo back.
     pub trouble: watch::Sender<Option<Trouble>>,
-    /// Asks the watch to test the store now, since a write has failed or is slow.
-    pub suspicion: Notify,
-    pub pace: Mutex<Pace>,
+    /// Changes when a write has failed or is slow, so that the watch tests the store now.
+    pub suspicion: watch::Sender<()>,
     /// The backend is sending its phones to others, so no photo should wait here.
     pub is_emptying: AtomicBool,
-    pub has_seemed_right: AtomicBool,
-    /// The store takes no write, but has every step that this backend knows of, such as this one.
-    pub readable: Mutex<Option<Step>>,
-    pub places: Places,
     pub stored: AtomicU64,
     pub conflicts: AtomicU64,
+    pub refusals: AtomicU64,
     pub failures: AtomicU64,
 }
 
 impl Health {
     pub fn new() -> Self {
-        let unchecked = Cause::Unproven.because("the store has not been checked yet");
+        let unchecked = Cause::Unchecked.because("the store has not been checked yet");
         Self {
-            proven: watch::Sender::new(None),
+            accepted: watch::Sender::new(None),
             trouble: watch::Sender::new(Some(unchecked)),
-            suspicion: Notify::new(),
-            pace: Mutex::default(),
+            suspicion: watch::Sender::new(()),
             is_emptying: false.into(),
-            has_seemed_right: false.into(),
-            readable: Mutex::default(),
-            places: Places::default(),
             stored: AtomicU64::new(0),
             conflicts: AtomicU64::new(0),
+            refusals: AtomicU64::new(0),
             failures: AtomicU64::new(0),
         }
     }
@@ -132,19 +152,24 @@ impl Health {
         let counter = match outcome {
             Ok(()) => &self.stored,
             Err(StoreError::Conflict) => &self.conflicts,
+            Err(StoreError::Revoked | StoreError::OverQuota) => &self.refusals,
             Err(StoreError::Io(_)) => &self.failures,
         };
         counter.fetch_add(1, Relaxed);
     }
 
+    pub fn suspect(&self) {
+        self.suspicion.send_replace(());
+    }
+
     /// Waits until photos may go to the store.
-    pub async fn usable(&self) -> Identity {
-        let mut proven = self.proven.subscribe();
+    pub async fn usable(&self) -> Accepted {
+        let mut accepted = self.accepted.subscribe();
         loop {
-            if let Some(identity) = *proven.borrow_and_update() {
-                return identity;
+            if let Some(store) = accepted.borrow_and_update().clone() {
+                return store;
             }
-            _ = proven.changed().await;
+            _ = accepted.changed().await;
         }
     }
 

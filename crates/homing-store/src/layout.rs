@@ -1,84 +1,126 @@
 //! The names of everything in a store. They are the same in a folder and in a bucket.
 
-use std::io;
-
-use object_store::path::Path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-/// Holds the photos, as `DRIVER/DELIVERY`.
-pub(crate) const PHOTOS: &str = "v1/photos";
-/// Holds a folder's uploads that are under way.
-pub(crate) const INCOMING: &str = "v1/incoming";
-/// Holds the claims of a bucket that has no create-if-absent.
-pub(crate) const CLAIMS: &str = "v1/claims";
-/// Holds imported photos whose delivery already had another.
+/// Holds each write of a photo, as `DRIVER/DELIVERY.RANDOM`.
+pub(crate) const PHOTOS: &str = "v2/photos";
+/// Holds a folder's writes that are under way.
+pub(crate) const INCOMING: &str = "v2/incoming";
+/// A folder's own ledger.
+pub(crate) const LEDGER: &str = "v2/ledger.sqlite";
+/// Holds photos as `DRIVER/DELIVERY`: those from before the ledger, and a folder's links to the rest.
+pub(crate) const NAMED: &str = "v1/photos";
+/// Holds photos whose delivery already had another.
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
-/// Holds pointers to the photos that a bucket's listing may hide.
-pub(crate) const HIDDEN: &str = "v1/hidden";
-/// Holds a second copy of each of those photos, since a tool that copies a bucket goes by its listing.
-pub(crate) const TWINS: &str = "v1/twins";
-/// Holds an empty object for each photo that was sent again, and whose own time cannot be renewed.
-pub(crate) const RENEWALS: &str = "v1/renewals";
-/// Holds what backends write to test the store and to prove that they share it.
-pub(crate) const CHECKS: &str = "v1/checks";
-/// Holds the application's empty markers.
-pub(crate) const MARKS: &str = "v1/marks";
-/// Says how a bucket settles races, or which inode a folder's photos were created under.
+/// Names the ledger. Every release looks here, so a store can be labelled for only one of them.
 pub(crate) const LABEL: &str = "v1/label";
-/// Joins a photo's key to a ballot in the key of a bookend. It sorts before all that a name can hold.
-pub(crate) const BOOKEND: char = '!';
+/// No driver has this name, since dots are escaped.
+const TRIALS: &str = ".trials";
+/// MinIO takes a name with this ending for a directory's, and lists it wrongly or not at all.
+pub(crate) const HIDING_SUFFIX: &str = "__XLDIR__";
 
 /// With dots and slashes escaped, a name cannot leave its directory.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
-/// Where a delivery's photo is, from the root of the store.
-pub fn key(driver: &str, delivery: &str) -> String {
-    under(PHOTOS, driver, delivery)
+/// A key that no write has used, whatever disk or clock this process started with.
+pub(crate) fn fresh_key(driver: &str, delivery: &str) -> String {
+    let (directory, delivery) = (photos_of(driver), escape(delivery));
+    format!("{directory}/{delivery}.{}", fresh_name())
+}
+
+/// What holds one driver's keys.
+pub(crate) fn photos_of(driver: &str) -> String {
+    let mut driver = escape(driver);
+    if driver.ends_with(HIDING_SUFFIX) {
+        driver.pop();
+        driver.push_str("%5F");
+    }
+    format!("{PHOTOS}/{driver}")
+}
+
+/// A trial is written among the photos, so that it needs the same rights and room.
+pub(crate) fn trial_key() -> String {
+    format!("{PHOTOS}/{TRIALS}/{}", fresh_name())
+}
+
+/// A trial's key that is as long as a photo's can be.
+pub(crate) fn longest_key() -> String {
+    let name = "%FF".repeat(64);
+    let rest = &name[TRIALS.len() + 1..];
+    format!("{PHOTOS}/{TRIALS}/{rest}/{name}.{}", fresh_name())
+}
+
+pub(crate) fn is_trial(key: &str) -> bool {
+    below(PHOTOS, key).is_some_and(|it| it.starts_with(TRIALS))
 }
 
 pub(crate) fn under(area: &str, driver: &str, delivery: &str) -> String {
     format!("{area}/{}/{}", escape(driver), escape(delivery))
 }
 
+pub(crate) fn below<'a>(area: &str, key: &'a str) -> Option<&'a str> {
+    key.strip_prefix(area)?.strip_prefix('/')
+}
+
 pub(crate) fn escape(name: &str) -> String {
     utf8_percent_encode(name, ESCAPED).to_string()
 }
 
+pub(crate) fn unescape(name: &str) -> Option<String> {
+    let name = percent_decode_str(name).decode_utf8().ok()?;
+    (!name.is_empty()).then(|| name.into_owned())
+}
+
 /// The driver and delivery whose photo has this key, if it is a photo's key.
-pub(crate) fn names(photo: &str) -> Option<(String, String)> {
-    let unescape = |name| Some(percent_decode_str(name).decode_utf8().ok()?.into_owned());
-    let mut parts = photo.rsplit('/');
-    let (delivery, driver) = (unescape(parts.next()?)?, unescape(parts.next()?)?);
-    (key(&driver, &delivery) == photo).then_some((driver, delivery))
+pub(crate) fn names(key: &str) -> Option<(String, String)> {
+    if let Some(rest) = below(PHOTOS, key) {
+        let (names, random) = rest.rsplit_once('.')?;
+        let (driver, delivery) = names.split_once('/')?;
+        let is_fresh_name = hex::decode(random).is_ok_and(|it| it.len() == RANDOM_BYTES);
+        let is_plain = is_fresh_name && !names.contains('.') && !delivery.contains('/');
+        return is_plain.then_some((unescape(driver)?, unescape(delivery)?));
+    }
+    let (driver, delivery) = below(NAMED, key)?.split_once('/')?;
+    let (driver, delivery) = (unescape(driver)?, unescape(delivery)?);
+    (under(NAMED, &driver, &delivery) == key).then_some((driver, delivery))
 }
 
-pub(crate) fn is_bookend(key: &str) -> bool {
-    (key.split_once(BOOKEND)).is_some_and(|(photo, _)| names(photo).is_some())
-}
+const RANDOM_BYTES: usize = 12;
 
-/// A key as `object_store` takes it, with no further escaping.
-pub(crate) fn path(key: &str) -> io::Result<Path> {
-    Path::parse(key).map_err(io::Error::other)
-}
-
-/// The SHA-256 of a photo, in hex.
-pub(crate) fn digest<'a>(pieces: impl IntoIterator<Item = &'a bytes::Bytes>) -> String {
-    let mut hash = aws_lc_rs::digest::Context::new(&aws_lc_rs::digest::SHA256);
-    pieces.into_iter().for_each(|piece| hash.update(piece));
-    hex::encode(hash.finish())
-}
-
-/// A name that nobody has used, whatever disk or clock this process started with.
 pub(crate) fn fresh_name() -> String {
-    hex::encode(random::<12>())
+    hex::encode(random::<RANDOM_BYTES>())
 }
 
 pub(crate) fn random<const BYTES: usize>() -> [u8; BYTES] {
     let mut bytes = [0; BYTES];
-    // The models of races repeat from a seed.
-    #[cfg(test)]
-    fastrand::fill(&mut bytes);
-    #[cfg(not(test))]
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has random numbers");
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_gives_its_names_back_and_no_part_of_it_is_hidden_or_too_long() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let parts = ["..", "/", ".", "%", "é", "\0", "a", "!", HIDING_SUFFIX];
+        for _ in 0..2000 {
+            let [driver, delivery] = [(); 2].map(|()| {
+                let count = random.usize(1..8);
+                String::from_iter((0..count).map(|_| parts[random.usize(..parts.len())]))
+            });
+            let key = fresh_key(&driver, &delivery);
+            assert_eq!(key.split('/').count(), 4);
+            assert!(!key.split('/').any(|it| it.ends_with(HIDING_SUFFIX)));
+            let named = under(NAMED, &driver, &delivery);
+            assert_eq!(names(&key), Some((driver, delivery)));
+            assert_eq!(names(&named), names(&key));
+        }
+        let longest = "é".repeat(32);
+        assert_eq!(fresh_key(&longest, &longest).len(), longest_key().len());
+        for key in [trial_key(), longest_key()] {
+            assert!(is_trial(&key) && names(&key).is_none());
+        }
+    }
 }

@@ -1,4 +1,5 @@
-//! The fleet's photo store: an S3 bucket or a folder, with one photo for each delivery.
+//! The fleet's photo store: an S3 bucket or a folder for the bytes, and a ledger that keeps each
+//! delivery to one photo. A receipt is one write and one commit, by the [`rules`].
 //!
 //! [`PhotoStore`] is the handle. Its calls may be awaited on any runtime, because the work runs on
 //! threads of this crate's own, away from those that carry packets. `docs/photo-store.md` is the
@@ -7,50 +8,48 @@
 mod answer;
 mod bucket;
 mod budget;
-mod claims;
 mod client;
+mod credentials;
 mod directory;
 mod folder;
 mod health;
-mod import;
+mod label;
 mod layout;
-mod listing;
-mod objects;
-mod pace;
-mod places;
-mod proof;
-mod races;
+mod receipt;
 mod registry;
-mod repeats;
-#[cfg(test)]
-mod service;
+pub mod rules;
 mod shelf;
 mod spool;
 mod store;
 mod threads;
-mod trail;
+mod tools;
 mod trial;
 mod upload;
 mod watch;
+mod window;
+mod writer;
 
 use std::io;
 
-pub use bucket::{Bucket, Credentials, Races};
+pub use bucket::Bucket;
+pub use credentials::{Credentials, Keys};
 pub use health::{Cause, Stats, Trouble};
-pub use import::Imported;
-pub use layout::key;
-pub use listing::Entry;
-pub use pace::Condition;
-pub use proof::Peers;
+pub use homing_ledger::{Ledger, Photo};
+pub use receipt::Sender;
 pub use shelf::Location;
-pub use store::PhotoStore;
+pub use store::{Limits, PhotoStore, Settings};
+pub use tools::{Created, Finding, Imported, Selection};
 pub use upload::{Progress, Upload};
-pub use watch::{Fleet, REVIEW_EVERY};
+pub use watch::{Condition, Outlook, REVIEW_EVERY};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("a different photo is already stored for this delivery")]
     Conflict,
+    #[error("the driver's token is revoked")]
+    Revoked,
+    #[error("the photo would take the driver over its quota")]
+    OverQuota,
     #[error(transparent)]
     Io(#[from] io::Error),
 }

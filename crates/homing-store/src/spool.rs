@@ -1,7 +1,8 @@
-//! The first part of a bucket's photo, kept in a local file with no name.
+//! The first part of a slow or large photo, kept in a file with no name.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 
@@ -10,14 +11,18 @@ use bytes::Bytes;
 #[derive(Debug)]
 pub(crate) struct Spool {
     file: File,
+    /// Where the file is, unless that is `$TMPDIR`.
+    directory: Option<PathBuf>,
     written: crc32fast::Hasher,
     pub bytes: u64,
 }
 
 impl Spool {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(directory: Option<PathBuf>) -> io::Result<Self> {
+        let file = tempfile::tempfile_in(directory.clone().unwrap_or_else(std::env::temp_dir));
         Ok(Self {
-            file: tempfile::tempfile().map_err(local)?,
+            file: file.map_err(|error| blame(&directory, error))?,
+            directory,
             written: crc32fast::Hasher::new(),
             bytes: 0,
         })
@@ -26,24 +31,27 @@ impl Spool {
     pub fn write(&mut self, piece: &[u8]) -> io::Result<()> {
         self.written.update(piece);
         self.bytes += piece.len() as u64;
-        self.file.write_all(piece).map_err(local)
+        (self.file.write_all(piece)).map_err(|error| blame(&self.directory, error))
     }
 
     /// Gives exactly what was written, or an error.
     pub fn read(mut self) -> io::Result<Bytes> {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(self.bytes as usize);
         self.file.rewind()?;
-        self.file.read_to_end(&mut bytes).map_err(local)?;
+        (self.file.read_to_end(&mut bytes)).map_err(|error| blame(&self.directory, error))?;
         if (bytes.len() as u64, crc32fast::hash(&bytes)) != (self.bytes, self.written.finalize()) {
-            let fault = "the photo was damaged in $TMPDIR: check that disk";
-            return Err(io::Error::new(io::ErrorKind::InvalidData, fault));
+            let fault = io::Error::other("the disk gave back other bytes");
+            return Err(blame(&self.directory, fault));
         }
         Ok(bytes.into())
     }
 }
 
 /// A full or missing `$TMPDIR` is no full or missing store.
-fn local(error: io::Error) -> io::Error {
+fn blame(directory: &Option<PathBuf>, error: io::Error) -> io::Error {
+    if directory.is_some() {
+        return error;
+    }
     let place = std::env::temp_dir();
     let remedy = "free or mend that disk, or set $TMPDIR";
     io::Error::other(format!(
@@ -62,7 +70,7 @@ mod tests {
     fn a_spool_gives_back_what_was_written_or_nothing() {
         let photo = Vec::from_iter((0..100_000).map(|it| (it % 251 + 1) as u8));
         let read_after = |fault: fn(&File) -> io::Result<()>| {
-            let mut spool = Spool::new().unwrap();
+            let mut spool = Spool::new(None).unwrap();
             photo.chunks(30_000).try_for_each(|it| spool.write(it))?;
             fault(&spool.file).unwrap();
             spool.read()

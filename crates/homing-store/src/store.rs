@@ -1,200 +1,221 @@
 //! The handle that backends and tools hold.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
+use homing_ledger::{Error, Ledger, LedgerId, Quota, ReadHead, Refusal};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::budget::Budget;
-use crate::claims::Storage;
-use crate::folder::{self, Folder, Lineage};
 use crate::health::{Health, Stats, Trouble};
-use crate::layout::{self, MARKS};
-use crate::listing::renewals::Written;
-use crate::proof::{self, Doubt};
-use crate::shelf::{Identity, Location, Shelf};
-use crate::threads::{blocking, detached};
-use crate::trail::Trail;
-use crate::trail::acceptance::Acceptance;
-use crate::trail::locate::Sample;
-use crate::trail::step;
-use crate::{Races, StoreError, Upload};
+use crate::label::{self, Accepted, Mismatch};
+use crate::layout::{self, LEDGER, NAMED};
+use crate::shelf::{Location, Shelf};
+use crate::threads::{RUNTIME, blocking, detached};
+use crate::trial::FailedSpool;
+use crate::writer::Writer;
+use crate::{Sender, StoreError, Upload};
 
 /// A store that any number of processes may share. Clones share one budget.
 #[derive(Clone, Debug)]
 pub struct PhotoStore(pub(crate) Arc<Inner>);
 
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// Without one, a folder uses its own, and every process must run on one machine.
+    pub ledger: Option<Ledger>,
+    /// A folder that has its own ledger agrees with itself, even if it is the wrong folder. So
+    /// [`create`](PhotoStore::create) writes that ledger's ID into this file, and no other is then accepted.
+    pub id_file: Option<PathBuf>,
+    /// Names this backend in photos' events.
+    pub backend: u64,
+}
+
+/// What one driver may store, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Without one, it is half of a folder's file system, and a bucket has none.
+    pub stored: Option<u64>,
+    /// In one day of UTC.
+    pub daily: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            stored: None,
+            daily: 4 << 30,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Inner {
+    pub location: Location,
+    pub settings: Settings,
     pub shelf: Shelf,
+    pub ledger: Ledger,
     pub health: Health,
     pub budget: Budget,
-    pub trail: Trail,
+    pub writer: Writer,
+    pub failed_spool: FailedSpool,
+    limits: Mutex<Limits>,
+    /// The size of a folder's file system at the last look, or 0.
+    capacity: AtomicU64,
 }
 
 impl Inner {
-    /// Ends a photo with `pieces`. What a backend writes to a bucket is settled only by its sample.
-    pub async fn commit(
-        &self,
-        identity: Identity,
-        names: &(String, String),
-        draft: Option<folder::Draft>,
-        pieces: Vec<Bytes>,
-        is_upload: bool,
-    ) -> Result<Option<Sample>, StoreError> {
-        let confirm = || self.trail.confirm(&self.shelf, identity).boxed();
-        let commit = (self.shelf).commit(identity, names, draft, pieces.clone(), &confirm);
-        let outcome = match commit.await {
-            Ok(Written::Earlier) if is_upload => self.shelf.renew(identity, names).await,
-            outcome => outcome.map(drop),
-        };
-        if matches!(outcome, Err(StoreError::Io(_))) || self.shelf.folder.is_some() {
-            return outcome.map(|()| None);
+    pub fn quota(&self) -> Quota {
+        let (limits, half) = (*self.limits.lock(), self.capacity.load(Relaxed) / 2);
+        Quota {
+            stored_bytes: (limits.stored.or((half > 0).then_some(half))).unwrap_or(u64::MAX),
+            daily_bytes: limits.daily,
         }
-        let (objects, key) = (&self.shelf.objects, layout::key(&names.0, &names.1));
-        if outcome.is_ok() {
-            objects.keep_twin(&key).await?;
-        }
-        if !self.trail.has_begun() {
-            return outcome.map(|()| None);
-        }
-        let sample = self.trail.sample(objects, &key, &pieces, outcome.is_err());
-        Ok(Some(sample.await?))
     }
 
-    /// Runs a write, and gives its receipt or conflict only if the store is still the fleet's.
-    pub async fn answer(
-        &self,
-        write: impl Future<Output = Result<Option<Sample>, StoreError>>,
-    ) -> Result<(), StoreError> {
-        let outcome = match self.trail.answer(write).await {
-            Ok((Some(sample), anchors)) => anchors.locate(&self.shelf, sample).await,
-            outcome => outcome.map(drop),
-        };
-        if let Err(StoreError::Io(_)) = outcome {
-            self.health.suspicion.notify_one();
+    /// Whether the store may give receipts.
+    pub async fn look(&self) -> Result<Accepted, Trouble> {
+        let store = self.compare(self.stated_ledger().await?).await??;
+        if let Some(folder) = self.shelf.folder().cloned() {
+            let capacity = blocking(move || folder.capacity()).await?;
+            self.capacity.store(capacity, Relaxed);
         }
-        outcome
+        Ok(store)
+    }
+
+    async fn stated_ledger(&self) -> io::Result<Option<LedgerId>> {
+        let Some(path) = self.id_file() else {
+            return Ok(None);
+        };
+        blocking(move || {
+            let id = match std::fs::read_to_string(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                text => text.and_then(|it| {
+                    it.trim_start_matches('\u{feff}')
+                        .trim()
+                        .parse()
+                        .map_err(io::Error::other)
+                }),
+            };
+            let remedy = "mend it, or run `homing photos create`";
+            let fault = |error| io::Error::other(format!("{}: {error}; {remedy}", path.display()));
+            id.map(Some).map_err(fault)
+        })
+        .await
+    }
+
+    /// Reads the label and the ledger, and says whether they go together. From then on the ledger's
+    /// handle, which others share, refuses any ledger but the `stated` one, or else the label's.
+    pub async fn compare(
+        &self,
+        stated: Option<LedgerId>,
+    ) -> Result<Result<Accepted, Mismatch>, Trouble> {
+        stated.inspect(|&id| self.ledger.expect(id));
+        let found = match label::read(self.shelf.label().await?) {
+            Err(Mismatch::NoLabel) if self.has_named_photos().await? => {
+                return Ok(Err(Mismatch::EarlierRelease));
+            }
+            Err(mismatch) => return Ok(Err(mismatch)),
+            Ok(found) => found,
+        };
+        if let Some(path) = self
+            .id_file()
+            .filter(|_| stated.is_some_and(|it| it != found.0.ledger))
+        {
+            return Ok(Err(Mismatch::OtherFleet(path.display().to_string())));
+        }
+        self.ledger.expect(found.0.ledger);
+        let heads = match self.ledger.run_everywhere(&ReadHead).await {
+            Err(Error::Refused(Refusal::Missing(_) | Refusal::OtherLedger { .. })) => {
+                return Ok(Err(Mismatch::OtherLedger(found.0.ledger)));
+            }
+            heads => heads?,
+        };
+        let verdict = (heads.iter()).try_for_each(|it| label::judge(&found, &self.location, it));
+        let (label, written) = (found.0.name, found.1);
+        Ok(verdict.map(|()| Accepted { label, written }))
+    }
+
+    /// The first release's folders have no label.
+    async fn has_named_photos(&self) -> io::Result<bool> {
+        let named = self.shelf.folder().map(|it| it.root.join(NAMED));
+        blocking(move || named.map_or(Ok(false), |it| it.try_exists())).await
+    }
+
+    pub fn id_file(&self) -> Option<PathBuf> {
+        (self.settings.id_file.clone()).filter(|_| self.settings.ledger.is_none())
     }
 }
 
 impl PhotoStore {
-    /// A backend's handle. It takes no upload until [`watch`](Self::watch) has shown that the store
-    /// is the fleet's. This call only checks the form of `location`.
-    pub fn new(location: Location) -> io::Result<Self> {
+    /// It takes no upload until [`watch`](Self::watch) or [`accept`](Self::accept) has accepted the
+    /// store. This call only checks the form of `location`.
+    pub fn new(location: Location, settings: Settings) -> io::Result<Self> {
+        let shelf = Shelf::new(&location)?;
+        let ledger = match (settings.ledger.clone(), shelf.folder()) {
+            (Some(ledger), _) => ledger,
+            (None, Some(folder)) => {
+                Ledger::new(homing_ledger::Location::File(folder.root.join(LEDGER)))
+            }
+            (None, None) => return Err(io::Error::other("a bucket needs a ledger")),
+        };
         Ok(Self(Arc::new(Inner {
-            shelf: Shelf::new(location)?,
+            location,
+            settings,
+            shelf,
+            ledger,
             health: Health::new(),
             budget: Budget::new(),
-            trail: Trail::new(step::now),
+            writer: Writer::new(),
+            failed_spool: FailedSpool::default(),
+            limits: Mutex::default(),
+            capacity: AtomicU64::new(0),
         })))
     }
 
-    /// A tool's handle to a store that exists. The caller vouches that it is the right one.
-    pub async fn connect(location: Location) -> io::Result<Self> {
-        let store = Self::new(location)?;
-        let identity = store.run(async |it| it.0.shelf.identify().await).await?;
-        Ok(store.trusting(identity))
-    }
-
-    /// Like [`connect`](Self::connect), but makes the store if there is none. A copy or an older
-    /// state of a store becomes a store in its own right. A bucket must exist already.
-    pub async fn create(location: Location) -> io::Result<Self> {
-        Ok(Self::create_dated(location).await?.0)
-    }
-
-    /// Like [`create`](Self::create), but also says when a backend had last used the store.
-    /// No photo that was confirmed later is in it, unless imported.
-    pub async fn create_dated(location: Location) -> io::Result<(Self, Option<SystemTime>)> {
-        let store = Self::new(location.clone())?;
-        let former = store.run(async |it| it.0.shelf.identify().await).await;
-        match store.0.shelf.folder.clone() {
-            Some(folder) => blocking(move || folder.create()).await?,
-            None => {
-                store
-                    .run(async |it| Races::settle(&it.0.shelf.objects).await)
-                    .await?
-            }
-        }
-        let used = store
-            .run(async move |it| {
-                let identity = it.0.shelf.identify().await?;
-                // Running backends go on with their trails until they notice a new label.
-                let former = former.ok().and_then(Identity::origin);
-                Acceptance::take_in(&it.0.shelf, identity, former, u64::MAX).await?;
-                it.0.shelf.restore_hidden(identity).await?;
-                let now = Acceptance::date(&it.0.shelf, step::now()).await?;
-                Acceptance::give(&it.0.shelf, now).await
-            })
-            .await?;
-        Ok((Self::connect(location).await?, used))
-    }
-
-    /// Creates or opens a folder for a fleet on one machine, and blocks meanwhile. Nothing checks that
-    /// backends share it, so a fleet of several machines needs [`new`](Self::new).
+    /// Creates or opens a folder with its own ledger, and blocks meanwhile.
     pub fn open(root: &Path) -> io::Result<Self> {
-        let folder = Folder::new(root)?;
-        if folder.identity().is_err() {
-            folder.create()?;
-        }
-        folder.sweep()?;
-        let identity = folder.identity()?;
-        Ok(Self::new(Location::Folder(folder.root))?.trusting(identity))
+        Self::open_with(root, Settings::default())
     }
 
-    pub(crate) fn trusting(self, identity: Identity) -> Self {
-        self.0.health.proven.send_replace(Some(identity));
+    /// Like [`open`](Self::open), with settings.
+    pub fn open_with(root: &Path, settings: Settings) -> io::Result<Self> {
+        let store = Self::new(Location::Folder(root.into()), settings)?;
+        let open = || {
+            RUNTIME.block_on(async {
+                store.create().await?;
+                store.0.shelf.in_folder(|it| it.sweep()).await?;
+                store.accept().await
+            })
+        };
+        // The caller's thread may belong to another runtime.
+        let opened = std::thread::scope(|threads| threads.spawn(open).join());
+        opened.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        Ok(store)
+    }
+
+    /// Fails unless the store may give receipts. If it may, this handle takes uploads with no watch.
+    pub async fn accept(&self) -> io::Result<()> {
+        let store = self.0.look().await?;
+        self.0.health.accepted.send_replace(Some(store));
         self.0.health.trouble.send_replace(None);
-        self
+        Ok(())
     }
 
     pub fn location(&self) -> &Location {
-        &self.0.shelf.location
+        &self.0.location
     }
 
-    /// How a bucket in use settles races. A folder has only one way.
-    pub fn races(&self) -> Option<Races> {
-        match *self.0.health.proven.borrow() {
-            Some(Identity::Bucket(races, _)) => Some(races),
-            _ => None,
-        }
+    pub fn ledger(&self) -> &Ledger {
+        &self.0.ledger
     }
 
-    /// Fails if the store is a copy of a folder, which no operator has accepted.
-    pub async fn check_copy(&self) -> io::Result<()> {
-        match self.0.shelf.lineage().await? {
-            Lineage::Copy => Err(io::Error::other(Doubt::Copy)),
-            _ => Ok(()),
-        }
-    }
-
-    /// Fails if the store lacks a step that the backend with this state directory remembers.
-    pub async fn check_memory(&self, state_dir: PathBuf) -> io::Result<()> {
-        self.run(async move |it| proof::check_memory(&it.0.shelf, &state_dir).await)
-            .await
-    }
-
-    /// Fails if a bucket's service does not settle races in the way that its label says.
-    pub async fn check_races(&self) -> io::Result<()> {
-        let Some(races) = self.races() else {
-            return Ok(());
-        };
-        self.run(async move |it| races.check(&it.0.shelf.objects, true).await)
-            .await
-    }
-
-    /// Fails if a bucket's prefix leaves no room for the longest names. No such store is made,
-    /// but one can be copied there, and then works for all other names.
-    pub async fn check_prefix(&self) -> io::Result<()> {
-        if self.0.shelf.folder.is_some() {
-            return Ok(());
-        }
-        self.run(async |it| Races::try_longest_key(&it.0.shelf.objects).await)
-            .await
+    pub fn set_limits(&self, limits: Limits) {
+        *self.0.limits.lock() = limits;
     }
 
     /// Why the store cannot be relied on now, if that is so. One that is full still takes a photo that fits.
@@ -202,123 +223,53 @@ impl PhotoStore {
         self.0.health.trouble.borrow().clone()
     }
 
-    /// Whether the store has once taken a write and had the fleet's latest step, and lacked only a witness.
-    pub fn has_seemed_right(&self) -> bool {
-        self.0.health.has_seemed_right.load(Relaxed)
-    }
-
     pub fn stats(&self) -> Stats {
         let health = &self.0.health;
         Stats {
             stored: health.stored.load(Relaxed),
             conflicts: health.conflicts.load(Relaxed),
+            refusals: health.refusals.load(Relaxed),
             failures: health.failures.load(Relaxed),
             buffered_bytes: self.0.budget.buffered_bytes(),
         }
     }
 
-    /// Where a photo is, or would be: a file that is always whole, or an `s3://` URL.
-    pub fn path(&self, driver: &str, delivery: &str) -> PathBuf {
-        self.place(&layout::key(driver, delivery))
+    /// The file that holds a folder's photo once it has a receipt. A bucket's has only its key.
+    pub fn path(&self, driver: &str, delivery: &str) -> Option<PathBuf> {
+        let root = &self.0.shelf.folder()?.root;
+        Some(root.join(layout::under(NAMED, driver, delivery)))
     }
 
-    pub(crate) fn place(&self, key: &str) -> PathBuf {
-        let root = match self.location() {
-            Location::Folder(root) => root,
-            Location::Bucket(bucket) => Path::new(&bucket.url),
-        };
-        root.join(key)
+    /// Begins a photo that arrives in pieces, from a driver who has no token.
+    pub fn upload(&self, driver: &str, delivery: &str) -> Upload {
+        self.upload_from(without_a_token(driver), delivery)
     }
 
     /// Begins a photo that arrives in pieces.
-    pub fn upload(&self, driver: &str, delivery: &str) -> Upload {
-        Upload::new(self.clone(), driver, delivery)
+    pub fn upload_from(&self, sender: Sender, delivery: &str) -> Upload {
+        Upload::new(self.clone(), sender, delivery)
     }
 
     /// Stores a photo that is in memory, outside the budget for uploads.
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
-        let unusable = || {
-            self.trouble()
-                .map_or(io::ErrorKind::Other.into(), io::Error::from)
+        let (store, sender, delivery) =
+            (self.clone(), without_a_token(driver), delivery.to_owned());
+        let (_is_wanted, mut unwanted) = oneshot::channel();
+        let receipt = async move {
+            let claim = store
+                .0
+                .write_photo(&sender, &delivery, vec![photo], &mut unwanted);
+            store.0.give_receipt(&claim.await?, &mut unwanted).await
         };
-        let identity = { *self.0.health.proven.borrow() }.ok_or_else(unusable)?;
-        let names = (driver.to_owned(), delivery.to_owned());
-        self.run(async move |it| {
-            let commit = it.0.commit(identity, &names, None, vec![photo], false);
-            it.0.answer(commit).await
-        })
-        .await
+        self.0.health.patiently(detached(receipt)).await
     }
+}
 
-    pub async fn read(&self, driver: &str, delivery: &str) -> io::Result<Option<Bytes>> {
-        let key = layout::key(driver, delivery);
-        self.run(async move |it| it.0.shelf.objects.get(&key).await)
-            .await
-    }
-
-    /// Durably records `name` in a set that the whole fleet shares. Both are file names.
-    pub async fn mark(&self, set: &str, name: &str) -> io::Result<()> {
-        let key = format!("{MARKS}/{set}/{name}");
-        layout::path(&key)?;
-        self.in_proven_store(async move |it| {
-            let answered = detached(async move {
-                let write =
-                    async { Ok(it.0.shelf.write(&key, Bytes::new()).await.map(|()| None)?) };
-                it.0.answer(write).await
-            });
-            answered.await.map_err(|error| match error {
-                StoreError::Io(error) => error,
-                other => io::Error::other(other),
-            })
-        })
-        .await
-    }
-
-    /// The names in a set. It never answers from another store, and may from one that is full.
-    pub async fn marks(&self, set: &str) -> io::Result<Vec<String>> {
-        let parent = format!("{MARKS}/{set}");
-        let readable = self.0.health.readable.lock().clone();
-        if let Some(step) = readable {
-            let read = self.run(async move |it| {
-                let names = it.0.shelf.objects.names(&parent).await?;
-                let replaced = || io::Error::other("another store has taken this one's place");
-                let identity = it.0.shelf.identify().await?;
-                (!step.is_lacking(&it.0.shelf, identity).await?)
-                    .then_some(names)
-                    .ok_or_else(replaced)
-            });
-            return self.0.health.patiently(read).await;
-        }
-        self.in_proven_store(async move |it| {
-            let Inner { shelf, trail, .. } = &*it.0;
-            trail.read(shelf, shelf.objects.names(&parent)).await
-        })
-        .await
-    }
-
-    async fn in_proven_store<T, F>(&self, work: impl FnOnce(Self) -> F) -> io::Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = io::Result<T>> + Send + 'static,
-    {
-        let work = work(self.clone());
-        self.run(async move |it| {
-            let Inner { shelf, health, .. } = &*it.0;
-            let checked = async {
-                let (identity, value) = (health.usable().await, work.await?);
-                shelf.confirm(identity).await.map(|()| value)
-            };
-            health.patiently(checked).await
-        })
-        .await
-    }
-
-    pub(crate) async fn run<T, E, F>(&self, work: impl FnOnce(Self) -> F) -> Result<T, E>
-    where
-        T: Send + 'static,
-        E: From<io::Error> + Send + 'static,
-        F: Future<Output = Result<T, E>> + Send + 'static,
-    {
-        detached(work(self.clone())).await
+/// Any revocation that stands refuses it.
+fn without_a_token(driver: &str) -> Sender {
+    Sender {
+        driver: driver.into(),
+        token_expiry_s: 0,
+        session: String::new(),
     }
 }

@@ -6,15 +6,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::claims::Storage;
+use crate::label::Written;
 use crate::shelf::Shelf;
 use crate::spool::Spool;
-use crate::threads::blocking;
+use crate::threads::{RUNTIME, blocking};
 
-/// A store that is nearly full, or a path that loses large packets, takes a mark but no photo.
-const TRIAL_BYTES: usize = 512 * 1024;
-/// The size of a write that only shows that the store takes one.
-pub(crate) const PROBE_BYTES: usize = 16;
+/// A store that is nearly full, or a path that loses large packets, takes a small write but no photo.
+pub(crate) const TRIAL_BYTES: usize = 512 * 1024;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the store does not give back what was just written")]
@@ -42,41 +40,49 @@ fn size_to_try((size, failed_at): (u64, Instant), now: Instant) -> u64 {
 }
 
 /// Sees that `$TMPDIR` now takes as much as the photos that lately failed there, and gives bytes back.
-pub(crate) async fn try_spool(shelf: &Shelf) -> io::Result<()> {
-    let Some(failed) = *shelf.failed_spool.0.lock() else {
+pub(crate) async fn try_spool(spool: &FailedSpool) -> io::Result<()> {
+    let Some(failed) = *spool.0.lock() else {
         return Ok(());
     };
     let size = size_to_try(failed, Instant::now());
     let tried = blocking(move || {
-        let (piece, mut spool) = (vec![1; TRIAL_BYTES], Spool::new()?);
+        let (piece, mut spool) = (vec![1; TRIAL_BYTES], Spool::new(None)?);
         spool.write(&piece)?;
         spool.read()?;
-        let mut spool = Spool::new()?;
+        let mut spool = Spool::new(None)?;
         while spool.bytes < size {
             spool.write(&piece)?;
         }
         io::Result::Ok(())
     });
     tried.await?;
-    shelf.failed_spool.0.lock().take_if(|it| *it == failed);
+    spool.0.lock().take_if(|it| *it == failed);
     Ok(())
 }
 
-/// Writes as much as a photo, reads it back and deletes it. Gives the time without the deletion.
-pub(crate) async fn run(shelf: &Shelf, key: &str) -> io::Result<Duration> {
-    let began = Instant::now();
-    write_and_read(shelf, key, TRIAL_BYTES).await?;
-    let took = began.elapsed();
-    shelf.objects.delete(key).await.map(|()| took)
+/// Writes `bytes` bytes, and reads them back. The caller deletes them.
+pub(crate) async fn write_and_read(
+    shelf: &Shelf,
+    key: &str,
+    bytes: usize,
+    label: Option<Written>,
+) -> io::Result<()> {
+    let mut contents = vec![0; bytes];
+    fastrand::fill(&mut contents);
+    let contents = [Bytes::from(contents)];
+    shelf.put(key, &contents, label).await?;
+    let is_whole = shelf.get(key).await?.as_slice() == contents;
+    is_whole.then_some(()).ok_or(io::Error::other(Garbled))
 }
 
-pub(crate) async fn write_and_read(shelf: &Shelf, key: &str, len: usize) -> io::Result<()> {
-    let mut contents = vec![0; len];
-    fastrand::fill(&mut contents);
-    let contents = Bytes::from(contents);
-    shelf.write(key, contents.clone()).await?;
-    let is_whole = shelf.objects.get(key).await? == Some(contents);
-    is_whole.then_some(()).ok_or(io::Error::other(Garbled))
+/// Deletes a trial's object in the background, however the trial ends. `verify` clears what this leaves.
+pub(crate) struct Leftover(pub Shelf, pub String);
+
+impl Drop for Leftover {
+    fn drop(&mut self) {
+        let (shelf, key) = (self.0.clone(), std::mem::take(&mut self.1));
+        RUNTIME.spawn(async move { shelf.delete(&key).await });
+    }
 }
 
 #[cfg(test)]

@@ -3,21 +3,19 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
-use crate::shelf::{Draft, Identity};
-use crate::store::Inner;
-use crate::threads::{RUNTIME, detached};
-use crate::trail::locate::Sample;
-use crate::{PhotoStore, StoreError};
+use crate::layout::INCOMING;
+use crate::spool::Spool;
+use crate::threads::{RUNTIME, blocking, detached};
+use crate::{PhotoStore, Sender, StoreError};
 
 /// A photo of up to this many blocks reaches the store in one step, if it arrives quickly.
 const BATCH_BLOCKS: usize = 16;
@@ -35,7 +33,7 @@ pub struct Upload {
     starved: Option<BoxFuture<'static, Grant>>,
     /// Runs from when the first of `blocks` was taken.
     linger: Option<Pin<Box<Sleep>>>,
-    /// Gives the draft back, unless it committed it.
+    /// Gives the spool back, unless the photo was whole.
     writing: Option<BoxFuture<'static, Result<Option<Kept>, StoreError>>>,
 }
 
@@ -49,8 +47,10 @@ pub enum Progress {
 
 struct Job {
     store: PhotoStore,
-    names: (String, String),
+    sender: Sender,
+    delivery: String,
     share: Arc<Share>,
+    may_commit: watch::Sender<bool>,
 }
 
 struct Block {
@@ -58,14 +58,16 @@ struct Block {
     _grant: Grant,
 }
 
-/// A draft, and its place among the driver's drafts.
-struct Kept(Option<Draft>, Option<OwnedSemaphorePermit>);
+/// A spool, and its place among the driver's.
+struct Kept(Option<Spool>, Option<OwnedSemaphorePermit>);
 
 impl Upload {
-    pub(crate) fn new(store: PhotoStore, driver: &str, delivery: &str) -> Self {
+    pub(crate) fn new(store: PhotoStore, sender: Sender, delivery: &str) -> Self {
         let job = Job {
-            share: store.0.budget.share(driver),
-            names: (driver.into(), delivery.into()),
+            share: store.0.budget.share(&sender.driver),
+            may_commit: watch::Sender::new(true),
+            sender,
+            delivery: delivery.into(),
             store,
         };
         Self {
@@ -80,8 +82,8 @@ impl Upload {
     }
 
     /// The driver and the delivery.
-    pub fn names(&self) -> &(String, String) {
-        &self.job.names
+    pub fn names(&self) -> (&str, &str) {
+        (&self.job.sender.driver, &self.job.delivery)
     }
 
     /// How many bytes [`push`](Self::push) takes now. After a zero, wait for [`Progress::Room`].
@@ -111,9 +113,10 @@ impl Upload {
         self.starved = None;
     }
 
-    /// Counts the photo as failed, when the caller refuses it for a fault of the store.
-    pub fn count_failure(&self) {
-        self.job.store.0.health.failures.fetch_add(1, Relaxed);
+    /// While this is off, the photo is written but not committed, so that photos can keep their order.
+    pub fn allow_commit(&mut self, is_allowed: bool) {
+        let change = |held: &mut bool| std::mem::replace(held, is_allowed) != is_allowed;
+        self.job.may_commit.send_if_modified(change);
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Progress> {
@@ -180,43 +183,30 @@ impl Job {
     ) -> Result<Option<Kept>, StoreError> {
         let health = &self.store.0.health;
         let in_turn = async {
-            let draft = kept
-                .as_ref()
-                .and_then(|kept| kept.0.as_ref())
-                .filter(|_| whole);
-            let room = self
-                .share
-                .room_to_send(draft.map_or(0, Draft::spooled_bytes))
-                .await;
+            let mut kept = kept.unwrap_or(Kept(None, None));
+            let spooled = kept.0.as_ref().filter(|_| whole).map_or(0, |it| it.bytes);
+            let room = self.share.room_to_send(spooled).await;
             let turn = (room, self.share.writes.clone().take().await);
             health.usable().await;
-            // The first part of a photo may go no further than a local disk, so it needs no place.
-            let place = match whole {
-                true => health.place_in_a_slow_store().await,
-                false => None,
-            };
-            let identity = health.usable().await;
-            let (job, mut kept) = (self.clone(), kept.unwrap_or(Kept(None, None)));
             if !whole && kept.1.is_none() {
                 let place = self.share.drafts.clone().try_acquire_owned();
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
             }
-            let (_is_wanted, dropped) = oneshot::channel();
+            let (job, (_is_wanted, unwanted)) = (self.clone(), oneshot::channel());
             let written = detached(async move {
-                let (_turn, store) = (turn, &job.store.0);
+                let spool = kept.0.take();
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
-                let (shelf, draft) = (&store.shelf, kept.0.take());
                 if whole {
-                    let commit = job.commit(identity, draft, pieces, place, dropped);
-                    return store.answer(commit).await.map(|()| None);
+                    let photo = job.unspool(spool, pieces).await?;
+                    return job.store(photo, turn, unwanted).await.map(|()| None);
                 }
-                let append = shelf.append(identity, &job.names, draft, pieces);
-                kept.0 = Some(store.health.suspect(append).await?);
+                kept.0 = Some(job.append(spool, pieces).await?);
                 Ok(Some(kept))
             });
             let written = written.await;
             if let Err(StoreError::Io(_)) = written {
+                health.suspect();
                 // Its phone would only send it again.
                 health.until_well().await;
             }
@@ -225,30 +215,55 @@ impl Job {
         health.patiently(in_turn).await
     }
 
-    /// A write that has given way in a jam waits for a new turn, and goes if its upload is `dropped` first.
-    async fn commit(
+    async fn store(
         &self,
-        identity: Identity,
-        draft: Option<Draft>,
-        pieces: Vec<Bytes>,
-        mut place: Option<OwnedSemaphorePermit>,
-        mut dropped: oneshot::Receiver<()>,
-    ) -> Result<Option<Sample>, StoreError> {
-        let store @ Inner { shelf, health, .. } = &*self.store.0;
-        let (mut draft, pieces) = shelf.unspool(draft, pieces).await?;
-        loop {
-            let write = store.commit(identity, &self.names, draft.take(), pieces.clone(), true);
-            if let Some(outcome) = health.time(write, shelf.folder.is_none(), place).await {
-                return outcome;
-            }
-            let turn = async {
-                let place = health.place_in_a_slow_store().await;
-                identity.expect(health.usable().await).map(|()| place)
-            };
-            place = tokio::select! {
-                turn = turn => turn?,
-                _ = &mut dropped => return Err(io::Error::other("the photo was given up").into()),
-            };
+        photo: Vec<Bytes>,
+        (room, write): (Grant, Grant),
+        mut unwanted: oneshot::Receiver<()>,
+    ) -> Result<(), StoreError> {
+        let store = &self.store.0;
+        let claim = store.write_photo(&self.sender, &self.delivery, photo, &mut unwanted);
+        let (claim, mut may_commit) = (claim.await?, self.may_commit.subscribe());
+        drop(room);
+        // The photo that it waits for may need its place.
+        let _write = may_commit.borrow().then_some(write);
+        let is_allowed = tokio::select! {
+            biased;
+            _ = may_commit.wait_for(|it| *it) => true,
+            _ = &mut unwanted => false,
+        };
+        if !is_allowed {
+            store.discard(&claim).await;
+            return Err(io::Error::other("the photo was given up").into());
+        }
+        store.give_receipt(&claim, &mut unwanted).await
+    }
+
+    async fn append(&self, spool: Option<Spool>, pieces: Vec<Bytes>) -> io::Result<Spool> {
+        let added: usize = pieces.iter().map(Bytes::len).sum();
+        let size = spool.as_ref().map_or(0, |it| it.bytes) + added as u64;
+        let directory = self.store.0.shelf.folder().map(|it| it.root.join(INCOMING));
+        let append = blocking(move || {
+            let mut spool = spool.map_or_else(|| Spool::new(directory), Ok)?;
+            pieces.iter().try_for_each(|piece| spool.write(piece))?;
+            Ok(spool)
+        });
+        append.await.inspect_err(|_| self.note_failed_spool(size))
+    }
+
+    /// Puts what was spooled before the last `pieces`, since a photo is written in one go.
+    async fn unspool(&self, spool: Option<Spool>, pieces: Vec<Bytes>) -> io::Result<Vec<Bytes>> {
+        let Some(spool) = spool else {
+            return Ok(pieces);
+        };
+        let (size, first) = (spool.bytes, blocking(move || spool.read()));
+        let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
+        Ok([first].into_iter().chain(pieces).collect())
+    }
+
+    fn note_failed_spool(&self, size: u64) {
+        if self.store.0.shelf.folder().is_none() {
+            self.store.0.failed_spool.note(size);
         }
     }
 }
@@ -261,10 +276,10 @@ impl AsRef<[u8]> for Block {
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        // Deleting a file can wait for the disk too, and counts as a draft until it is done.
-        if let Some(draft) = self.0.take() {
+        // Deleting a file can wait for the disk too, and counts as unfinished until it is done.
+        if let Some(spool) = self.0.take() {
             let place = self.1.take();
-            RUNTIME.spawn_blocking(|| drop((draft, place)));
+            RUNTIME.spawn_blocking(|| drop((spool, place)));
         }
     }
 }

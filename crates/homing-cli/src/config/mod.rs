@@ -142,6 +142,9 @@ pub struct Courier {
     pub token_key: PathBuf,
     pub photos: PathBuf,
     pub s3: crate::photos::S3,
+    pub ledger: Option<crate::photos::LedgerUrl>,
+    pub quota_mib: Option<u64>,
+    pub daily_quota_mib: Option<u64>,
     pub discard: bool,
     pub load: Option<CourierLoad>,
 }
@@ -160,6 +163,9 @@ impl Default for Courier {
             token_key: "token.key".into(),
             photos: "photos".into(),
             s3: Default::default(),
+            ledger: None,
+            quota_mib: None,
+            daily_quota_mib: None,
             discard: false,
             load: None,
         }

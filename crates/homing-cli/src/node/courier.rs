@@ -7,8 +7,7 @@ use anyhow::{Result, ensure};
 use homing::{Server, Session};
 use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
-use homing_dispatch::{Dispatch, Follower, Hold, Membership};
-use homing_ledger::Ledger;
+use homing_dispatch::{BackendId, Dispatch, Follower, Hold, Membership};
 
 use super::applications::REFUSED;
 use super::{Role, dispatch};
@@ -26,7 +25,7 @@ pub struct CourierSlot {
 }
 
 pub struct CourierService {
-    courier: Courier,
+    pub courier: Courier,
     dispatch: Option<Dispatch>,
     follower: Option<Follower>,
 }
@@ -56,7 +55,11 @@ impl CourierSlot {
         }
         let courier = Courier::new(settings, Some(store.clone()));
         let name = config.tunnel(Role::Backend)?.to_string();
-        let membership = Membership::new(open_ledger(config, &store)?, name);
+        let membership = Membership {
+            ledger: store.ledger().clone(),
+            backend: BackendId(self.photos.backend_id()),
+            name,
+        };
         let dispatch = dispatch.map(|it| Dispatch::start(it, courier.clone(), membership.clone()));
         let dispatch = dispatch.transpose()?;
         let follower =
@@ -77,7 +80,7 @@ impl CourierSlot {
     pub fn attach(&self, config: &Config, server: &Arc<Server>) {
         let standing = self.photos.watch(config, server);
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
-            standing.follow_dispatch(move || !dispatch.is_left_out());
+            standing.follow_dispatch(move || dispatch.is_left_out());
         }
     }
 
@@ -119,21 +122,6 @@ impl CourierService {
             }
         });
     }
-}
-
-/// Until the store names a ledger, the leases are kept in a file beside its photos.
-fn open_ledger(config: &Config, store: &homing_courier::PhotoStore) -> Result<Ledger> {
-    let folder = match store.location() {
-        homing_store::Location::Folder(root) => root.clone(),
-        _ => config.state_dir(Role::Backend)?.join(".."),
-    };
-    let ledger = Ledger::new(homing_ledger::Location::File(folder.join(".leases")));
-    let created = ledger.clone();
-    tokio::spawn(async move {
-        created.create().await?;
-        (created.run(&homing_ledger::SetState(homing_ledger::State::Open))).await
-    });
-    Ok(ledger)
 }
 
 pub fn courier_settings(config: &Config, courier: &config::Courier) -> Result<protocol::Config> {

@@ -2,12 +2,10 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::StreamExt;
-use homing_store::{Imported, Location, PhotoStore};
+use homing_store::{Imported, PhotoStore};
 
 use crate::operator::NotYet;
 use crate::report;
@@ -25,15 +23,17 @@ struct Tally {
 }
 
 pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
-    let mut sources = Vec::new();
     for folder in folders {
-        let source = PhotoStore::connect(Location::Folder(folder.clone())).await;
-        let fault = || format!("{} is not a folder that holds v1/photos", folder.display());
-        sources.push(source.with_context(fault)?);
+        let is_store = folder.join("v1/photos").is_dir();
+        ensure!(
+            is_store,
+            "{} is not a folder that holds v1/photos",
+            folder.display()
+        );
     }
     let mut tally = Tally::default();
-    for (source, folder) in sources.iter().zip(folders) {
-        (import(store, source, folder, &mut tally).await)
+    for folder in folders {
+        (import(store, folder, &mut tally).await)
             .with_context(|| format!("stopped in {}, after {tally}", folder.display()))?;
     }
     crate::print(tally.to_string())?;
@@ -47,23 +47,17 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-async fn import(
-    store: &PhotoStore,
-    source: &PhotoStore,
-    folder: &Path,
-    tally: &mut Tally,
-) -> Result<()> {
-    let mut copies = pin!(store.import_all(source)?);
+async fn import(store: &PhotoStore, folder: &Path, tally: &mut Tally) -> Result<()> {
     let mut reported = Instant::now();
-    while let Some((file, outcome)) = copies.next().await {
+    let count = |file: PathBuf, outcome| {
         match outcome {
             Ok(Imported::New) => tally.new += 1,
             Ok(Imported::Present) => tally.present += 1,
-            Ok(Imported::Mark) => tally.revocations += 1,
+            Ok(Imported::Revocation) => tally.revocations += 1,
             Ok(Imported::SetAside) => tally.set_aside += 1,
             Ok(Imported::Conflict(key)) => {
                 tally.conflicts += 1;
-                crate::print(format!("conflict: {} is kept as {key}", file.display()))?;
+                _ = crate::print(format!("conflict: {} is kept as {key}", file.display()));
             }
             Err(error) => {
                 tally.failed += 1;
@@ -74,8 +68,8 @@ async fn import(
             report(format_args!("in {}: {tally}", folder.display()));
             reported = Instant::now();
         }
-    }
-    Ok(())
+    };
+    Ok(store.import(folder, count).await?)
 }
 
 impl fmt::Display for Tally {

@@ -2,30 +2,41 @@
 
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use homing::Server;
 use homing_courier::{PhotoStore, Standing};
-use homing_store::Fleet;
+use homing_store::Cause;
 
 use super::settings;
 use crate::config::Config;
-use crate::node::{Metrics, Role};
+use crate::node::Metrics;
 
 #[derive(Default)]
 pub struct Keeper {
     store: OnceLock<PhotoStore>,
-    watched: OnceLock<()>,
+    backend: OnceLock<u64>,
     standing: OnceLock<Standing>,
     has_joined: OnceLock<()>,
 }
 
 impl Keeper {
-    /// The store that the backend first had. It does not wait for the store to answer.
+    /// Names this backend in its lease and in its events.
+    pub fn backend_id(&self) -> u64 {
+        *(self.backend).get_or_init(|| u64::from_le_bytes(crate::host::random()).max(1))
+    }
+
+    /// The store and ledger that the backend first had. It does not wait for them to answer.
     pub fn store(&self, config: &Config) -> Result<PhotoStore> {
-        let location = settings::location(config)?;
-        let fault = settings::fault(config, &location);
-        let named = PhotoStore::new(location).context(fault)?;
+        if !config.courier.as_ref().is_some_and(|it| it.discard) {
+            settings::expect_one_machine(config)?;
+        }
+        let named = PhotoStore::from(settings::store(config, self.backend_id())?);
         let store = self.store.get_or_init(|| named.clone());
+        store.set_limits(settings::limits(config));
+        if settings::ledger_places(store) != settings::ledger_places(&named) {
+            let key = "courier.ledger";
+            tracing::warn!(key, "this change takes effect only at a restart");
+        }
         if store.location() != named.location() {
             let key = "courier.photos";
             tracing::warn!(key, "this change takes effect only at a restart");
@@ -38,15 +49,12 @@ impl Keeper {
     pub fn watch(&self, config: &Config, server: &Arc<Server>) -> Option<Standing> {
         let is_needed = |store: &&PhotoStore| match (&config.courier, store.location()) {
             (Some(courier), homing_store::Location::Folder(root)) if courier.discard => {
-                root.exists()
+                root.exists() && settings::expect_one_machine(config).is_ok()
             }
             _ => true,
         };
         let store = self.store.get().filter(is_needed)?;
-        self.watched.set(()).ok()?;
-        // The backend has made this directory already.
-        let standing = store.watch(server, config.state_dir(Role::Backend).ok());
-        Some(self.standing.get_or_init(|| standing).clone())
+        Some(self.standing.get_or_init(|| store.watch(server)).clone())
     }
 
     /// A rolling restart must not go on before this backend has found the store that others give receipts from.
@@ -55,17 +63,15 @@ impl Keeper {
         let (Some(store), Some(standing)) = (self.store.get(), self.standing.get()) else {
             return true;
         };
-        if store.trouble().is_none()
-            || store.has_seemed_right()
-            || standing.peers().is_some_and(|it| it.shows_none_proven())
-        {
+        let is_hopeless = |cause| cause != Cause::Unchecked && standing.is_none_well();
+        if store.trouble().is_none_or(|it| is_hopeless(it.cause)) {
             self.has_joined.get_or_init(|| ());
         }
         self.has_joined.get().is_some()
     }
 
     pub fn metrics(&self, metrics: &mut Metrics) {
-        let Some(store) = self.watched.get().and(self.store.get()) else {
+        let Some(store) = self.standing.get().and(self.store.get()) else {
             return;
         };
         let (stats, is_ready) = (store.stats(), store.trouble().is_none());
@@ -82,6 +88,7 @@ impl Keeper {
         let outcomes = [
             ("stored", stats.stored),
             ("conflict", stats.conflicts),
+            ("refused", stats.refusals),
             ("failed", stats.failures),
         ];
         metrics.counters("photos", "Photos taken or refused", "outcome", outcomes);

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use homing::StreamId;
-use homing_store::{StoreError, Upload};
+use homing::{ConnectionId, StreamId};
+use homing_store::{Sender, StoreError, Upload};
 
 use super::Shared;
-use super::vetting::Wait;
 use crate::protocol::Desk;
 use crate::{Fault, Name, Refusal};
 
 pub(super) struct Clerk {
     shared: Arc<Shared>,
+    session: ConnectionId,
+    token_expiry_s: u64,
     photos: Vec<Photo>,
     pub met_revocation: bool,
 }
@@ -26,40 +27,24 @@ pub(super) enum Progress {
 struct Photo {
     stream: StreamId,
     upload: Upload,
-    /// Set while it is whole, and waits to hear whether it may be stored.
-    clearance: Option<Wait<bool>>,
 }
 
 impl Clerk {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>, session: ConnectionId) -> Self {
         Self {
             shared,
+            session,
+            token_expiry_s: 0,
             photos: Vec::new(),
             met_revocation: false,
         }
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
-        for Photo {
-            stream,
-            upload,
-            clearance,
-        } in &mut self.photos
-        {
-            match clearance.as_mut().map(|it| it.as_mut().poll(cx)) {
-                Some(Poll::Ready(true)) => {
-                    *clearance = None;
-                    upload.finish();
-                }
-                Some(Poll::Ready(false)) => {
-                    upload.count_failure();
-                    let error = std::io::Error::other("cannot read the revocations in the store");
-                    let (stream, refusal) = (*stream, refuse(upload, &error.into()));
-                    self.abandon_photo(stream);
-                    return Poll::Ready((stream, Progress::Done(Err(refusal))));
-                }
-                Some(Poll::Pending) | None => {}
-            }
+        // A session's photos are committed in the order of their streams.
+        let first = self.photos.iter().map(|photo| photo.stream).min();
+        for Photo { stream, upload } in &mut self.photos {
+            upload.allow_commit(Some(*stream) == first);
             let (stream, Poll::Ready(progress)) = (*stream, upload.poll(cx)) else {
                 continue;
             };
@@ -85,6 +70,7 @@ fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
     tracing::warn!(%driver, %delivery, %error, "refused a photo");
     match error {
         StoreError::Conflict => Refusal::Conflict,
+        StoreError::OverQuota => Refusal::DiskFull,
         _ if error.is_full() => Refusal::DiskFull,
         _ => Refusal::StoreFailed,
     }
@@ -92,6 +78,7 @@ fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
 
 impl Desk for Clerk {
     fn admit(&mut self, driver: &Name, expiry_s: u64) -> Result<(), Fault> {
+        self.token_expiry_s = expiry_s;
         self.met_revocation = self.shared.roster.lock().is_revoked(driver, expiry_s);
         if self.met_revocation {
             return Err(Fault::InvalidToken);
@@ -109,12 +96,13 @@ impl Desk for Clerk {
         delivery: &Name,
     ) -> Result<(), Refusal> {
         let store = self.shared.store.as_ref().ok_or(Refusal::StoreFailed)?;
-        let upload = store.upload(driver.as_str(), delivery.as_str());
-        self.photos.push(Photo {
-            stream,
-            upload,
-            clearance: None,
-        });
+        let sender = Sender {
+            driver: driver.as_str().into(),
+            token_expiry_s: self.token_expiry_s,
+            session: format!("{:?}", self.session),
+        };
+        let upload = store.upload_from(sender, delivery.as_str());
+        self.photos.push(Photo { stream, upload });
         Ok(())
     }
 
@@ -129,11 +117,8 @@ impl Desk for Clerk {
     }
 
     fn end_photo(&mut self, stream: StreamId) {
-        if let Some(photo) = self.photos.iter_mut().find(|photo| photo.stream == stream) {
-            photo.clearance = self.shared.vetting.clearance();
-            if photo.clearance.is_none() {
-                photo.upload.finish();
-            }
+        if let Some(upload) = self.upload(stream) {
+            upload.finish();
         }
     }
 

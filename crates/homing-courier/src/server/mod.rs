@@ -188,12 +188,6 @@ impl Courier {
         self.0.vetting.is_serving()
     }
 
-    /// After `false`, a whole photo waits for the next call, and is refused for now if that is
-    /// `false` too. It is for a backend that has yet to read the revocations in its store.
-    pub fn allow_photos(&self, allowed: bool) {
-        self.0.vetting.allow_photos(allowed);
-    }
-
     /// Serves a session until it ends.
     pub fn serve(self, session: Session) -> impl Future<Output = ()> + Send + 'static {
         // An `async fn` would keep its arguments beside the task, for as long as the session lasts.

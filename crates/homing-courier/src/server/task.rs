@@ -37,7 +37,7 @@ impl SessionTask {
         let line = Arc::new(Line::new(session));
         line.session.load_with_events(&*line);
         let mut task = Self {
-            clerk: Clerk::new(shared.clone()),
+            clerk: Clerk::new(shared.clone(), line.session.id()),
             line,
             listed: None,
             armed_us: None,

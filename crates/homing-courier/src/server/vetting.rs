@@ -4,7 +4,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub(super) type Wait<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -14,7 +14,6 @@ pub(super) struct Vetting {
     /// Until when sessions are served, in microseconds since `born`.
     until_us: AtomicU64,
     renewed: Notify,
-    stores_photos: watch::Sender<bool>,
 }
 
 impl Vetting {
@@ -23,7 +22,6 @@ impl Vetting {
             born: Instant::now(),
             until_us: AtomicU64::new(u64::MAX),
             renewed: Notify::new(),
-            stores_photos: watch::Sender::new(true),
         }
     }
 
@@ -46,20 +44,5 @@ impl Vetting {
             }
             renewed.await;
         }
-    }
-
-    pub fn allow_photos(&self, allowed: bool) {
-        self.stores_photos.send_replace(allowed);
-    }
-
-    /// What a whole photo must wait for, if anything. It then says whether to store the photo.
-    pub fn clearance(&self) -> Option<Wait<bool>> {
-        let mut allowed = self.stores_photos.subscribe();
-        if *allowed.borrow_and_update() {
-            return None;
-        }
-        Some(Box::pin(async move {
-            allowed.changed().await.is_ok() && *allowed.borrow()
-        }))
     }
 }

@@ -79,7 +79,7 @@ async fn a_refusal_names_its_cause_and_the_session_goes_on() {
 async fn an_upload_waits_for_as_long_as_the_store_fails() {
     let (depot, _server) = Depot::start(config()).await;
     let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-    let incoming = depot.root.path().join("v1/incoming");
+    let incoming = depot.root.path().join("v2/incoming");
     std::fs::remove_dir_all(&incoming).unwrap();
     let waiting = tokio::spawn(async move { courier.upload(4.into(), photo(4, 900_000)).await });
     soon(async {

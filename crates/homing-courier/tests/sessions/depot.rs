@@ -110,6 +110,26 @@ impl Depot {
         self.switch.borrow().uploaded_bytes
     }
 
+    /// Makes the store fail for one delivery, until the future that this gives is awaited.
+    pub async fn obstruct(&self, delivery: u64) -> impl Future<Output = ()> {
+        let photo = homing_ledger::Photo {
+            driver: driver().as_str().into(),
+            delivery: delivery.to_string(),
+            key: "v1/photos/missing".into(),
+            ..Default::default()
+        };
+        let erase = homing_ledger::Erase {
+            photo: photo.photo_key(),
+            forget: true,
+        };
+        let import = homing_ledger::Import {
+            photo,
+            announce: false,
+        };
+        self.store.ledger().run(&import).await.unwrap();
+        async move { assert!(self.store.ledger().run(&erase).await.unwrap()) }
+    }
+
     pub fn stored(&self, delivery: u64) -> Option<Vec<u8>> {
         std::fs::read(self.store.path(&driver(), &delivery.into())).ok()
     }

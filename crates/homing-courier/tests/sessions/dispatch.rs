@@ -4,8 +4,7 @@ use homing_courier::{
     Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault, Ping,
     PingOutcome, PingOwner, TokenKey, UpdateError, UpdateId, UpdateOutcome,
 };
-use homing_dispatch::{Hold, Ledger, follow};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use crate::depot::{Depot, config, driver, soon, token};
 
@@ -172,80 +171,6 @@ async fn an_acknowledged_ping_is_read_though_the_backend_then_stops_serving_or_d
         depot.is_lagging.send_replace(false);
         let heard = next(&mut activities).await;
         assert!(matches!(heard, ActivityKind::Ping { .. }), "{heard:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_photo_is_not_stored_before_the_revocations_have_been_read() {
-    let (depot, _server) = Depot::start(config()).await;
-    depot.courier.allow_photos(false);
-    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-    let mut upload = std::pin::pin!(courier.upload(1.into(), vec![0]));
-    let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut upload);
-    assert!(early.await.is_err() && depot.stored(1).is_none());
-    depot.courier.allow_photos(true);
-    assert_eq!(soon(upload).await, Ok(()));
-}
-
-#[tokio::test]
-async fn a_photo_that_is_refused_for_want_of_the_revocations_counts_as_failed() {
-    let (depot, _server) = Depot::start(config()).await;
-    depot.courier.allow_photos(false);
-    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-    let fail_to_read = async {
-        while depot.store.stats().failures == 0 {
-            depot.courier.allow_photos(false);
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        }
-        depot.courier.allow_photos(true);
-    };
-    let both = async { tokio::join!(courier.upload(1.into(), vec![0]), fail_to_read) };
-    assert_eq!(soon(both).await.0, Ok(()));
-}
-
-/// A reading waits until the test says whether it works. If so, it finds Ann revoked.
-#[derive(Clone)]
-struct SlowLedger(watch::Receiver<Option<bool>>);
-
-impl Ledger for SlowLedger {
-    async fn add(&self, _: &str) -> std::io::Result<()> {
-        unreachable!()
-    }
-
-    async fn names(&self) -> std::io::Result<Vec<String>> {
-        match *self.0.clone().wait_for(Option::is_some).await.unwrap() {
-            Some(true) => Ok(vec![format!("ann.1.{}", u64::MAX)]),
-            _ => Err(std::io::ErrorKind::TimedOut.into()),
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_backend_without_dispatch_welcomes_nobody_while_it_first_reads_the_revocations() {
-    for works in [true, false] {
-        let (depot, _server) = Depot::start(config()).await;
-        let (reading, outcome) = watch::channel(None);
-        let ledger = SlowLedger(outcome);
-        tokio::spawn(follow(depot.courier.clone(), ledger, Hold::UntilTried));
-        let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-        let mut confirmed = std::pin::pin!(courier.ping_confirmed(b"here"));
-        let early = tokio::time::timeout(std::time::Duration::from_secs(1), &mut confirmed);
-        assert!(early.await.is_err());
-        reading.send_replace(Some(works));
-        let refusal = works.then_some(ClientError::Rejected(Fault::InvalidToken));
-        assert_eq!(soon(confirmed).await.err(), refusal);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_hung_store_holds_the_sessions_of_a_backend_without_dispatch_for_five_seconds() {
-    for (hold, is_served) in [(Hold::UntilTried, true), (Hold::UntilRead, false)] {
-        let (courier, (_reading, outcome)) = (Courier::new(config(), None), watch::channel(None));
-        tokio::spawn(follow(courier.clone(), SlowLedger(outcome), hold));
-        for expected in [false, is_served] {
-            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-            assert_eq!(courier.is_serving(), expected);
-        }
     }
 }
 

@@ -94,14 +94,13 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
 #[tokio::test]
 async fn a_large_queued_photo_that_the_store_never_takes_holds_up_no_other() {
     let (depot, _server) = Depot::start(config()).await;
-    let obstacle = depot.store.path(&driver(), &0.into());
-    fs::create_dir_all(&obstacle).unwrap();
+    let clear_the_way = depot.obstruct(0).await;
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     courier.enqueue(0.into(), vec![7; 8_000_000]).await.unwrap();
     courier.enqueue(1.into(), photo(1)).await.unwrap();
     assert_eq!(soon(courier.next_outcome()).await, Ok((1.into(), Ok(()))));
-    fs::remove_dir(obstacle).unwrap();
+    clear_the_way.await;
     assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), Ok(()))));
 }
 
@@ -142,15 +141,14 @@ async fn a_folder_is_never_sent_under_another_drivers_name() {
 #[tokio::test]
 async fn a_retake_never_overtakes_the_first_photo_while_the_store_fails() {
     let (depot, _server) = Depot::start(config()).await;
-    let obstacle = depot.store.path(&driver(), &0.into());
-    fs::create_dir_all(&obstacle).unwrap();
+    let clear_the_way = depot.obstruct(0).await;
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     for take in [1, 2] {
         courier.enqueue(0.into(), vec![take]).await.unwrap();
     }
     until(|| depot.store.stats().failures >= 5).await;
-    fs::remove_dir(obstacle).unwrap();
+    clear_the_way.await;
     for outcome in [Ok(()), Err(Refusal::Conflict)] {
         assert_eq!(soon(courier.next_outcome()).await, Ok((0.into(), outcome)));
     }

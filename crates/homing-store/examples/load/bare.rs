@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use homing_store::PhotoStore;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
@@ -35,12 +35,9 @@ pub struct WriteArgs {
     writes: Writes,
 }
 
-/// A service without create-if-absent needs two writes for each photo. These time the writes alone.
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Writes {
     Put,
-    PutAndCopy,
-    EmptyAndPut,
     /// What a backend does once it holds a photo. It takes a folder.
     Homing,
 }
@@ -55,6 +52,7 @@ impl Store {
         let keys = std::fs::read_to_string(keys)?;
         let (id, secret) = keys.trim().split_once(' ').context("expected two words")?;
         let service = AmazonS3Builder::new()
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_endpoint(&self.place)
             .with_allow_http(true);
         let keyed = service
@@ -76,22 +74,13 @@ pub async fn write(args: WriteArgs) -> Result<()> {
         tokio::spawn(async move {
             for number in (0..).take_while(|_| Instant::now() < end) {
                 let delivery = format!("{series}{number}");
-                let [first, key] =
-                    ["first", "bare"].map(|area| Path::from(format!("{area}/{driver}/{delivery}")));
+                let key = Path::from(format!("bare/{driver}/{delivery}"));
                 let photo = PutPayload::from(crate::photo(&driver, &delivery, 0));
                 match args.writes {
                     Writes::Put => _ = store.put(&key, photo).await?,
                     Writes::Homing => {
                         let ours = ours.as_ref().context("no folder")?;
                         ours.put(&driver, &delivery, photo.into()).await?;
-                    }
-                    Writes::PutAndCopy => {
-                        store.put(&first, photo).await?;
-                        store.copy(&first, &key).await?;
-                    }
-                    Writes::EmptyAndPut => {
-                        store.put(&first, Default::default()).await?;
-                        store.put(&key, photo).await?;
                     }
                 }
                 println!("{driver} {delivery} 0 receipt");
@@ -109,11 +98,10 @@ pub async fn read(store: Store) -> Result<()> {
     let store = store.open()?;
     let identify = async |line: std::io::Result<String>| {
         let line = line?;
-        let (driver, delivery) = line.split_once(' ').context("expected DRIVER DELIVERY")?;
-        let found = match store
-            .get(&format!("v1/photos/{driver}/{delivery}").into())
-            .await
-        {
+        let [driver, delivery, key] = Vec::from_iter(line.split(' '))[..] else {
+            anyhow::bail!("expected DRIVER DELIVERY KEY");
+        };
+        let found = match store.get(&Path::parse(key)?).await {
             Err(object_store::Error::NotFound { .. }) => "missing".into(),
             object => {
                 let bytes = object?.bytes().await?;
@@ -122,7 +110,7 @@ pub async fn read(store: Store) -> Result<()> {
                 variant.map_or("damaged".into(), |variant| variant.to_string())
             }
         };
-        println!("{line} {found}");
+        println!("{driver} {delivery} {found}");
         anyhow::Ok(())
     };
     let reads = stream::iter(std::io::stdin().lines()).map(identify);

@@ -1,13 +1,19 @@
 //! The store on real folders, through its public interface.
 
+mod earlier;
 mod photos;
+mod tools;
 mod uploads;
 mod watching;
 
 use std::future::poll_fn;
 use std::path::Path;
+use std::process::Command;
 
-use homing_store::{PhotoStore, Progress, StoreError, Upload};
+use futures_util::TryStreamExt;
+use homing_store::{
+    Location, Photo, PhotoStore, Progress, Selection, Settings, StoreError, Upload,
+};
 use tempfile::TempDir;
 
 fn new_store() -> (TempDir, PhotoStore) {
@@ -20,10 +26,36 @@ fn count(directory: impl AsRef<Path>) -> usize {
     std::fs::read_dir(directory).unwrap().count()
 }
 
-/// How many unfinished photos have a file.
+/// How many unfinished photos have a file, with a name or without.
 fn drafts(root: &TempDir) -> usize {
-    let lanes = std::fs::read_dir(root.path().join("v1/incoming")).unwrap();
-    lanes.map(|lane| count(lane.unwrap().path())).sum()
+    let incoming = root.path().join("v2/incoming");
+    let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let open = open.filter_map(|it| std::fs::read_link(it.path()).ok());
+    open.filter(|it| it.starts_with(&incoming)).count()
+}
+
+/// A handle that has not looked at the folder.
+fn handle(root: &Path) -> PhotoStore {
+    PhotoStore::new(Location::Folder(root.into()), Settings::default()).unwrap()
+}
+
+fn copy(from: &Path, to: &Path) {
+    let copied = Command::new("cp").arg("-aT").args([from, to]).status();
+    assert!(copied.unwrap().success());
+}
+
+async fn listed(store: &PhotoStore) -> Vec<Photo> {
+    let mut photos: Vec<_> = store
+        .list(&Selection::default())
+        .try_collect()
+        .await
+        .unwrap();
+    photos.sort_by_key(|it| (it.driver.clone(), it.delivery.clone()));
+    photos
+}
+
+fn is_conflict(outcome: Result<(), StoreError>) -> bool {
+    matches!(outcome, Err(StoreError::Conflict))
 }
 
 /// Offers all of `bytes`, as a backend's session does.

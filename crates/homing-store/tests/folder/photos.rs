@@ -6,7 +6,7 @@ use std::path::Path;
 
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use homing_store::{Entry, Location, PhotoStore, StoreError};
+use homing_store::{Limits, PhotoStore, Selection, Sender, StoreError};
 
 use crate::{count, drafts, finish, new_store, offer, send};
 
@@ -20,8 +20,11 @@ async fn a_repeat_is_stored_once_and_a_different_photo_is_refused() {
         assert!(matches!(outcome, Err(StoreError::Conflict)), "{other}");
     }
     send(&store, "bob", "1", b"letter").await.unwrap();
-    assert_eq!(fs::read(store.path("ann", "1")).unwrap(), b"parcel");
-    assert_eq!(count(root.path().join("v1/photos/ann")), 1);
+    assert_eq!(
+        fs::read(store.path("ann", "1").unwrap()).unwrap(),
+        b"parcel"
+    );
+    assert_eq!(count(root.path().join("v2/photos/ann")), 1);
 }
 
 #[tokio::test]
@@ -71,7 +74,11 @@ async fn any_name_is_one_file_inside_the_store_and_is_listed_as_it_was_given() {
     ];
     for name in names {
         send(&store, name, name, name.as_bytes()).await.unwrap();
-        let listed: Vec<Entry> = store.list(Some(name)).try_collect().await.unwrap();
+        let driver = Selection {
+            driver: Some(name.into()),
+            ..Selection::default()
+        };
+        let listed: Vec<_> = store.list(&driver).try_collect().await.unwrap();
         let [photo] = &listed[..] else {
             panic!("{listed:?}")
         };
@@ -92,31 +99,27 @@ async fn other_users_can_read_nothing() {
     }
     let parent = tempfile::tempdir().unwrap();
     let root = parent.path().join("photos");
-    let store = PhotoStore::create(Location::Folder(root.clone()))
-        .await
-        .unwrap();
+    let store = PhotoStore::open(&root).unwrap();
     send(&store, "ann", "1", b"parcel").await.unwrap();
-    store.mark("revoked", "bob").await.unwrap();
     assert_private(&root);
 }
 
 #[tokio::test]
 async fn a_deleted_store_is_not_made_anew_and_does_not_pass_for_an_empty_one() {
     let (root, store) = new_store();
-    store.mark("revoked", "bob").await.unwrap();
-    assert_eq!(store.marks("revoked").await.unwrap(), ["bob"]);
-    fs::remove_dir_all(root.path().join("v1")).unwrap();
+    for area in ["v1", "v2"] {
+        fs::remove_dir_all(root.path().join(area)).unwrap();
+    }
     send(&store, "ann", "1", b"parcel").await.unwrap_err();
-    store.mark("revoked", "ann").await.unwrap_err();
-    store.marks("revoked").await.unwrap_err();
+    store.read("ann", "1").await.unwrap_err();
     assert_eq!(count(&root), 0);
 }
 
 #[tokio::test]
 async fn opening_removes_leftovers_and_spares_uploads_under_way() {
     let (root, store) = new_store();
-    fs::create_dir_all(root.path().join("v1/incoming/7")).unwrap();
-    let leftovers = ["v1/incoming/old", "v1/incoming/7/new"].map(|it| root.path().join(it));
+    fs::create_dir_all(root.path().join("v2/incoming/7")).unwrap();
+    let leftovers = ["v2/incoming/old", "v2/incoming/7/new"].map(|it| root.path().join(it));
     leftovers
         .iter()
         .for_each(|it| fs::write(it, "half").unwrap());
@@ -139,13 +142,15 @@ async fn opening_removes_leftovers_and_spares_uploads_under_way() {
 async fn a_folder_in_the_stores_place_gets_no_photo_and_gives_no_conflict() {
     let ((root, store), (other_root, other)) = (new_store(), new_store());
     send(&other, "ann", "1", b"letter").await.unwrap();
-    fs::rename(root.path().join("v1"), root.path().join("away")).unwrap();
-    fs::rename(other_root.path().join("v1"), root.path().join("v1")).unwrap();
+    for area in ["v1", "v2"] {
+        fs::remove_dir_all(root.path().join(area)).unwrap();
+        fs::rename(other_root.path().join(area), root.path().join(area)).unwrap();
+    }
     for (delivery, size) in [("1", 6), ("1", 1_200_000), ("2", 6)] {
         let outcome = send(&store, "ann", delivery, &vec![0; size]).await;
         assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
     }
-    assert_eq!(count(root.path().join("v1/photos/ann")), 1);
+    assert_eq!(count(root.path().join("v2/photos/ann")), 1);
 }
 
 #[test]
@@ -157,10 +162,73 @@ fn a_full_disk_is_told_from_other_faults() {
 
 #[tokio::test]
 async fn a_backup_that_kept_no_empty_directories_takes_an_import() {
-    let ((_damaged, source), (root, store)) = (crate::new_store(), crate::new_store());
+    let ((damaged, source), (root, store)) = (crate::new_store(), crate::new_store());
     crate::send(&source, "ann", "late", b"x").await.unwrap();
-    std::fs::remove_dir_all(root.path().join("v1/incoming")).unwrap();
-    let copies = store.import_all(&source).unwrap();
-    let copies: Vec<_> = futures_util::StreamExt::collect(copies).await;
-    assert!(matches!(copies[..], [(_, Ok(_))]), "{copies:?}");
+    std::fs::remove_dir_all(root.path().join("v2/incoming")).unwrap();
+    let mut copies = Vec::new();
+    let import = store.import(damaged.path(), |_, outcome| copies.push(outcome));
+    import.await.unwrap();
+    assert!(matches!(copies[..], [Ok(_)]), "{copies:?}");
+}
+
+#[tokio::test]
+async fn a_repeat_mends_a_photo_that_is_missing_or_damaged() {
+    let (root, store) = new_store();
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    let faults: [fn(&Path); 2] = [
+        |it| fs::remove_file(it).unwrap(),
+        |it| fs::write(it, "parcal").unwrap(),
+    ];
+    for fault in faults {
+        fault(&root.path().join(&crate::listed(&store).await[0].key));
+        store.read("ann", "1").await.unwrap_err();
+        assert!(crate::is_conflict(
+            send(&store, "ann", "1", b"parcal").await
+        ));
+        send(&store, "ann", "1", b"parcel").await.unwrap();
+        assert_eq!(store.read("ann", "1").await.unwrap().unwrap(), "parcel");
+        assert_eq!(
+            fs::read(store.path("ann", "1").unwrap()).unwrap(),
+            b"parcel"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_driver_over_its_quota_stores_nothing_more_and_still_gets_its_receipts() {
+    for (stored, daily) in [(Some(10), u64::MAX), (None, 10)] {
+        let (root, store) = new_store();
+        store.set_limits(Limits { stored, daily });
+        send(&store, "ann", "1", b"parcel").await.unwrap();
+        let outcome = send(&store, "ann", "2", b"letter").await;
+        assert!(matches!(outcome, Err(StoreError::OverQuota)), "{outcome:?}");
+        send(&store, "ann", "1", b"parcel").await.unwrap();
+        send(&store, "bob", "2", b"letter").await.unwrap();
+        assert_eq!(count(root.path().join("v2/photos/ann")), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_photo_that_was_begun_before_a_revocation_gets_no_receipt_after_it() {
+    let (root, store) = new_store();
+    let [revoked, newer] = [100, 101].map(|token_expiry_s| {
+        let (driver, session) = ("ann".into(), String::new());
+        store.upload_from(
+            Sender {
+                driver,
+                token_expiry_s,
+                session,
+            },
+            "1",
+        )
+    });
+    let revoke = homing_ledger::Revoke {
+        driver: "ann".into(),
+        sequence: None,
+        until_s: 100,
+    };
+    store.ledger().revoke(&revoke).await.unwrap();
+    assert!(matches!(finish(revoked).await, Err(StoreError::Revoked)));
+    assert_eq!(count(root.path().join("v2/photos/ann")), 0);
+    finish(newer).await.unwrap();
 }

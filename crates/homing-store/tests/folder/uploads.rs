@@ -4,9 +4,9 @@ use std::future::poll_fn;
 use std::task::{Context, Waker};
 
 use futures_util::future::{join_all, poll_immediate};
-use homing_store::{Location, PhotoStore, Upload};
+use homing_store::{PhotoStore, Upload};
 
-use crate::{drafts, new_store, offer, send, until};
+use crate::{drafts, finish, handle, listed, new_store, offer, send, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -28,7 +28,7 @@ fn stuff(store: &PhotoStore, driver: &str, delivery: usize) -> Upload {
 
 #[tokio::test]
 async fn photos_that_wait_for_a_store_hold_a_bounded_amount_for_each_driver_and_in_all() {
-    let store = PhotoStore::new(Location::Folder("/nonexistent".into())).unwrap();
+    let store = handle("/nonexistent".as_ref());
     let greedy = Vec::from_iter((0..500).map(|delivery| stuff(&store, "greedy", delivery)));
     assert_eq!(store.stats().buffered_bytes, 4 * MIB);
     assert!(store.upload("ann", "1").room() > 0);
@@ -40,7 +40,7 @@ async fn photos_that_wait_for_a_store_hold_a_bounded_amount_for_each_driver_and_
 
 #[tokio::test(start_paused = true)]
 async fn a_photo_is_refused_when_it_has_waited_long_enough() {
-    let store = PhotoStore::new(Location::Folder("/nonexistent".into())).unwrap();
+    let store = handle("/nonexistent".as_ref());
     let error = send(&store, "ann", "1", b"parcel").await.unwrap_err();
     assert_eq!(error.to_string(), "the store has not been checked yet");
     assert_eq!(store.stats().failures, 1);
@@ -94,4 +94,31 @@ async fn a_driver_with_thousands_of_photos_waiting_does_not_hold_up_another() {
     }
     // The flood is polled no further, so whatever turns it is given are never given back.
     send(&store, "ann", "1", b"parcel").await.unwrap();
+}
+
+#[tokio::test]
+async fn photos_that_wait_for_their_turn_to_commit_are_written_and_hold_up_no_other() {
+    let (root, store) = new_store();
+    let mut waiting = Vec::from_iter((0..40).map(|n| store.upload("ann", &n.to_string())));
+    for upload in &mut waiting {
+        upload.allow_commit(false);
+        upload.finish();
+    }
+    let (cx, written) = (
+        &mut Context::from_waker(Waker::noop()),
+        root.path().join("v2/photos/ann"),
+    );
+    until("every write", || {
+        waiting.iter_mut().for_each(|upload| _ = upload.poll(cx));
+        written.read_dir().is_ok_and(|it| it.count() == 40)
+    })
+    .await;
+    send(&store, "ann", "first", b"parcel").await.unwrap();
+    assert_eq!(listed(&store).await.len(), 1);
+    let mut second = waiting.pop().unwrap();
+    second.allow_commit(true);
+    finish(second).await.unwrap();
+    drop(waiting);
+    until("the others to go", || crate::count(&written) == 2).await;
+    assert_eq!(listed(&store).await.len(), 2);
 }

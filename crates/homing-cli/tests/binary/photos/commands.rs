@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
-use homing_courier::PhotoStore;
+use homing_courier::{PhotoStore, StoreError};
 use tempfile::TempDir;
 
 use super::{copy, output, phone, release, upload};
@@ -26,16 +26,17 @@ fn write(dir: &Path, file: &str, contents: &str) {
 }
 
 #[tokio::test]
-async fn a_photo_that_cannot_be_reached_fails_a_listing_and_an_import_of_the_rest() {
+async fn a_photo_that_cannot_be_reached_fails_a_migration_and_an_import_of_the_rest() {
     let dir = beside_an_old_store().await;
     let dir = dir.path();
     symlink("/an/unmounted/disk", dir.join("old/v1/photos/bob")).unwrap();
-    let listing = output(dir, &["photos", "list", "--set=courier.photos=old"], 2).await;
-    assert_eq!(listing.matches("\"delivery\"").count(), 3);
-    assert!(listing.contains("v1/photos/bob"), "{listing}");
     let report = output(dir, &["photos", "import", "old"], 2).await;
     assert!(report.contains("3 imported, 0 already there, 0 in conflict, 1 failed"));
     assert!(report.contains("v1/photos/bob"), "{report}");
+    let refusal = output(dir, &["photos", "create", "--set=courier.photos=old"], 2).await;
+    assert!(refusal.contains("v1/photos/bob"), "{refusal}");
+    let refusal = output(dir, &["photos", "list", "--set=courier.photos=old"], 2).await;
+    assert!(refusal.contains("has not finished"), "{refusal}");
 }
 
 #[tokio::test]
@@ -63,10 +64,11 @@ async fn an_import_carries_revocations_and_photos_that_were_set_aside() {
     }
     for _ in 0..2 {
         let report = output(dir, &["photos", "import", "old"], 0).await;
-        for (key, contents) in kept {
-            let stored = fs::read_to_string(dir.join("photos").join(key));
-            assert_eq!(stored.unwrap(), contents);
-        }
+        let stored = fs::read_to_string(dir.join("photos").join(kept[1].0));
+        assert_eq!(stored.unwrap(), kept[1].1);
+        let store = PhotoStore::open(&dir.join("photos")).unwrap();
+        let outcome = store.put("mallory", "1", "parcel".into()).await;
+        assert!(matches!(outcome, Err(StoreError::Revoked)), "{outcome:?}");
         assert!(report.contains("1 revocations or lifts, and 1 photos"));
     }
 }
@@ -119,11 +121,11 @@ async fn a_store_that_is_created_in_a_users_empty_folder_is_that_users() {
 async fn a_listing_since_a_time_applies_its_offset() {
     let dir = TempDir::new().unwrap();
     output(dir.path(), &["init"], 0).await;
-    let store = PhotoStore::open(&dir.path().join("photos")).unwrap();
-    store.put("ann", "1", "parcel".into()).await.unwrap();
+    write(dir.path(), "old/v1/photos/ann/1", "parcel");
     let noon = UNIX_EPOCH + Duration::from_secs(12 * 3600);
-    let photo = fs::File::open(dir.path().join("photos/v1/photos/ann/1")).unwrap();
+    let photo = fs::File::open(dir.path().join("old/v1/photos/ann/1")).unwrap();
     photo.set_modified(noon).unwrap();
+    output(dir.path(), &["photos", "import", "old"], 0).await;
     for (since, photos) in [
         ("1970-01-01T12:50:00.944+01:00", 1),
         ("1970-01-01T13:10:00+01:00", 0),
@@ -147,6 +149,7 @@ async fn settings_before_and_after_a_subcommand_both_hold() {
         "--set=courier.photos=old",
         "--set=log.level=warn",
     );
+    output(dir, &["photos", old, "create"], 0).await;
     let listed = async |args: &[&str]| output(dir, args, 0).await.lines().count();
     assert_eq!(listed(&["photos", old, "list", other]).await, 3);
     assert_eq!(

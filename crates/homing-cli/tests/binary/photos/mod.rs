@@ -141,8 +141,6 @@ async fn a_backend_on_a_copy_a_new_store_or_none_gives_no_receipt_and_the_others
     let [shared, clone, new, none] =
         ["photos", "clone", "new", "none"].map(|it| fleet.dir().join(it));
     copy(&shared, &clone);
-    // With no label, the copy is as hard to tell as a snapshot of the whole disk.
-    fs::remove_file(clone.join("v1/label")).unwrap();
     PhotoStore::open(&new).unwrap();
     for (backend, place) in backends.iter().zip([&clone, &new, &none]) {
         fleet.kill(backend).await;
@@ -243,11 +241,11 @@ async fn a_listing_since_a_time_leaves_out_older_photos() {
     let dir = TempDir::new().unwrap();
     output(dir.path(), &["init"], 0).await;
     let store = PhotoStore::open(&dir.path().join("photos")).unwrap();
-    for delivery in ["old", "new"] {
-        store.put("ann", delivery, "parcel".into()).await.unwrap();
-    }
-    let old = fs::File::open(dir.path().join("photos/v1/photos/ann/old")).unwrap();
+    store.put("ann", "new", "parcel".into()).await.unwrap();
+    fs::create_dir_all(dir.path().join("a/v1/photos/ann")).unwrap();
+    let old = fs::File::create(dir.path().join("a/v1/photos/ann/old")).unwrap();
     old.set_modified(std::time::UNIX_EPOCH).unwrap();
+    output(dir.path(), &["photos", "import", "a"], 0).await;
     for since in ["2h", "2001-01-01T00:00:00Z"] {
         let line = output(dir.path(), &["photos", "list", "--since", since], 0).await;
         let photo: serde_json::Value = serde_json::from_str(&line).unwrap();

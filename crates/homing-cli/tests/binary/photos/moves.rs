@@ -21,7 +21,7 @@ async fn a_restored_store_stops_the_fleet_until_it_is_accepted_and_the_loss_is_d
     let (backends, ann) = (fleet.nodes(Role::Backend), phone(&fleet, "ann").await);
     let [store, backup, broken] = ["photos", "backup", "broken"].map(|it| fleet.dir().join(it));
     upload(&ann, "1", b"a porch").await.unwrap();
-    // A step may move on while it is copied.
+    // A trial may vanish while it is copied.
     while !(Command::new("cp")
         .arg("-aT")
         .args([&store, &backup])
@@ -34,16 +34,10 @@ async fn a_restored_store_stops_the_fleet_until_it_is_accepted_and_the_loss_is_d
     fs::rename(&store, &broken).unwrap();
     fs::rename(&backup, &store).unwrap();
     all_become(&backends, false).await;
-    until("the log to date the loss", async || {
-        fleet
-            .log()
-            .contains("it lacks photos that were confirmed up to 20")
-    })
-    .await;
     let refusal = output(fleet.dir(), &["check"], 2).await;
-    assert!(refusal.contains("the folder is a copy"), "{refusal}");
+    assert!(refusal.contains("the store is a copy"), "{refusal}");
     let report = output(fleet.dir(), &["photos", "create"], 0).await;
-    assert!(report.contains("Backends last used it at 20"), "{report}");
+    assert!(report.contains("last receipt was at 20"), "{report}");
     all_become(&backends, true).await;
     output(fleet.dir(), &["photos", "import", "broken"], 0).await;
     for delivery in ["1", "2"] {
@@ -101,11 +95,11 @@ async fn up_takes_no_new_store_and_no_copy_where_its_backends_have_used_one() {
 
     copy(&fleet.dir().join("unmounted"), &store);
     let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
-    assert!(error.contains("the folder is a copy"), "{error}");
+    assert!(error.contains("the store is a copy"), "{error}");
 
     fs::remove_dir_all(&store).unwrap();
     fs::rename(fleet.dir().join("unmounted"), &store).unwrap();
-    fs::remove_dir_all(store.join("v1/checks")).unwrap();
+    fs::remove_file(store.join("v2/ledger.sqlite")).unwrap();
     let error = output(fleet.dir(), &["up", "--dir=.", "--listen=127.0.0.1:0"], 2).await;
     assert!(error.contains("courier.photos: cannot use"), "{error}");
 }
@@ -122,7 +116,7 @@ async fn a_backend_that_joins_with_another_store_is_never_ready() {
     fleet.spawn(&astray);
     until("the log to say why", async || {
         assert!(!astray.is_ready().await);
-        fleet.log().contains("it lacks photos")
+        fleet.log().contains("this is not the store that")
     })
     .await;
 }

@@ -1,0 +1,77 @@
+//! What `homing photos create`, `homing up` and `homing check` do and say about the store.
+
+use anyhow::{Context, Result, ensure};
+use homing_store::{Created, Location, PhotoStore};
+use humantime_serde::re::humantime;
+use nix::errno::Errno;
+use nix::unistd::{AccessFlags, access};
+
+use super::settings;
+use crate::config::Config;
+use crate::operator::NotYet;
+use crate::report;
+
+pub async fn describe(store: &PhotoStore, created: &Created) -> Result<()> {
+    // A store that holds photos must be accepted all the same.
+    if let Err(error) = store.check_prefix().await {
+        report(format_args!("warning: {error}"));
+    }
+    for key in &created.strays {
+        report(format_args!(
+            "warning: {key} is not named as a photo is, so it has no receipt"
+        ));
+    }
+    let (place, ledger) = (store.location(), settings::ledger_places(store));
+    let mut lines = vec![format!("{place} is ready, with the ledger at {ledger}")];
+    if let Some(time) = created.restored_to.map(humantime::format_rfc3339_seconds) {
+        lines.push(format!(
+            "The ledger's last receipt was at {time}. If it was restored, repeat the revocations, lifts and deletions since then."
+        ));
+    }
+    if created.photos + created.revocations > 0 {
+        lines.push(format!(
+            "It has the receipts of {} photos that were found there, and {} revocations or lifts.",
+            created.photos, created.revocations
+        ));
+    }
+    if created.was_copy {
+        lines.push("It was a copy, so it lacks the photos that were confirmed after it was made. Run `homing photos verify`.".into());
+    }
+    crate::print(lines.join("\n"))
+}
+
+/// Makes the store of a fleet that has never run, or migrates an earlier release's. Making a store
+/// for any other fleet would hide a volume that is not mounted.
+pub async fn prepare(config: &Config, has_run: bool) -> Result<()> {
+    let store = settings::store(config, 0)?;
+    let prepared = async {
+        if !has_run || store.awaits_migration().await? {
+            store.create().await?;
+        }
+        store.accept().await
+    };
+    (prepared.await).with_context(|| settings::fault(config, store.location()))
+}
+
+/// The lines of `homing check`, and what works only for most names.
+pub async fn check(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
+    let store = settings::store(config, 0)?;
+    settings::expect_one_machine(config)?;
+    let fault = || settings::fault(config, store.location());
+    if let Location::Folder(root) = store.location() {
+        // Any other refusal may be this user's alone.
+        let is_read_only = access(root, AccessFlags::W_OK) == Err(Errno::EROFS);
+        ensure!(!is_read_only, "{}: it is mounted read-only", fault());
+    }
+    store.accept().await.with_context(fault)?;
+    store.check_rights().await.with_context(fault)?;
+    let doubt = store.check_prefix().await.err();
+    let lines = [
+        format!("photos        {}", store.location()),
+        format!("ledger        {}", settings::ledger_places(&store)),
+    ];
+    Ok((
+        lines,
+        doubt.map(|it| NotYet(format!("courier.photos: {it}"))),
+    ))
+}

@@ -1,0 +1,184 @@
+//! Runs the [rules](crate::rules) against the real store and ledger.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use homing_ledger::{Claim, Digest, Import, Operation, Origin, Photo, PhotoKey};
+use tokio::sync::oneshot;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::time::sleep;
+
+use crate::folder::Folder;
+use crate::health::{Cause, Trouble};
+use crate::layout::{self, NAMED};
+use crate::rules::{self, Answer, Services};
+use crate::store::Inner;
+use crate::tools::hidden_photo;
+use crate::{StoreError, shelf};
+
+/// The waits before a write that failed is made again. Its phone would have to send all of it.
+const WRITE_PAUSES: [Duration; 3] = [
+    Duration::ZERO,
+    Duration::from_millis(100),
+    Duration::from_millis(500),
+];
+/// The wait before a claim that got no answer is made again.
+const CLAIM_PAUSE: Duration = Duration::from_millis(250);
+const CLAIM_TRIES: usize = 20;
+
+/// Who sends a photo.
+#[derive(Clone, Debug)]
+pub struct Sender {
+    pub driver: String,
+    /// In seconds since 1970. A revocation is of the tokens that expire by some time.
+    pub token_expiry_s: u64,
+    /// Names the session in the photo's event.
+    pub session: String,
+}
+
+impl Services for Inner {
+    async fn run<T: Operation + Sync>(&self, operation: &T) -> io::Result<T::Output> {
+        Ok(self.ledger.run(operation).await.map_err(Trouble::from)?)
+    }
+
+    async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
+        self.shelf.digest(key).await
+    }
+
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        self.shelf.delete(key).await
+    }
+}
+
+impl Inner {
+    /// Writes a photo, and gives the claim for it. Nothing new is begun once the sender of `unwanted` is dropped.
+    pub async fn write_photo(
+        &self,
+        sender: &Sender,
+        delivery: &str,
+        photo: Vec<Bytes>,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<Claim> {
+        let mut claim = Claim {
+            driver: sender.driver.clone(),
+            delivery: delivery.into(),
+            digest: shelf::digest(&photo),
+            bytes: photo.iter().map(|it| it.len() as u64).sum(),
+            token_expiry_s: sender.token_expiry_s,
+            quota: self.quota(),
+            origin: Origin {
+                backend: self.settings.backend,
+                note: sender.session.clone().into(),
+            },
+            ..Claim::default()
+        };
+        if let Some(photo) = hidden_photo(&self.shelf, &claim.driver, delivery).await? {
+            let announce = false;
+            self.run(&Import { photo, announce }).await?;
+        }
+        (claim.key, claim.label) = self.write(&claim, &photo, unwanted).await?;
+        Ok(claim)
+    }
+
+    pub async fn give_receipt(
+        &self,
+        claim: &Claim,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> Result<(), StoreError> {
+        let answer = self.settle(claim, unwanted).await?;
+        if !matches!(&answer, Answer::Receipt(photo) if photo.key == claim.key) {
+            self.discard(claim).await;
+        }
+        match answer {
+            Answer::Receipt(photo) => {
+                self.link(&photo).await;
+                Ok(())
+            }
+            Answer::Conflict => Err(StoreError::Conflict),
+            Answer::Revoked => Err(StoreError::Revoked),
+            Answer::OverQuota => Err(StoreError::OverQuota),
+            Answer::WriteAgain => {
+                Err(io::Error::other("the photo was cleared as an orphan").into())
+            }
+        }
+    }
+
+    /// Gives the key, and the label of the store that confirmed it. Each try takes a fresh key.
+    async fn write(
+        &self,
+        claim: &Claim,
+        photo: &[Bytes],
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<(String, String)> {
+        let given_up = || io::Error::other("the photo was given up");
+        let mut pauses = WRITE_PAUSES.into_iter();
+        loop {
+            let bytes = claim.bytes;
+            let (turn, store) = tokio::select! {
+                biased;
+                ready = async { (self.writer.turn(bytes).await, self.health.usable().await) } => ready,
+                _ = &mut *unwanted => return Err(given_up()),
+            };
+            let key = layout::fresh_key(&claim.driver, &claim.delivery);
+            match self.write_in_turn(turn, &key, photo, store.written).await {
+                Ok(true) => return Ok((key, store.label)),
+                Ok(false) => {}
+                Err(error) => {
+                    self.health.suspect();
+                    let pause = pauses.next().filter(|_| self.shelf.folder().is_none());
+                    sleep(pause.ok_or(error)?).await;
+                }
+            }
+            if unwanted.try_recv() != Err(TryRecvError::Empty) {
+                return Err(given_up());
+            }
+        }
+    }
+
+    /// Outlasts a quick failover of the ledger, so that the photo is neither sent nor written again.
+    async fn settle(
+        &self,
+        claim: &Claim,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<Answer> {
+        for _ in 1..CLAIM_TRIES {
+            match rules::settle(self, claim).await {
+                Err(error)
+                    if Cause::of(&error) == Cause::Ledger
+                        && unwanted.try_recv() == Err(TryRecvError::Empty) =>
+                {
+                    self.health.suspect();
+                    sleep(CLAIM_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        rules::settle(self, claim).await
+    }
+
+    /// It comes before the answer, so that a driver's spare copies count among its writes.
+    pub async fn discard(&self, claim: &Claim) {
+        let spare = PhotoKey {
+            driver: claim.driver.clone(),
+            delivery: claim.delivery.clone(),
+            key: claim.key.clone(),
+        };
+        if let Err(error) = rules::discard(self, spare).await {
+            tracing::warn!(key = claim.key, %error, "left an orphan for `homing photos verify`");
+        }
+    }
+
+    /// In a folder, makes the photo's plain name lead to it. The receipt does not rest on that.
+    pub async fn link(&self, photo: &Photo) {
+        let link = layout::under(NAMED, &photo.driver, &photo.delivery);
+        if photo.erased || photo.key == link {
+            return;
+        }
+        let key = photo.key.clone();
+        let make = move |folder: &Folder| folder.link(&key, &link);
+        if let Err(error) = self.shelf.in_folder(make).await {
+            tracing::warn!(key = photo.key, %error, "cannot link a photo into {NAMED}");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Erases photos.
+
+use std::io;
+
+use futures_util::{TryStreamExt, future};
+use homing_ledger::{Erase, Photo};
+
+use super::{AT_ONCE, Selection, earlier};
+use crate::PhotoStore;
+use crate::layout::{self, NAMED, PHOTOS};
+use crate::rules::{self, Services};
+use crate::store::Inner;
+
+impl PhotoStore {
+    /// Erases photos, and says how many. Each delivery keeps its photo's digest, and so takes no
+    /// other photo, unless told to `forget`. It finishes what an earlier call began.
+    pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
+        let store = &self.0;
+        store.look().await?;
+        store.shelf.in_folder(|it| it.expect_owner()).await?;
+        let erased = store.rows(selection).map_ok(|it| store.erase(it, forget));
+        let add = |count, was_whole| future::ok(count + u64::from(was_whole));
+        erased.try_buffer_unordered(AT_ONCE).try_fold(0, add).await
+    }
+}
+
+impl Inner {
+    /// The row goes last, so that no byte outlives all record of it.
+    async fn erase(&self, photo: Photo, forget: bool) -> io::Result<bool> {
+        if !forget {
+            rules::learn_digest(self, &photo, None).await?;
+        }
+        let mut erase = Erase {
+            photo: photo.photo_key(),
+            forget: false,
+        };
+        let was_whole = self.run(&erase).await?;
+        self.delete_bytes(&photo).await?;
+        if forget {
+            erase.forget = true;
+            self.run(&erase).await?;
+        }
+        Ok(was_whole)
+    }
+
+    async fn delete_bytes(&self, photo: &Photo) -> io::Result<()> {
+        let is_earlier = layout::below(PHOTOS, &photo.key).is_none();
+        let named = layout::under(NAMED, &photo.driver, &photo.delivery);
+        if named != photo.key && (is_earlier || self.shelf.folder().is_some()) {
+            self.shelf.delete(&named).await?;
+        }
+        if is_earlier {
+            earlier::delete_claims(&self.shelf, photo).await?;
+        }
+        self.shelf.delete(&photo.key).await
+    }
+}

@@ -1,0 +1,193 @@
+//! What releases from before the ledger left in a store, and how their backends are shut out of it.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, future};
+use homing_ledger::{Photo, Revoke};
+use tokio::time::sleep;
+
+use super::{AT_ONCE, micros};
+use crate::folder::{self, Folder};
+use crate::layout::{self, HIDING_SUFFIX, NAMED};
+use crate::shelf::{Object, Shelf};
+
+/// Every earlier release writes a folder's photo here first, and then renames it.
+const INCOMING: &str = "v1/incoming";
+/// An earlier backend moves an object of its own here between each write and its receipt.
+const CHECKS: &str = "v1/checks";
+/// Holds a revocation or lift as an empty `DRIVER.SEQUENCE.UNTIL`.
+const REVOKED: &str = "v1/marks/revoked";
+const CLAIMS: &str = "v1/claims";
+/// Hold a pointer to each photo that MinIO hides, and a copy of it, as `DRIVER.d/DELIVERY.p`.
+const POINTERS: &str = "v1/hidden";
+const TWINS: &str = "v1/twins";
+/// Longer than an earlier backend waits between two readings of the label.
+const QUIET: Duration = Duration::from_secs(3);
+const QUIET_TRIES: usize = 20;
+
+/// Puts a file in the place of the directory that earlier releases write through. A write that is
+/// under way then fails too, and so does such a release's `create`.
+pub(super) fn shut_folder(folder: &Folder) -> io::Result<()> {
+    let (incoming, aside) = (
+        folder.root.join(INCOMING),
+        folder.root.join(layout::INCOMING),
+    );
+    if incoming.is_dir() {
+        fs::rename(&incoming, aside.join(layout::fresh_name()))?;
+        folder::sync(&aside)?;
+    }
+    if !incoming.is_file() {
+        let why = "This file keeps releases from before the ledger from writing here.\n";
+        folder.write(INCOMING, &[why.into()])?;
+    }
+    match fs::remove_dir_all(folder.root.join(CHECKS)) {
+        // A backend that still runs may be writing there.
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty
+            ) =>
+        {
+            Ok(())
+        }
+        removed => removed,
+    }
+}
+
+/// Call it once a bucket has its new label. Earlier backends stop at their next reading of that.
+/// One that read it just before finds its objects gone, and gives no receipt for what it then writes.
+pub(super) async fn shut_bucket(shelf: &Shelf, was_labelled: bool) -> io::Result<()> {
+    let mut must_wait = was_labelled;
+    for _ in 0..QUIET_TRIES {
+        if must_wait {
+            sleep(QUIET).await;
+        }
+        let delete = async |object: Object| shelf.delete(&object.key).await;
+        let deleted = shelf
+            .list(CHECKS)
+            .map_ok(delete)
+            .try_buffer_unordered(AT_ONCE);
+        must_wait = deleted.try_fold(false, |_, ()| future::ok(true)).await?;
+        if !must_wait {
+            return Ok(());
+        }
+    }
+    Err(io::Error::other(format!(
+        "backends of an earlier release are still writing under {CHECKS}/: stop them, and run this again"
+    )))
+}
+
+pub(super) fn revocations(shelf: &Shelf) -> BoxStream<'static, io::Result<Revoke>> {
+    let parse = |object: Object| {
+        let (rest, until_s) = layout::below(REVOKED, &object.key)?.rsplit_once('.')?;
+        let (driver, sequence) = rest.rsplit_once('.')?;
+        Some(Revoke {
+            driver: layout::unescape(driver)?,
+            sequence: Some(sequence.parse().ok()?),
+            until_s: until_s.parse().ok()?,
+        })
+    };
+    let marks = shelf.list(REVOKED);
+    marks
+        .try_filter_map(move |it| future::ok(parse(it)))
+        .boxed()
+}
+
+/// An object that stands where photos do.
+pub(super) enum Found {
+    Photo(Photo),
+    /// It is not named as a photo is.
+    Stray(String),
+}
+
+impl Found {
+    /// Gives `None` for what never was a photo.
+    pub fn new(object: Object) -> Option<Self> {
+        // Dots in names are escaped, so a name that begins with one is a file manager's or NFS's.
+        let is_litter = object.key.rsplit('/').take(1).any(|it| it.starts_with('.'));
+        let is_bookend = object.bytes == 0 && object.key.contains('!');
+        if is_litter || is_bookend || layout::is_trial(&object.key) {
+            return None;
+        }
+        Some(match layout::names(&object.key) {
+            Some(names) => Self::Photo(photo(names, object)),
+            None => Self::Stray(object.key),
+        })
+    }
+}
+
+fn photo((driver, delivery): (String, String), object: Object) -> Photo {
+    Photo {
+        driver,
+        delivery,
+        bytes: object.bytes,
+        key: object.key,
+        at_us: micros(object.stored),
+        ..Photo::default()
+    }
+}
+
+/// The photos that have plain names, of all drivers or one, with those that a bucket's listing hides.
+/// Such a photo's twin comes first, since tools that copy a bucket go by its listing.
+pub(super) fn photos<'a>(
+    shelf: &'a Shelf,
+    driver: Option<&str>,
+) -> BoxStream<'a, io::Result<Found>> {
+    let below = |area: &str, suffix: &str| match driver {
+        Some(driver) => shelf.list(&format!("{area}/{}{suffix}", layout::escape(driver))),
+        None => shelf.list(area),
+    };
+    let twins = below(TWINS, ".d").try_filter_map(|twin| {
+        let names = hidden_names(TWINS, &twin.key);
+        future::ok(names.map(|names| Found::Photo(photo(names, twin))))
+    });
+    let pointed_to = below(POINTERS, ".d").try_filter_map(async |pointer| {
+        match hidden_names(POINTERS, &pointer.key) {
+            Some((driver, delivery)) => Ok(hidden_photo(shelf, &driver, &delivery)
+                .await?
+                .map(Found::Photo)),
+            None => Ok(None),
+        }
+    });
+    let listed = below(NAMED, "").try_filter_map(async |object| {
+        // A console's marker of a directory is listed in the same way.
+        let may_be_a_marker = object.key.ends_with(HIDING_SUFFIX) && object.bytes == 0;
+        let object = match may_be_a_marker && shelf.folder().is_none() {
+            true => shelf.look_up(&object.key).await?,
+            false => Some(object),
+        };
+        Ok(object.and_then(Found::new))
+    });
+    twins.chain(pointed_to).chain(listed).boxed()
+}
+
+fn hidden_names(area: &str, key: &str) -> Option<(String, String)> {
+    let (driver, delivery) = layout::below(area, key)?
+        .strip_suffix(".p")?
+        .split_once(".d/")?;
+    Some((layout::unescape(driver)?, layout::unescape(delivery)?))
+}
+
+/// The photo of a driver whom MinIO leaves out of a listing of all. It asks nothing about other drivers.
+pub(crate) async fn hidden_photo(
+    shelf: &Shelf,
+    driver: &str,
+    delivery: &str,
+) -> io::Result<Option<Photo>> {
+    if !driver.ends_with(HIDING_SUFFIX) || delivery.ends_with(HIDING_SUFFIX) {
+        return Ok(None);
+    }
+    let object = shelf
+        .look_up(&layout::under(NAMED, driver, delivery))
+        .await?;
+    Ok(object.map(|it| photo((driver.into(), delivery.into()), it)))
+}
+
+/// Deletes the copies of a photo that an earlier release kept in a bucket.
+pub(super) async fn delete_claims(shelf: &Shelf, photo: &Photo) -> io::Result<()> {
+    let claims = shelf.list(&layout::under(CLAIMS, &photo.driver, &photo.delivery));
+    (claims.try_for_each(async |claim| shelf.delete(&claim.key).await)).await
+}

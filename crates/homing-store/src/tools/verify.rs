@@ -1,0 +1,183 @@
+//! Compares a store with its ledger, in both directions.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, future};
+use homing_ledger::{Digest, Import, Origin, Photo, ReplaceKey};
+
+use super::earlier::{self, Found};
+use super::{AT_ONCE, Selection, micros};
+use crate::label::Accepted;
+use crate::layout::{self, PHOTOS};
+use crate::rules::{self, Services};
+use crate::store::Inner;
+use crate::{PhotoStore, shelf};
+
+/// A younger trial may still be under way.
+const TRIAL_LASTS: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// A receipt's photo is gone.
+    Missing(Photo),
+    /// A receipt's photo has other bytes.
+    Damaged(Photo),
+    /// A receipt's photo was missing or damaged, and a spare copy has taken its place.
+    Mended(Photo),
+    /// An earlier release wrote it, and the ledger lacked it.
+    Recorded(Photo),
+    /// No receipt needs it, and it has been deleted.
+    Cleared(Photo),
+    /// The ledger has no receipt for these bytes. It may be on its way, or have been lost in a restore.
+    Unclaimed(Photo),
+    /// An earlier release wrote it, and its delivery's receipt is for other bytes.
+    Rival(Photo),
+}
+
+impl PhotoStore {
+    /// Reads every selected photo, reports each finding or error, and says how many are whole. It
+    /// deletes spare copies. Other orphans go only with `clear_unclaimed`, since a ledger that has
+    /// been restored makes orphans of the photos whose receipts it has lost.
+    pub async fn verify(
+        &self,
+        selection: &Selection,
+        clear_unclaimed: bool,
+        mut report: impl FnMut(io::Result<Finding>),
+    ) -> io::Result<u64> {
+        let (store, driver) = (&self.0, selection.driver.as_deref());
+        let accepted = store.look().await?;
+        store.shelf.in_folder(|it| it.expect_owner()).await?;
+        let is_selected = |photo: &Photo| {
+            selection.since.is_none_or(|it| photo.at_us >= micros(it))
+                && selection.before.is_none_or(|it| photo.at_us < micros(it))
+        };
+        let written = store
+            .shelf
+            .list(&driver.map_or(PHOTOS.into(), layout::photos_of));
+        let written = written.try_filter_map(async |object| {
+            if layout::is_trial(&object.key) && object.stored + TRIAL_LASTS < SystemTime::now() {
+                store.shelf.delete(&object.key).await?;
+            }
+            Ok(Found::new(object))
+        });
+        let objects = written.chain(earlier::photos(&store.shelf, driver));
+        let findings = objects.map(async |found| match found? {
+            Found::Photo(object) if is_selected(&object) => {
+                store.account_for(object, &accepted, clear_unclaimed).await
+            }
+            _ => Ok(None),
+        });
+        let findings = findings.buffer_unordered(AT_ONCE);
+        let findings = findings.filter_map(|it| future::ready(it.transpose()));
+        findings.map(&mut report).count().await;
+
+        let rows = store
+            .rows(selection)
+            .try_filter(|it| future::ready(!it.erased));
+        let findings = rows.map(async |row| store.examine(row?).await);
+        let mut whole = 0;
+        let tally = |finding: io::Result<Option<Finding>>| match finding.transpose() {
+            Some(finding) => report(finding),
+            None => whole += 1,
+        };
+        findings.buffer_unordered(AT_ONCE).map(tally).count().await;
+        match store.look().await? == accepted {
+            true => Ok(whole),
+            false => Err(io::Error::other("the store was replaced meanwhile")),
+        }
+    }
+}
+
+impl Inner {
+    async fn examine(&self, photo: Photo) -> io::Result<Option<Finding>> {
+        let found = match photo.digest {
+            Some(_) => self.digest(&photo.key).await?,
+            None => rules::learn_digest(self, &photo, None).await?,
+        };
+        if found.is_some() && photo.digest.is_none_or(|it| Some(it) == found) {
+            self.link(&photo).await;
+            return Ok(None);
+        }
+        // It may just have been erased or mended.
+        let is_current = self.row(&photo.driver, &photo.delivery).await?.as_ref() == Some(&photo);
+        Ok(is_current.then_some(match found {
+            Some(_) => Finding::Damaged(photo),
+            None => Finding::Missing(photo),
+        }))
+    }
+
+    /// Decides what becomes of one object in the store.
+    async fn account_for(
+        &self,
+        object: Photo,
+        store: &Accepted,
+        clear_unclaimed: bool,
+    ) -> io::Result<Option<Finding>> {
+        let is_named = layout::below(PHOTOS, &object.key).is_none();
+        let row = match self.row(&object.driver, &object.delivery).await? {
+            Some(row) if row.key == object.key && !row.erased => return Ok(None),
+            Some(row) => row,
+            None if is_named => {
+                let (photo, announce) = (object, true);
+                let recorded = self.run(&Import { photo, announce }).await?;
+                return Ok(recorded.map(Finding::Recorded));
+            }
+            None if clear_unclaimed => return self.clear(object).await,
+            None => return Ok(Some(Finding::Unclaimed(object))),
+        };
+        let Some(bytes) = self.shelf.get(&object.key).await? else {
+            return Ok(None);
+        };
+        let bytes = [bytes];
+        let (digest, wanted) = (
+            shelf::digest(&bytes),
+            rules::learn_digest(self, &row, None).await?,
+        );
+        if wanted != Some(digest) && row.key != object.key {
+            return match (is_named, clear_unclaimed) {
+                // A folder's link is mended when its photo is examined.
+                (true, _) if self.shelf.folder().is_some() => Ok(None),
+                (true, _) => Ok(Some(Finding::Rival(object))),
+                (false, true) => self.clear(object).await,
+                (false, false) => Ok(Some(Finding::Unclaimed(object))),
+            };
+        }
+        if !row.erased && self.digest(&row.key).await? != Some(digest) {
+            let mended = self.mend(&row, &bytes, digest, store).await?;
+            return Ok(mended.map(Finding::Mended));
+        }
+        match is_named && !row.erased {
+            true => Ok(None),
+            false => self.clear(object).await,
+        }
+    }
+
+    async fn clear(&self, object: Photo) -> io::Result<Option<Finding>> {
+        let is_cleared = rules::discard(self, object.photo_key()).await?;
+        Ok(is_cleared.then_some(Finding::Cleared(object)))
+    }
+
+    /// Writes a receipt's photo anew, since a spare copy's own key may be barred.
+    pub(super) async fn mend(
+        &self,
+        row: &Photo,
+        bytes: &[Bytes],
+        digest: Digest,
+        store: &Accepted,
+    ) -> io::Result<Option<Photo>> {
+        let mend = ReplaceKey {
+            old: row.photo_key(),
+            new_key: layout::fresh_key(&row.driver, &row.delivery),
+            digest,
+            origin: Origin::default(),
+        };
+        (self.shelf.put(&mend.new_key, bytes, Some(store.written))).await?;
+        let mended = self.run(&mend).await?.filter(|it| it.key == mend.new_key);
+        if let Some(photo) = &mended {
+            self.link(photo).await;
+        }
+        Ok(mended)
+    }
+}

@@ -1,0 +1,139 @@
+//! Deleting, verifying and recovering.
+
+use std::fs;
+use std::time::SystemTime;
+
+use homing_store::{Finding, PhotoStore, Selection};
+use tempfile::TempDir;
+
+use crate::{copy, count, handle, is_conflict, listed, new_store, send};
+
+/// Each finding's kind and delivery, in order.
+pub async fn verify(store: &PhotoStore, clear_unclaimed: bool) -> Vec<String> {
+    let mut found = Vec::new();
+    let note = |finding: std::io::Result<Finding>| {
+        let text = format!("{:?}", finding.unwrap());
+        let (kind, delivery) = (text.split('(').next(), text.split('"').nth(3));
+        found.push(format!("{} {}", kind.unwrap(), delivery.unwrap()));
+    };
+    let everything = Selection::default();
+    store
+        .verify(&everything, clear_unclaimed, note)
+        .await
+        .unwrap();
+    found.sort();
+    found
+}
+
+fn orphan(root: &TempDir, delivery: &str, photo: &str) {
+    let name = format!("v2/photos/ann/{delivery}.{:024x}", fastrand::u64(..));
+    fs::write(root.path().join(name), photo).unwrap();
+}
+
+#[tokio::test]
+async fn an_erased_photo_leaves_no_byte_and_its_delivery_takes_no_other_until_it_is_forgotten() {
+    let (root, store) = new_store();
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    send(&store, "bob", "1", b"parcel").await.unwrap();
+    let ann = Selection {
+        driver: Some("ann".into()),
+        ..Selection::default()
+    };
+    let files = || ["v1", "v2"].map(|it| count(root.path().join(it).join("photos/ann")));
+    assert_eq!(store.delete(&ann, false).await.unwrap(), 1);
+    assert_eq!((files(), listed(&store).await.len()), ([0, 0], 1));
+    assert!(is_conflict(send(&store, "ann", "1", b"shed").await));
+    send(&store, "ann", "1", b"parcel").await.unwrap();
+    assert_eq!(
+        (files(), store.read("ann", "1").await.unwrap()),
+        ([0, 0], None)
+    );
+    assert_eq!(store.delete(&ann, true).await.unwrap(), 0);
+    send(&store, "ann", "1", b"shed").await.unwrap();
+
+    let before = Some(SystemTime::now());
+    send(&store, "cat", "1", b"parcel").await.unwrap();
+    let older = Selection {
+        before,
+        ..Selection::default()
+    };
+    assert_eq!(store.delete(&older, false).await.unwrap(), 2);
+    assert_eq!(listed(&store).await[0].driver, "cat");
+}
+
+#[tokio::test]
+async fn verify_names_what_is_lost_mends_what_it_can_and_clears_only_what_it_may() {
+    let (root, store) = new_store();
+    for delivery in ["a", "b", "c", "d", "e"] {
+        send(&store, "ann", delivery, b"parcel").await.unwrap();
+    }
+    let photos = listed(&store).await;
+    let file = |index: usize| root.path().join(&photos[index].key);
+    for delivery in ["a", "c", "e"] {
+        fs::remove_file(store.path("ann", delivery).unwrap()).unwrap();
+    }
+    fs::remove_file(file(0)).unwrap();
+    fs::write(file(1), "parcal").unwrap();
+    fs::remove_file(file(2)).unwrap();
+    for (delivery, photo) in [
+        ("c", "parcel"),
+        ("d", "parcel"),
+        ("d", "shed"),
+        ("f", "shed"),
+    ] {
+        orphan(&root, delivery, photo);
+    }
+    let first = [
+        "Cleared d",
+        "Damaged b",
+        "Mended c",
+        "Missing a",
+        "Unclaimed d",
+        "Unclaimed f",
+    ];
+    assert_eq!(verify(&store, false).await, first);
+    let second = [
+        "Cleared c",
+        "Cleared d",
+        "Cleared f",
+        "Damaged b",
+        "Missing a",
+    ];
+    assert_eq!(verify(&store, true).await, second);
+    assert_eq!(count(root.path().join("v2/photos/ann")), 4);
+    for delivery in ["c", "d", "e"] {
+        assert_eq!(
+            fs::read(store.path("ann", delivery).unwrap()).unwrap(),
+            b"parcel"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_that_was_restored_or_lost_is_rebuilt_from_the_photos() {
+    for is_lost in [false, true] {
+        let ((root, store), backup) = (new_store(), TempDir::new().unwrap());
+        send(&store, "ann", "1", b"parcel").await.unwrap();
+        copy(root.path(), backup.path());
+        send(&store, "ann", "2", b"parcel").await.unwrap();
+        let first = fs::File::open(store.path("ann", "2").unwrap()).unwrap();
+        first.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        (0..4).for_each(|_| orphan(&root, "2", "a loser"));
+        for file in ["", "-wal", "-shm"].map(|it| format!("v2/ledger.sqlite{it}")) {
+            fs::remove_file(root.path().join(&file)).unwrap();
+            if !is_lost {
+                fs::copy(backup.path().join(&file), root.path().join(&file)).unwrap();
+            }
+        }
+        let store = handle(root.path());
+        assert_eq!(store.create().await.is_err(), is_lost);
+        let recovered = store.recover().await.unwrap();
+        assert_eq!(recovered.restored_to.is_none(), is_lost);
+        assert_eq!(verify(&store, false).await, ["Unclaimed 2"; 4]);
+        store.accept().await.unwrap();
+        for delivery in ["1", "2"] {
+            assert!(is_conflict(send(&store, "ann", delivery, b"a loser").await));
+            send(&store, "ann", delivery, b"parcel").await.unwrap();
+        }
+    }
+}
