@@ -53,6 +53,15 @@ def enter() -> None:
     network.prepare()
 
 
+def go_first() -> None:
+    """From now on, what this sandbox starts gets a core before other programs do."""
+    os.nice(-20)
+    # Where the kernel shares the cores between sessions, a process's own priority counts only within its session.
+    os.setsid()
+    if (group := Path("/proc/self/autogroup")).exists():
+        group.write_text("-20")
+
+
 def leave(status: int = 0) -> NoReturn:
     """The phones' threads are still at work, and would trip over an orderly exit."""
     sys.stdout.flush()

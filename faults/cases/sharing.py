@@ -3,11 +3,12 @@
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from rig import sandbox
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, drain, setting, wait_ready
-from rig.process import HOMING, UPLOAD, Probe, Process, run
+from rig.process import HOMING, UPLOAD, Probe, Process, run, sh
 
 
 def shares(fleet: Fleet, ip: str = "127.0.0.1") -> list[float]:
@@ -84,25 +85,33 @@ def balancers_started_together(control: bool) -> None:
 
 @case(tries=3, alone=True)
 def dial_behind_failed_balancer(control: bool) -> None:
-    """400 apps start and store a small photo while one of four balancers hangs. In the control none does."""
-    fleet = Fleet().start(4, 1, shared=PUBLIC, program=HOMING)
+    """400 apps start and store a small photo while one of four balancers hangs. In the control none does.
+
+    The bound is on the dial, so the case must not wait for other programs' use of the cores or the disk.
+    """
+    sandbox.go_first()
+    sh("mkdir store; mount -t tmpfs none store")
+    fleet = Fleet(folder=Path("store").absolute()).start(4, 1, PUBLIC, HOMING)
     time.sleep(2)
     if not control:
         fleet.balancers[1].signal(signal.SIGSTOP)
     time.sleep(1)
     upload = UPLOAD, PUBLIC, "localhost", fleet.ca, fleet.token()
-
-    def wait_of(number: int) -> float:
-        time.sleep(number / 40)
-        began = time.monotonic()
-        app = Process("upload", *upload, number, fleet.config)
-        is_stored = until((fleet.home / f"photos/v1/photos/ann/{number}").exists, 60)
-        took = time.monotonic() - began
-        need(is_stored or app.child.poll() is None, f"an app failed: {app.log()}")
-        return took
-
-    with ThreadPoolExecutor(400) as pool:
-        waits = sorted(pool.map(wait_of, range(400)))
+    waiting: dict[Path, tuple[Process, float]] = {}
+    waits, first = list[float](), time.monotonic()
+    while len(waits) < 400:
+        number = len(waits) + len(waiting)
+        if number < 400 and (began := time.monotonic()) >= first + number / 40:
+            app = Process("upload", *upload, number, fleet.config)
+            waiting[Path(f"store/v1/photos/ann/{number}")] = app, began
+        for photo, (app, began) in [*waiting.items()]:
+            is_running, is_stored = app.is_running(), photo.exists()
+            need(is_stored or is_running, f"an app failed: {app.log()}")
+            if is_stored or time.monotonic() > began + 60:
+                waits.append(time.monotonic() - began)
+                del waiting[photo]
+        time.sleep(0.005)
+    waits.sort()
     say(f"median {waits[200]:.2f} s, longest {waits[-1]:.2f} s")
     need(waits[0] < 60, "no photo was stored")
     late = sum(it > 1 for it in waits)

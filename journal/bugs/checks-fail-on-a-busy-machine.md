@@ -17,5 +17,10 @@ Three more races were found by reading, and were not seen to fail.
 - The store's fault test started a backend 0.2 s after killing the one on its ports. It now waits for that one to end.
 - It could also give two Garage nodes one port.
 
-**What is left.** `dial-behind-failed-balancer` times whole apps, and needs the machine to itself. With a load of about 90 on 32 cores it failed in 4 runs of 15.
-Three tests of dispatch can still fail if all 48 share one busy core.
+`dial-behind-failed-balancer` failed in 4 runs of 15 with a load of about 90 on 32 cores. The dial was not the cause: on three cores beside 16 spinning
+processes, 357 of 400 apps were late with the hung balancer, and 331 without it. Each app spends about 50 ms of CPU before it dials, so 40 a second need
+two cores. The case also polled for the photos from 400 threads, and every receipt waited for a shared disk. It now polls from one thread, keeps its store
+in memory, and takes the highest priority. Its bound, workload and three tries are the same. On six cores beside 18 spinning processes, the old form had a
+median of 0.49 s and failed, and the new one had 0.08 s and passed its three tries. It still needs about three cores.
+
+**What is left.** Three tests of dispatch can still fail if all 48 share one busy core.
