@@ -32,6 +32,7 @@ def options() -> argparse.ArgumentParser:
 
 def main() -> None:
     sandbox.enter()
+    sandbox.go_first()
     job, record, *rest = sys.argv[1:]
     args = options().parse_args(rest)
     name, store, seed = [*job.split(":"), "", ""][:3]

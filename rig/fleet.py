@@ -139,7 +139,7 @@ class Fleet:
         if endpoints:
             bucket.name_in(self.config, endpoints[0])
         if on_minio or on_service or endpoints:
-            ledger = ledger or postgres.Ledger() if postgres.IS_USED else None
+            ledger = ledger or postgres.Ledger()
         self.ledger = ledger
         if ledger:
             config.put(self.config, "courier.ledger", ledger.url())

@@ -10,12 +10,11 @@ from pathlib import Path
 
 from rig import network
 from rig.case import need, until
-from rig.process import ROOT, Server, Word, run
+from rig.process import Server, Word, run
 
 # The server refuses to run as root.
 UNPRIVILEGED = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 AS_USER = UNPRIVILEGED if os.geteuid() == 0 else []
-IS_USED = "homing-ledger" in (ROOT / "crates/homing-store/Cargo.toml").read_text()
 NUMBERS = itertools.count()
 SETTINGS = """
 unix_socket_directories = ''

@@ -37,7 +37,7 @@ class Up(Server):
         self.home, self.program = Path(name).absolute(), program
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
         self.store = bucket.options() if bucket else []
-        self.ledger = postgres.Ledger() if bucket and postgres.IS_USED else None
+        self.ledger = postgres.Ledger() if bucket else None
         if self.ledger:
             self.store.append(f"--set=courier.ledger={self.ledger.url()}")
         super().__init__(name, program, "up", "--dir", self.home, *self.store)
