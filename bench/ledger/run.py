@@ -25,6 +25,7 @@ DRIVERS = 2_000_000
 SETTINGS = {
     "max_connections": "2100",
     "shared_buffers": "8GB",
+    "min_wal_size": "1GB",
     "max_wal_size": "8GB",
     "maintenance_work_mem": "1GB",
 }

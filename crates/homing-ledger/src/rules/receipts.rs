@@ -69,7 +69,7 @@ impl Operation for Claim {
 
     fn write(&self, script: &mut Script) {
         let id = lock_driver(script, &self.driver);
-        // The verdicts are those of `read`.
+        // The verdicts are those of `read`. Without the LIMIT, PostgreSQL decides anew at each use of the verdict.
         sql!(
             script,
             "UPDATE drivers SET
@@ -92,6 +92,7 @@ impl Operation for Claim {
                             CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END AS today
                      FROM drivers WHERE id = :id
                  ) AS used
+                 LIMIT 1
              ) AS decided
              WHERE id = :id
              RETURNING drivers.verdict",
