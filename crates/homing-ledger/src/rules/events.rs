@@ -127,7 +127,7 @@ impl Operation for MarkRelay {
     }
 }
 
-/// Numbers the events that are waiting, oldest first.
+/// Numbers the events that are waiting, oldest first, and at most 10,000.
 #[derive(Clone, Copy, Debug)]
 pub struct NumberEvents {
     pub limit: u64,
@@ -149,8 +149,7 @@ impl Operation for NumberEvents {
                         + row_number() OVER (PARTITION BY backend ORDER BY id),
                     driver, delivery, digest, bytes, object, at_us, backend, note
              FROM (SELECT * FROM pending ORDER BY id LIMIT :limit) AS oldest
-             WHERE (SELECT state FROM head) <> 2",
-            limit = self.limit,
+             WHERE (SELECT state FROM head) <> 2", limit = self.limit.min(10_000),
         );
         sql!(
             script,
@@ -158,10 +157,11 @@ impl Operation for NumberEvents {
              SELECT backend, max(backend_number) FROM events WHERE number > (SELECT numbered FROM relay) GROUP BY backend
              ON CONFLICT (backend) DO UPDATE SET numbered = excluded.numbered",
         );
-        sql!(
-            script,
-            "DELETE FROM pending WHERE id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay))",
-        );
+        // The bound and `IS TRUE` keep PostgreSQL from joining the tables, which is quadratic in a
+        // backlog that its statistics have yet to see.
+        sql!(script, "DELETE FROM pending
+             WHERE id <= (SELECT max(pending_id) FROM events WHERE number > (SELECT numbered FROM relay))
+               AND (id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay) LIMIT 10000)) IS TRUE",);
         sql!(
             script,
             "UPDATE relay SET numbered = coalesce((SELECT max(number) FROM events), numbered)"

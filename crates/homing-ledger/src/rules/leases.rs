@@ -131,7 +131,7 @@ pub struct Renewed {
     /// Every backend of the roll has said that it has the revocations up to this revision.
     pub least_applied: u64,
     pub revocations: RevocationPage,
-    /// Other backends only, in order of ID.
+    /// Other backends only.
     pub quiet: Vec<Quiet>,
 }
 
@@ -190,7 +190,7 @@ impl Operation for Renew {
         sql!(
             script,
             "SELECT backend, renewals FROM leases
-             WHERE state = 0 AND backend <> :backend AND abs(at_us - (SELECT :now)) >= :quiet ORDER BY backend",
+             WHERE state = 0 AND backend <> :backend AND abs(at_us - (SELECT :now)) >= :quiet",
             backend = wide(self.backend),
             quiet = self.quiet_us,
         );

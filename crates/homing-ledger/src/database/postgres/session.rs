@@ -24,7 +24,8 @@ const SETTINGS: &str = "
     SET bytea_output = hex; SET statement_timeout = '4s'; SET tcp_user_timeout = '5s';
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET jit = off;
     SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
-    SET enable_hashjoin = off; SET enable_mergejoin = off; SET max_parallel_workers_per_gather = 0";
+    SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_sort = off;
+    SET enable_material = off; SET max_parallel_workers_per_gather = 0";
 
 const NOW: &str = "(extract(epoch FROM statement_timestamp()) * 1000000)::bigint";
 
