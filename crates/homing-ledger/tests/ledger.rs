@@ -239,3 +239,85 @@ async fn a_file_that_is_missing_foreign_or_restored_gives_no_receipt() {
         Claimed::Closed(State::Restored)
     );
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/run starts"]
+async fn a_ledger_in_use_can_be_split() {
+    let first = support::new_database().await;
+    let at = |setting: &str| Location::postgres(setting).unwrap();
+    let claims =
+        |digest| Vec::from_iter((0..100).map(|n| claim(&format!("driver {n}"), "d", digest)));
+    let whole = opened(&at(&first)).await;
+    whole.run_all(claims(1)).await.unwrap();
+    whole.run(&NumberEvents { limit: 60 }).await.unwrap();
+    drop(whole);
+
+    let second = support::copy_database(&first).await;
+    let script = |part: &str, parts: &str| {
+        include_str!("../../../deploy/split-ledger.sql")
+            .replace(":parts", parts)
+            .replace(":part", part)
+    };
+    for (url, part) in [(&first, "1"), (&second, "2"), (&second, "2")] {
+        support::administer(url, &script(part, "2")).await.unwrap();
+    }
+    for (part, parts) in [("1", "1"), ("2", "3"), ("3", "4"), ("6", "4")] {
+        assert!(
+            support::administer(&second, &script(part, parts))
+                .await
+                .is_err()
+        );
+    }
+
+    let split = Ledger::new(at(&format!("{first} {second}")));
+    assert_eq!(
+        split.run_all(claims(2)).await.unwrap(),
+        vec![Claimed::Conflict; 100]
+    );
+    assert_eq!(
+        split
+            .run_everywhere(&List::default())
+            .await
+            .unwrap()
+            .concat()
+            .len(),
+        100
+    );
+    split
+        .run_everywhere(&NumberEvents { limit: 100 })
+        .await
+        .unwrap();
+    let pages = split
+        .run_everywhere(&ReadEvents {
+            after: 0,
+            limit: 100,
+        })
+        .await
+        .unwrap();
+    assert_eq!(pages[1].events[0].number, 1);
+    let mut keys = Vec::from_iter(
+        pages
+            .into_iter()
+            .flat_map(|page| page.events)
+            .map(|event| event.key),
+    );
+    let mut expected = Vec::from_iter(claims(1).into_iter().map(|claim| claim.key));
+    keys.sort();
+    expected.sort();
+    assert_eq!(keys, expected);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/run starts"]
+async fn tables_restored_under_an_open_connection_are_noticed() {
+    let url = support::new_database().await;
+    let ledger = opened(&Location::postgres(&url).unwrap()).await;
+    insist(&ledger, claim("ann", "d", 1)).await;
+    support::administer(&url, "TRUNCATE homing.photos, homing.witnesses")
+        .await
+        .unwrap();
+    assert_eq!(
+        insist(&ledger, claim("ann", "d", 2)).await,
+        Claimed::Closed(State::Restored)
+    );
+}

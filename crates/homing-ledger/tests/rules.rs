@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::collections::{HashMap, HashSet};
+
 use homing_ledger::*;
 
 const LABEL: &str = "label";
@@ -671,6 +673,80 @@ async fn a_goodbye_is_final(mut ledger: Subject) {
     }
 }
 
+/// Keys are few and are used again and again, as if by backends that wake at any time.
+async fn no_order_of_requests_loses_or_doubles_a_photo(mut ledger: Subject) {
+    for seed in 0..20 {
+        let (mut random, driver) = (fastrand::Rng::with_seed(seed), format!("driver {seed}"));
+        let (mut deleted, mut digests) = (HashSet::new(), HashMap::new());
+        let list = List {
+            driver: Some(driver.clone()),
+            ..List::default()
+        };
+        let mut photos: Vec<Photo> = Vec::new();
+        for _ in 0..40 {
+            let (delivery, digest) = (random.u8(..4).to_string(), random.u8(..2));
+            let [key, other] =
+                [(); 2].map(|()| format!("{driver}/{delivery}/{digest}.{}", random.u8(..3)));
+            let photo = PhotoKey {
+                driver: driver.clone(),
+                delivery: delivery.clone(),
+                key: key.clone(),
+            };
+            match random.u8(..6) {
+                0 => deleted.extend(ledger.run(Bar(photo)).await.then_some(key)),
+                1 => {
+                    let forget = random.bool();
+                    ledger.run(Erase { photo, forget }).await;
+                    if forget && photos.iter().any(|held| held.key == key) {
+                        digests.remove(&delivery);
+                    }
+                    deleted.insert(key);
+                }
+                2 => {
+                    let replace = ReplaceKey {
+                        old: photo,
+                        new_key: other,
+                        digest: [digest; 32],
+                        origin: Origin::default(),
+                    };
+                    ledger.run(replace).await;
+                }
+                _ => {
+                    let quota = Quota {
+                        stored_bytes: 200,
+                        ..Quota::default()
+                    };
+                    let is_full = photos.iter().filter(|held| !held.erased).count() == 2;
+                    match ledger
+                        .run(Claim {
+                            driver: driver.clone(),
+                            quota,
+                            ..claim(&delivery, digest, &key)
+                        })
+                        .await
+                    {
+                        Claimed::New(_) => {
+                            assert!(digests.insert(delivery, digest).is_none() && !is_full)
+                        }
+                        Claimed::Repeat(_) => assert_eq!(digests[&delivery], digest),
+                        Claimed::Conflict => assert_ne!(digests[&delivery], digest),
+                        Claimed::OverQuota => assert!(is_full),
+                        other => assert_eq!(other, Claimed::Barred),
+                    }
+                }
+            }
+            photos = ledger.run(list.clone()).await;
+            assert_eq!(photos.len(), digests.len(), "seed {seed}");
+            assert!(
+                photos
+                    .iter()
+                    .all(|held| held.erased || !deleted.contains(&held.key)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
 macro_rules! suite {
     ($($test:ident),* $(,)?) => {$(
         mod $test {
@@ -710,6 +786,7 @@ suite!(
     a_lease_lapses_only_at_the_count_that_was_watched,
     renewals_tell_what_the_others_have,
     a_goodbye_is_final,
+    no_order_of_requests_loses_or_doubles_a_photo,
 );
 
 #[test]

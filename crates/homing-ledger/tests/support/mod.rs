@@ -1,4 +1,5 @@
-//! Databases on the server that `LEDGER_TEST_SERVER` names, as `postgres://USER@HOST:PORT`.
+//! Folders, and databases on the server that `LEDGER_TEST_SERVER` names as `postgres://USER@HOST:PORT`.
+#![allow(dead_code, reason = "each test program uses a part")]
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -7,18 +8,23 @@ pub fn new_folder() -> tempfile::TempDir {
     (tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())).unwrap()
 }
 
-/// Runs statements as the server's owner.
-async fn administer(url: &str, statements: &str) {
-    let plain = url.split('?').next().unwrap();
-    let (client, connection) = tokio_postgres::connect(plain, tokio_postgres::NoTls)
-        .await
-        .unwrap();
+fn without_parameters(url: &str) -> &str {
+    url.split('?').next().unwrap()
+}
+
+pub async fn administer(url: &str, statements: &str) -> Result<(), tokio_postgres::Error> {
+    let (client, connection) =
+        tokio_postgres::connect(without_parameters(url), tokio_postgres::NoTls).await?;
     tokio::spawn(connection);
-    client.batch_execute(statements).await.unwrap();
+    client.batch_execute(statements).await
 }
 
 /// Gives the URL of an empty database.
 pub async fn new_database() -> String {
+    copy_database("/template0").await
+}
+
+pub async fn copy_database(url: &str) -> String {
     static MADE: AtomicU32 = AtomicU32::new(0);
     let server = std::env::var("LEDGER_TEST_SERVER").expect("LEDGER_TEST_SERVER");
     let name = format!(
@@ -26,10 +32,10 @@ pub async fn new_database() -> String {
         std::process::id(),
         MADE.fetch_add(1, Ordering::Relaxed)
     );
-    administer(
-        &format!("{server}/postgres"),
-        &format!("CREATE DATABASE {name}"),
-    )
-    .await;
+    let (_, source) = without_parameters(url).rsplit_once('/').unwrap();
+    let create = format!("CREATE DATABASE {name} TEMPLATE {source}");
+    administer(&format!("{server}/postgres"), &create)
+        .await
+        .unwrap();
     format!("{server}/{name}?standby=none")
 }

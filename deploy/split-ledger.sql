@@ -1,0 +1,26 @@
+-- Narrows a copy of a ledger's part to one part of a wider split. docs/ledger.md has the procedure.
+--
+--   psql URL -v ON_ERROR_STOP=1 -v part=2 -v parts=4 -f split-ledger.sql
+--
+-- Parts count from 1. Part P of N is the source of parts P, P + N, P + 2N and so on. It is safe to repeat.
+BEGIN;
+SET LOCAL search_path = homing;
+
+CREATE TEMP TABLE split ON COMMIT DROP AS
+    SELECT :part - 1 AS part, :parts AS parts, head.part AS old_part, head.parts AS old_parts FROM head;
+ALTER TABLE split ADD CONSTRAINT this_database_is_a_source_of_that_part
+    CHECK (parts % old_parts = 0 AND part % old_parts = old_part AND part BETWEEN 0 AND parts - 1);
+
+CREATE FUNCTION pg_temp.slot(hash BYTEA) RETURNS BIGINT LANGUAGE sql IMMUTABLE
+    AS 'SELECT (get_byte(hash, 0) * 256 + get_byte(hash, 1))::bigint';
+DELETE FROM drivers USING split WHERE pg_temp.slot(id) % parts <> part;
+DELETE FROM photos USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
+DELETE FROM pending USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
+
+-- Events that have their numbers stay with the part that gave them.
+DELETE FROM events USING split WHERE part <> old_part;
+DELETE FROM origins USING split WHERE part <> old_part;
+UPDATE relay SET trimmed = 0, published = 0, numbered = 0, note = '' FROM split WHERE part <> old_part;
+
+UPDATE head SET part = split.part, parts = split.parts FROM split;
+COMMIT;
