@@ -5,7 +5,8 @@ from collections import defaultdict
 from itertools import pairwise
 from types import SimpleNamespace as Event
 
-from ..record.plan import escape
+from rig.photos import escape
+
 from .photos import stored_name
 from .record import NEVER, Record, overlaps
 from .verdict import Verdict

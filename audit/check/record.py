@@ -76,7 +76,7 @@ class Record:
         }
         self.incoming = {
             file.name: file.stat().st_mtime
-            for file in (folder / "fleet/photos/v1/incoming").rglob("*")
+            for file in (folder / "fleet/photos/v2/incoming").rglob("*")
             if file.is_file()
         }
         # A name that is relative to an open directory is written as a whole path.

@@ -1,14 +1,16 @@
-"""Records one story into a folder. `audit/run` starts this inside namespaces of its own."""
+"""Records one story into the working folder, as the first process of a sandbox."""
 
 import argparse
 import asyncio
 import json
 import os
 import sys
-from contextlib import suppress
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import NamedTuple
+
+from rig import sandbox
+from rig.process import sh
 
 from . import trials, watch
 from .fleet import Fleet
@@ -49,7 +51,7 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         story.threads,
         Layout.parse(title),
     )
-    await fleet.create()
+    await fleet.create(story.start_bucket())
     await story.prepare(fleet)
     for node in fleet.nodes:
         node.traced = story.traced and not node.public
@@ -92,10 +94,8 @@ async def record(title: str, programs: Programs, full: bool) -> None:
             watcher.cancel()
     await asyncio.gather(router.stop(), services.stop())
     for node in fleet.nodes:
-        note("survivor", node=node.name, code=node.process.returncode)
-        with suppress(ProcessLookupError):
-            node.process.kill()
-        await node.process.wait()
+        note("survivor", node=node.name, code=node.process.poll())
+        node.server.kill()
     # The tracers write their last lines as their nodes go.
     await asyncio.sleep(0.3)
     await story.conclude(fleet)
@@ -105,12 +105,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=["short", "full"])
     parser.add_argument("story", help="with any of +direct and +ipv6 after its name")
-    for name in ("folder", *Programs._fields):
+    for name in Programs._fields:
         parser.add_argument(name, type=os.path.abspath)
     options = parser.parse_args()
-    if os.getpid() != 1:
-        parser.error("this changes firewall rules, so start it with audit/run")
-    os.chdir(options.folder)
+    sandbox.enter()
+    sandbox.go_first()
+    # The router stands for the links. Small TCP buffers leave the hoarding to Homing alone.
+    sh("""ip link set lo mtu 65536 gso_max_segs 65535
+        sysctl -qw net.ipv4.tcp_rmem='4096 16384 65536' net.ipv4.tcp_wmem='4096 16384 65536'""")
     Path("logs").mkdir()
     programs = Programs(*(getattr(options, name) for name in Programs._fields))
     with open("director.jsonl", "w") as sys.stdout:
@@ -120,6 +122,7 @@ def main() -> None:
         else:
             asyncio.run(record(options.story, programs, options.mode == "full"))
     sys.stdout = sys.__stdout__
+    sandbox.leave()
 
 
 main()

@@ -11,6 +11,8 @@ import nats
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
+from rig.photos import escape
+
 from . import plan
 from .notes import note, note_lateness, until_input_closes
 
@@ -47,7 +49,7 @@ async def push(client: Client, phone: plan.Phone, sequence: int) -> None:
         note("pushing", phone=phone.number, text=text)
         via = phone.via and VIA.get(phone.number)
         way = f"via.{via}" if via else "update"
-        subject = f"homing.{way}.{plan.escape(phone.driver)}"
+        subject = f"homing.{way}.{escape(phone.driver)}"
         answer = await ask(client, subject, text, **headers)
         result = answer["result"]
         VIA[phone.number] = answer.get("via") if result == "read" else None
@@ -72,12 +74,13 @@ async def update(client: Client, phone: plan.Phone) -> None:
 
 async def revoke(client: Client, phone: plan.Phone) -> None:
     """Keeps a driver out for as long as the file `revoked` exists."""
-    subject = f"homing.revoke.{plan.escape(phone.driver)}"
+    subject = f"homing.revoke.{escape(phone.driver)}"
     for kind, body, exists in (("revoked", "", True), ("reinstated", "0", False)):
         while Path("revoked").exists() != exists:
             await asyncio.sleep(0.1)
         since = time.time()
-        while (await ask(client, subject, body))["result"] != "revoked":
+        sequence = {"Homing-Sequence": str(time.time_ns() // 1000)}
+        while (await ask(client, subject, body, **sequence))["result"] != "revoked":
             await asyncio.sleep(0.5)
         note(kind, phone=phone.number, since=since)
 

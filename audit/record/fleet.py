@@ -1,10 +1,13 @@
 """A fleet of real processes, and its operator's commands."""
 
 import asyncio
-import json
 import signal
 import time
+from collections.abc import Sequence
 from pathlib import Path
+
+from rig import config, fleet
+from rig.postgres import Ledger
 
 from . import plan
 from .layout import PREFIX, Layout, as_ipv6
@@ -12,20 +15,13 @@ from .node import CONFIG, Node
 from .notes import note
 from .shell import must, run
 
-SETTINGS = f"""
-[fleet]
-balancers = SEEDS
-backend_network = "NETWORK"
-[backend]
-drain = "{plan.DRAIN_SECONDS}s"
-[courier]
-[forward]
-to = "{plan.ECHO_SERVICE[0]}:{plan.ECHO_SERVICE[1]}"
-anonymous = true
-proxy_protocol = true
-[http3]
-to = "{plan.WEB_SERVICE[0]}:{plan.WEB_SERVICE[1]}"
-"""
+SETTINGS = {
+    "backend.drain": f"{plan.DRAIN_SECONDS}s",
+    "forward.to": "{}:{}".format(*plan.ECHO_SERVICE),
+    "forward.anonymous": True,
+    "forward.proxy_protocol": True,
+    "http3.to": "{}:{}".format(*plan.WEB_SERVICE),
+}
 
 
 class Fleet:
@@ -49,10 +45,6 @@ class Fleet:
             for role, count in (("balancer", balancers), ("backend", backends))
         )
         self.nodes = self.balancers + self.backends
-        seeds = json.dumps([node.tunnel for node in self.balancers])
-        self.settings = SETTINGS.replace("SEEDS", seeds).replace(
-            "NETWORK", layout.backend_network()
-        )
 
     async def add_ipv6_addresses(self) -> None:
         """Loopback has all of 127/8 already. The route gives it the same in IPv6, for the router."""
@@ -61,11 +53,19 @@ class Fleet:
             for name in filter(None, (node.name, node.public)):
                 await must("ip", "address", "add", as_ipv6(name), "dev", "lo", "nodad")
 
-    async def create(self) -> None:
+    async def create(self, endpoints: Sequence[str]) -> None:
+        """A folder's own ledger serves only backends on loopback."""
         if self.layout.ipv6:
             await self.add_ipv6_addresses()
-        await must(self.binary, "init", "--dir", "fleet")
-        Path(CONFIG).write_text(self.settings)
+        self.files = fleet.Fleet(
+            [node.tunnel for node in self.balancers],
+            ledger=Ledger() if self.layout.ipv6 else None,
+            network=self.layout.backend_network(),
+            endpoints=endpoints,
+        )
+        for name, value in SETTINGS.items():
+            config.put(self.files.config, name, value)
+        self.settings = self.files.config.read_text()
         self.note_secrets()
 
     def note_secrets(self) -> None:

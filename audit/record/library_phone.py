@@ -57,16 +57,18 @@ class App:
 
     async def read_updates(self) -> None:
         while True:
-            self.note("update_read", text=(await self.courier.next_update()).decode())
+            self.note("update_read", text=(await self.courier.peek_update()).decode())
+            self.courier.confirm_update()
 
     async def read_outcomes(self) -> None:
         while True:
-            outcome = await self.courier.next_photo_outcome()
+            outcome = await self.courier.peek_photo_outcome()
             facts = self.facts(outcome.delivery)
             if outcome.refusal is None:
                 self.note("receipt", receipt=None, **facts)
             else:
                 self.note("refused", error=str(outcome.refusal), **facts)
+            self.courier.confirm_photo_outcome()
 
     async def deliver(self) -> None:
         while not self.stopping:

@@ -3,14 +3,18 @@
 import asyncio
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 
+from rig import fleet, network
+from rig.process import Word
+
 from .layout import Layout, public_name, text
 from .notes import note
-from .shell import IS_MESSAGE, firewall, http_get
+from .shell import IS_MESSAGE, firewall
 
 CONFIG = "fleet/homing.toml"
 # Each sync is held back, so that a receipt sent without waiting for it would arrive first.
@@ -33,8 +37,6 @@ def copy_old_state() -> None:
 
 
 class Node:
-    process: asyncio.subprocess.Process
-
     def __init__(
         self,
         binary: str,
@@ -50,19 +52,36 @@ class Node:
         self.layout = layout
         self.tunnel = text((layout.inside(self.name), 4434 if balancer else 5000))
         self.public = public_name(number) if balancer else None
-        self.admin = ("127.0.0.4", 9000 + 100 * balancer + number)
         self.state = Path("state", self.name)
         self.status = "down"
         self.traced = False
         self.binary = binary
         self.environment: dict[str, str] = {}
-        self.argv = [role, *(f"--set={setting}" for setting in settings)]
-        self.argv += ["--state", str(self.state.resolve())]
-        self.argv += ["--admin", "{}:{}".format(*self.admin)]
-        self.argv += ["--tunnel", self.tunnel]
-        self.argv += ["--threads", str(threads if number == 1 else 1)]
+        # Options that a story adds.
+        self.argv: list[str] = []
+        words: list[Word] = [role, *fleet.setting(*settings)]
         if self.public:
-            self.argv += ["--listen", layout.listen(self.public)]
+            words += ["--listen", layout.listen(self.public)]
+        self.server = fleet.Node(
+            Path("fleet").absolute(),
+            self.name,
+            self.tunnel,
+            *words,
+            threads=threads if number == 1 else 1,
+            shares_files=True,
+        )
+        self.server.set_option("--state", self.state.absolute())
+        self.server.log_file, self.words = Path("logs", self.name), self.server.argv
+
+    @property
+    def process(self) -> subprocess.Popen[str]:
+        return self.server.process.child
+
+    async def get(self, path: str) -> tuple[int, str]:
+        """The status is 0 if it does not answer within a second."""
+        return await asyncio.to_thread(
+            network.get, self.server.admin_ip, self.server.admin, path, 1
+        )
 
     async def start(
         self, disk: str = "same", config: str = CONFIG, misled: bool = False
@@ -87,19 +106,10 @@ class Node:
         )
         self.status = "down"
         tracer = [*TRACE.split(), "-o", f"syscalls/{self.name}"] * self.traced
-        with Path("logs", self.name).open("a") as log:  # noqa: ASYNC230
-            self.process = await asyncio.create_subprocess_exec(
-                *tracer,
-                "env",
-                *(f"{name}={value}" for name, value in self.environment.items()),
-                self.binary,
-                *self.argv,
-                "--config",
-                config,
-                stdin=asyncio.subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-            )
+        environment = (f"{name}={value}" for name, value in self.environment.items())
+        self.server.argv = [*tracer, "env", *environment, self.binary, *self.words]
+        self.server.set_option("--config", config)
+        self.server.launch(*self.argv)
 
     async def until_ready(self) -> None:
         async with asyncio.timeout(30):
@@ -107,7 +117,7 @@ class Node:
                 await asyncio.sleep(0.05)
 
     async def metric(self, name: str) -> float | None:
-        _, metrics = await http_get(self.admin, "/metrics")
+        _, metrics = await self.get("/metrics")
         rows = (line.split() for line in metrics.splitlines())
         return next((float(row[1]) for row in rows if row[:1] == [name]), None)
 
@@ -165,7 +175,7 @@ class Node:
 
     async def end(self, how: signal.Signals) -> None:
         self.process.send_signal(how)
-        code = await asyncio.wait_for(self.process.wait(), 60)
+        code = await asyncio.wait_for(asyncio.to_thread(self.process.wait), 60)
         note("exited", node=self.name, code=code)
 
     async def kill(self, seconds: float, disk: str) -> None:

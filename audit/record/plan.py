@@ -1,9 +1,10 @@
 """Who takes part in a run, and at which addresses of the audit's own network namespace."""
 
 import json
-import re
 from dataclasses import dataclass
 from pathlib import Path
+
+from rig.photos import name_of
 
 PUBLIC = ("127.0.0.2", 443)
 ECHO_SERVICE = ("127.0.0.3", 7000)
@@ -57,14 +58,8 @@ class Phone:
     number: int = 0
 
 
-def escape(name: str) -> str:
-    """A name as it stands in a NATS subject and in a photo's key."""
-    escaped = re.sub(rb"[^\w-]", lambda byte: b"%%%02X" % byte[0][0], name.encode())
-    return escaped.decode()
-
-
 def photo_key(driver: str, delivery: str) -> str:
-    return f"v1/photos/{escape(driver)}/{escape(delivery)}"
+    return f"v1/photos/{name_of(driver, delivery)}"
 
 
 def load(folder: Path = Path()) -> dict[int, Phone]:

@@ -2,10 +2,12 @@
 
 import asyncio
 import json
-import os
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
+
+from rig.process import Process
 
 from .notes import note
 
@@ -17,19 +19,14 @@ class Recorder:
 
     def __init__(self, name: str, *argv: str, **environment: str) -> None:
         self.name = name
-        with open(f"{name}.jsonl", "a") as events, open(f"logs/{name}", "a") as log:
-            self.process = subprocess.Popen(
-                argv or (sys.executable, "-m", f"audit.record.{name}"),
-                stdin=subprocess.PIPE,
-                stdout=events,
-                stderr=log,
-                env=os.environ | environment,
-                bufsize=0,
-            )
+        words = ["env", *(f"{name}={value}" for name, value in environment.items())]
+        words += argv or (sys.executable, "-m", f"audit.record.{name}")
+        files = {"log": Path("logs", name), "output": Path(f"{name}.jsonl")}
+        self.program = Process(name, *words, **files)
+        self.process = self.program.child
 
     def order(self, **order: object) -> None:
-        assert self.process.stdin
-        self.process.stdin.write(json.dumps(order).encode() + b"\n")
+        self.program.tell(json.dumps(order))
 
     async def stop(self) -> None:
         assert self.process.stdin

@@ -1,13 +1,13 @@
 """Other programs: commands, and the firewall of the audit's own network namespace."""
 
 import asyncio
-import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from rig import network
+
 from .notes import note
 
-TABLES = itertools.count()
 # The upper six bits of a tunnel header's second byte, just past the UDP header.
 IS_MESSAGE = "meta l4proto udp @th,72,6 3"
 # A worker's tunnel packet that holds more than the UDP and tunnel headers.
@@ -32,11 +32,9 @@ async def must(*argv: str) -> str:
 
 @asynccontextmanager
 async def firewall(*matches: str) -> AsyncIterator[None]:
-    table = f"inet cut{next(TABLES)}"
-    rules = "".join(f"{match} drop; " for match in matches)
-    await must("nft", f"table {table} {{ chain cut {{ {INPUT_HOOK} {rules}}}; }}")
+    mend = await asyncio.to_thread(network.drop, " drop; ".join(matches))
     yield
-    await must("nft", f"delete table {table}")
+    await asyncio.to_thread(mend)
 
 
 @asynccontextmanager
@@ -47,16 +45,3 @@ async def counting_replies() -> AsyncIterator[None]:
     yield
     words = (await must("nft", "list table inet replies")).split()
     note("replies_tunnelled", count=int(words[words.index("packets") + 1]))
-
-
-async def http_get(address: tuple[str, int], path: str) -> tuple[int, str]:
-    """An admin endpoint's status and body, or 0 if it does not answer within a second."""
-    try:
-        async with asyncio.timeout(1):
-            reader, writer = await asyncio.open_connection(*address)
-            writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
-            head, _, body = (await reader.read()).decode().partition("\r\n\r\n")
-            writer.close()
-            return int(head.split()[1]), body.strip()
-    except (OSError, IndexError):
-        return 0, "down"

@@ -11,14 +11,13 @@ from .fleet import Fleet
 from .layout import public_port
 from .node import Node
 from .notes import LATE, note
-from .shell import http_get
 
 
 async def readiness(node: Node, changed: Callable[[], None]) -> None:
     while True:
         process = node.process
-        code, body = await http_get(node.admin, "/ready")
-        status = "ready" if code == 200 else body
+        code, body = await node.get("/ready")
+        status = "ready" if code == 200 else body if code else "down"
         if status != node.status and process is node.process:
             node.status = status
             note("status", node=node.name, status=status)

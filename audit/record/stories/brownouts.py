@@ -5,6 +5,9 @@ import json
 import sys
 from urllib.parse import urlsplit
 
+from rig.case import need, until
+from rig.network import listens
+
 from .. import plan
 from ..depot import NODES, Nats, Store, outage
 from ..fleet import Fleet
@@ -46,23 +49,25 @@ def port_of(fleet: Fleet, node: Node, service: str) -> int:
 
 
 class Brownouts:
-    async def prepare(self, fleet: Fleet) -> None:
-        # A server that named the others would lead backends round their links.
-        self.store, nats = Store(), Nats("--no_advertise")
-        for server in range(NODES):
-            nats.start(server)
-        await self.store.start(fleet)
+    def start_bucket(self) -> list[str]:
+        """Each backend reaches the store and NATS by links of its own."""
+        self.store, _ = Store(), Nats()
         services: dict[int, object] = {}
-        for number, node in enumerate(fleet.backends):
+        for number in range(BACKENDS):
             to_store, to_nats = (first + number for first in FIRST_PORT.values())
             url = urlsplit(plan.NATS[number % NODES])
-            services[to_store] = (HOST, self.store.garage.ports[number % NODES])
+            services[to_store] = (HOST, self.store.nodes[number % NODES].port)
             services[to_nats] = (url.hostname, url.port)
-            node.argv += [f"--set=courier.s3.endpoint=http://{HOST}:{to_store}"]
-            node.argv += ["--nats", f"nats://{HOST}:{to_nats}"]
         program = (sys.executable, "-m", "audit.record.links")
         self.links = Recorder("links", *program, json.dumps(services))
-        await asyncio.sleep(1)
+        need(until(lambda: listens(HOST, to_nats), 60), "the links do not listen")
+        return [f"http://{HOST}:{FIRST_PORT['store'] + n}" for n in range(BACKENDS)]
+
+    async def prepare(self, fleet: Fleet) -> None:
+        for node in fleet.backends:
+            to_store, to_nats = (port_of(fleet, node, it) for it in FIRST_PORT)
+            node.argv += [f"--set=courier.s3.endpoint=http://{HOST}:{to_store}"]
+            node.argv += ["--nats", f"nats://{HOST}:{to_nats}"]
 
     async def spell(
         self, ports: list[int], state: str, seconds: float, longest: float = 0
@@ -114,7 +119,7 @@ class Brownouts:
 
     async def read_back(self, fleet: Fleet) -> None:
         await self.links.stop()
-        await self.store.read_back(fleet.binary)
+        self.store.read_back(fleet)
 
 
 BROWNOUTS = Brownouts()
@@ -124,6 +129,7 @@ STORY = Story(
     balancers=2,
     backends=BACKENDS,
     traced=False,
+    start_bucket=BROWNOUTS.start_bucket,
     prepare=BROWNOUTS.prepare,
     conclude=BROWNOUTS.read_back,
 )

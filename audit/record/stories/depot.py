@@ -5,11 +5,11 @@ import signal
 import time
 from pathlib import Path
 
-from ..depot import OTHER_BUCKET, Nats, Store
+from ..depot import NODES, OTHER_BUCKET, Nats, Store
 from ..fleet import Fleet
 from ..node import copy_old_state
 from ..notes import note
-from ..plan import Phone
+from ..plan import NATS, Phone
 from ..recorder import Recorder
 from .story import SLOW, Stage, Story, rivals
 
@@ -38,10 +38,16 @@ def cast(full: bool) -> list[Phone]:
 class Depot:
     app: Recorder
 
-    async def prepare(self, fleet: Fleet) -> None:
+    def start_bucket(self) -> list[str]:
         self.store, self.nats = Store(), Nats()
-        self.nats.join(fleet)
-        await self.store.start(fleet)
+        return self.store.endpoints
+
+    async def prepare(self, fleet: Fleet) -> None:
+        self.store.add_other_bucket(fleet)
+        for number, node in enumerate(fleet.backends):
+            endpoint = self.store.endpoints[number % NODES]
+            node.argv += [f"--set=courier.s3.endpoint={endpoint}"]
+            node.argv += ["--nats", ",".join(NATS)]
 
     async def restart_app(self) -> None:
         since = time.time()
@@ -74,7 +80,7 @@ class Depot:
     async def nats_is_lost(self, fleet: Fleet) -> None:
         await self.nats.kill(3, 0, 1, 2)
 
-    async def only_the_store_remembers(self, fleet: Fleet) -> None:
+    async def only_the_ledger_remembers(self, fleet: Fleet) -> None:
         """With NATS away and every backend new, the revocation can come from nowhere else."""
         restarts = (node.kill(0.5, "empty") for node in fleet.backends)
         await asyncio.gather(self.nats.kill(5, 0, 1, 2), *restarts)
@@ -110,7 +116,7 @@ class Depot:
             self.services_stall,
             self.nodes_are_lost,
             self.nats_is_lost,
-            self.only_the_store_remembers,
+            self.only_the_ledger_remembers,
             self.disks_are_wrong,
         ]
         for episode in episodes * (3 if stage.full else 1):
@@ -124,7 +130,7 @@ class Depot:
         await asyncio.gather(dispatcher.stop(), self.app.stop())
 
     async def read_back(self, fleet: Fleet) -> None:
-        await self.store.read_back(fleet.binary)
+        self.store.read_back(fleet)
 
 
 DEPOT = Depot()
@@ -134,6 +140,7 @@ STORY = Story(
     balancers=2,
     backends=4,
     traced=False,
+    start_bucket=DEPOT.start_bucket,
     prepare=DEPOT.prepare,
     conclude=DEPOT.read_back,
 )

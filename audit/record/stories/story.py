@@ -41,6 +41,7 @@ class Story:
     threads: int = 2  # on the first node of each role; the others have one
     starts_released: bool = False
     traced: bool = True  # strace notes and delays the backends' syncs
+    start_bucket: Callable[[], list[str]] = list  # gives its endpoints
     prepare: Callable[[Fleet], Awaitable[None]] = nothing  # before any node starts
     conclude: Callable[[Fleet], Awaitable[None]] = nothing  # after all are killed
 

@@ -2,11 +2,10 @@
 
 import asyncio
 import datetime
-import json
 import os
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +14,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from rig.process import Process
+from rig.up import Up
 
 from .. import plan
 from ..node import CONFIG
@@ -60,9 +62,8 @@ class Bench:
         STORE.mkdir()
         await must("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", str(STORE))
         await asyncio.gather(self.tcp.listen(), self.web.listen())
-        self.up = await self.spawn(
-            "up",
-            *("--dir", "fleet", "--listen", PUBLIC, "--threads", "1"),
+        self.up = Up(
+            *("--listen", PUBLIC, "--threads", "1"),
             *("--forward", "{}:{}".format(*plan.ECHO_SERVICE)),
             *("--http3", "{}:{}".format(*plan.WEB_SERVICE)),
             "--set=forward.proxy_protocol=true",
@@ -70,36 +71,22 @@ class Bench:
             f"--set=courier.photos={STORE.resolve()}",
             f"--set=backend.drain={plan.DRAIN_SECONDS}s",
         )
-        async with asyncio.timeout(30):
-            while not Path("fleet/fleet.json").exists():
-                await asyncio.sleep(0.05)
-        self.nodes: list[dict[str, Any]] = json.loads(
-            Path("fleet/fleet.json").read_text()
-        )["nodes"]
-        self.backends = [node for node in self.nodes if node["role"] == "backend"]
 
-    async def spawn(self, *words: str) -> asyncio.subprocess.Process:
-        with open(f"logs/{words[0]}", "a") as log:  # noqa: ASYNC230
-            return await asyncio.create_subprocess_exec(
-                self.binary,
-                *words,
-                stdin=asyncio.subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-            )
+    def spawn(self, *words: str) -> Process:
+        return Process(words[0], self.binary, *words, log=Path("logs", words[0]))
 
     async def homing(self, *words: str) -> tuple[int, str]:
         return await run(self.binary, *words, "--config", CONFIG)
 
     def signal_backends(self, number: signal.Signals) -> None:
-        for node in self.backends:
-            os.kill(node["pid"], number)
+        for node in self.up.backends:
+            os.kill(node.pid, number)
 
     async def restart_backends(self, *options: str) -> None:
         """Starts them as `fleet.json` says, once they have ended."""
         await asyncio.sleep(0.3)
-        for node in self.backends:
-            node["pid"] = (await self.spawn(*node["argv"][1:], *options)).pid
+        for node in self.up.backends:
+            node.pid = self.spawn(*node.argv[1:], *options).child.pid
         await asyncio.sleep(1.5)
 
     async def dial(self, alpn: str, certified: bool = True, **settings: Any) -> Link:
@@ -136,18 +123,15 @@ class Bench:
 
     async def stop(self) -> None:
         self.up.kill()
-        await self.up.wait()
 
 
 @asynccontextmanager
 async def running(bench: Bench, *words: str) -> AsyncIterator[None]:
-    process = await bench.spawn(*words)
+    process = bench.spawn(*words)
     try:
         yield
     finally:
-        with suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
+        process.kill()
 
 
 def certificate(path: str) -> x509.Certificate:

@@ -3,7 +3,8 @@
 import asyncio
 from contextlib import AsyncExitStack
 
-from ..shell import http_get
+from rig.network import get
+
 from .bench import Bench, Trial, running
 from .forwarding import connected, round_trip
 
@@ -39,7 +40,7 @@ async def echo_through(
         for address in dial:
             async with connected(bench, address):
                 results.append(await round_trip(bench, 300_000))
-        _, metrics = await http_get(ADMIN, "/metrics")
+        _, metrics = await asyncio.to_thread(get, *ADMIN, "/metrics")
     rows = (
         row
         for row in metrics.splitlines()

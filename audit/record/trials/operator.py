@@ -84,7 +84,7 @@ async def tunnel_header_has_a_wrong_mac(bench: Bench) -> str:
     def mapped(host: str) -> bytes:
         return socket.inet_pton(socket.AF_INET6, f"::ffff:{host}")
 
-    argv = next(node["argv"] for node in bench.nodes if node["role"] == "balancer")
+    argv = bench.up.balancers[0].argv
     host, _, port = argv[argv.index("--tunnel") + 1].partition(":")
     before = await bench.homing("keys", "status", "--json")
     with socket.socket(type=socket.SOCK_DGRAM) as udp:
