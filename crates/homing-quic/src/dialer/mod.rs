@@ -59,6 +59,8 @@ pub struct Dialer {
     /// Paths that won a race and gave no session. Each would win again, so it sits out until the
     /// others have failed too.
     false_winners: Vec<u32>,
+    /// A standby path that came while the others were failing. The next handshake goes there.
+    newcomer: Option<Path>,
     goal: Goal,
     /// Since when the current session has been silent, if that is why another is wanted.
     silent_since: Option<Time>,
@@ -102,6 +104,7 @@ impl Dialer {
             last_port: None,
             backoff: Backoff::new(seed),
             false_winners: Vec::new(),
+            newcomer: None,
             goal: Goal::Satisfied,
             silent_since: None,
             is_doubt_heeded: false,
@@ -149,6 +152,7 @@ impl Dialer {
         self.choice.set_standby(path.into());
         self.pass_on_choice(now, None);
         if self.choice.standby != before {
+            self.give_turn(now, self.choice.standby);
             self.scout_afresh(now);
         }
         self.advance(now);

@@ -154,6 +154,23 @@ impl Dialer {
         self.pursue_goal(now);
     }
 
+    /// A new path has not earned the others' pauses. It waits only for a first handshake's turn to end.
+    pub(super) fn give_turn(&mut self, now: Time, path: Option<Path>) {
+        let has_failed = self.backoff.has_failed();
+        match &mut self.goal {
+            _ if self.silent_since.is_some() => return,
+            Goal::DialAt(at) if has_failed => *at = now,
+            Goal::Racing(race) if !race.answered => {
+                let is_first = race.racers == 1 && !has_failed;
+                let due = if is_first { race.turn_ends } else { now };
+                race.next_racer_at = race.next_racer_at.min(due);
+                race.give_up_at = race.give_up_at.max(now + self.backoff.patience());
+            }
+            _ => return,
+        }
+        self.newcomer = path;
+    }
+
     /// Ends every handshake but the winner. One that was never answered ends without a word.
     pub(super) fn end_race(&mut self, now: Time, winner: Option<SessionNumber>) {
         let answered = matches!(self.goal, Goal::Racing(race) if race.answered);
@@ -174,7 +191,11 @@ impl Dialer {
         if race.turn_ends <= now {
             (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
         }
-        let Some(path) = self.path_for_dial(race.turn) else {
+        let newcomer = self
+            .newcomer
+            .take()
+            .filter(|&it| self.choice.standby == Some(it));
+        let Some(path) = newcomer.or(self.path_for_dial(race.turn)) else {
             if race.racers > 0 {
                 race.next_racer_at = Time::NEVER;
                 self.goal = Goal::Racing(race);
@@ -345,7 +366,7 @@ impl Dialer {
     fn promote(&mut self, now: Time, rtt: Duration) {
         (self.goal, self.silent_since) = (Goal::Satisfied, None);
         self.backoff.connected(now, rtt);
-        self.false_winners = Vec::new();
+        (self.false_winners, self.newcomer) = (Vec::new(), None);
         for slot in &self.slots {
             self.networks.merge(&slot.connection.networks());
         }

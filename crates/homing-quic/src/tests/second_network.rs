@@ -146,3 +146,17 @@ fn a_phone_with_two_networks_gets_into_a_flooded_fleet_that_answers_only_repeats
         assert!(connected.is_some(), "{dead}");
     }
 }
+
+#[test]
+fn a_new_network_does_not_wait_for_a_dead_ones_dial() {
+    for dead_ms in (0..20_000).step_by(700) {
+        let mut fleet = Fleet::dial();
+        fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
+        fleet.run(dead_ms);
+        fleet.dialer.set_standby(fleet.now, path(CELL));
+        // A Retry and the handshake take 120 ms, and the very first handshake has 200 ms to itself.
+        let limit_ms = if dead_ms == 0 { 330 } else { 130 };
+        let connected = fleet.run_until(limit_ms, |it| it.dialer.current().is_some());
+        assert!(connected.is_some(), "after {dead_ms} ms");
+    }
+}
