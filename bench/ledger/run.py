@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig.case import expect
+from rig.case import expect, say
 from rig.postgres import AS_USER, Ledger, Postgres, program
 from rig.process import EXAMPLES, Process, run
 
@@ -29,20 +29,24 @@ SETTINGS = {
     "max_wal_size": "8GB",
     "maintenance_work_mem": "1GB",
 }
-# Rows like the load's own. Building the indexes last leaves their pages fuller than use would.
-FILL = """
-    SET search_path = homing;
-    CREATE TEMP TABLE names AS SELECT row_number() OVER () - 1 AS n, name FROM (
-        SELECT ('driver-' || lpad(i::text, 7, '0'))::bytea AS name FROM generate_series(0, {drivers} - 1) AS i) AS made
+NAMES = """
+    CREATE UNLOGGED TABLE names AS SELECT * FROM (
+        SELECT n, ('driver-' || lpad(n::text, 7, '0'))::bytea AS name FROM generate_series(0, {drivers} - 1) AS n) AS made
         WHERE get_byte(sha256(name), 1) % {parts} = {part};
-    INSERT INTO drivers (id) SELECT substr(sha256(name), 1, 16) FROM names ON CONFLICT DO NOTHING;
-    ALTER TABLE photos DROP CONSTRAINT photos_pkey; DROP INDEX photos_by_time;
-    INSERT INTO photos (driver, delivery, digest, bytes, object, at_us)
-        SELECT name, delivery, sha256(delivery), 250000,
-               'v2/photos/' || name || '/' || delivery || '.' || delivery, round * {drivers}::bigint + n
-        FROM generate_series(1, {rounds}) AS round, names,
-             LATERAL (SELECT substr(md5(round || ' ' || n), 1, 16)::bytea AS delivery) AS made;
-    ALTER TABLE photos ADD PRIMARY KEY (driver, delivery); CREATE INDEX photos_by_time ON photos (at_us)
+    INSERT INTO homing.drivers (id) SELECT substr(sha256(name), 1, 16) FROM names ON CONFLICT DO NOTHING;
+    ALTER TABLE homing.photos DROP CONSTRAINT photos_pkey; DROP INDEX homing.photos_by_time
+"""
+# One photo for each driver, like the load's own.
+ROUND = """
+    INSERT INTO homing.photos (driver, delivery, digest, bytes, object, at_us)
+    SELECT name, delivery, delivery || delivery, 250000,
+           'v2/photos/' || name || '/' || delivery || '.' || delivery, {round} * {drivers}::bigint + n
+    FROM (SELECT n, name, substr(md5('{round} ' || n), 1, 16)::bytea AS delivery FROM names OFFSET 0) AS made
+"""
+# This leaves the pages fuller than use would, so the load has to split more of them.
+INDEXES = """
+    SET max_parallel_maintenance_workers = 4; DROP TABLE names;
+    ALTER TABLE homing.photos ADD PRIMARY KEY (driver, delivery); CREATE INDEX photos_by_time ON homing.photos (at_us)
 """
 
 
@@ -78,8 +82,13 @@ def start(parts: int, rows: int) -> list[Ledger]:
         ledger.primary.stop()
         run(*AS_USER, program("pg_resetwal"), "--wal-segsize=16", ledger.primary.data)
         ledger.primary.start("-c", "wal_level=minimal", "-c", "max_wal_senders=0")
-        rounds = rows // DRIVERS
-        ledger.sql(FILL.format(drivers=DRIVERS, parts=parts, part=part, rounds=rounds))
+        ledger.sql(NAMES.format(drivers=DRIVERS, parts=parts, part=part))
+        rounds = [
+            ROUND.format(drivers=DRIVERS, round=n) for n in range(rows // DRIVERS)
+        ]
+        with ThreadPoolExecutor() as sessions:
+            list(sessions.map(ledger.sql, rounds))
+        ledger.sql(INDEXES)
         ledger.sql("VACUUM ANALYZE")
         ledger.primary.stop()
         ledger.primary.start()
@@ -121,6 +130,7 @@ options = parser.parse_args()
 most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 started = start(options.parts, options.rows)
+say("the ledger is filled")
 for asked in options.loads:
     backends, rate = asked.split(":")
     measure(started, backends, rate, options.seconds)

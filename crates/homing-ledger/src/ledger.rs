@@ -150,12 +150,7 @@ impl Ledger {
         let revoked = self.run_on(0, revoke).await?;
         let part = self.part_of(&revoke.driver);
         if part != 0 {
-            let standing = revoked.standing.clone();
-            let copy = Revoke {
-                driver: standing.driver,
-                sequence: Some(standing.sequence),
-                until_s: standing.until_s,
-            };
+            let copy = Revoke::from(revoked.standing.clone());
             // The list has it already, so no failure here means that nothing was committed.
             (self.run_on(part, &copy).await).map_err(|error| Error::Unknown(error.to_string()))?;
         }

@@ -131,13 +131,13 @@ async fn races_in_sqlite_have_one_winner() {
 }
 
 #[tokio::test]
-#[ignore = "needs PostgreSQL, which e2e/run starts"]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
 async fn races_in_postgres_have_one_winner() {
     races_have_one_winner(Location::postgres(&support::new_database().await).unwrap()).await;
 }
 
 #[tokio::test]
-#[ignore = "needs PostgreSQL, which e2e/run starts"]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
 async fn each_part_keeps_to_its_own_drivers() {
     let (first, second) = (support::new_database().await, support::new_database().await);
     let at = |setting: String| Location::postgres(&setting).unwrap();
@@ -241,7 +241,7 @@ async fn a_file_that_is_missing_foreign_or_restored_gives_no_receipt() {
 }
 
 #[tokio::test]
-#[ignore = "needs PostgreSQL, which e2e/run starts"]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
 async fn a_ledger_in_use_can_be_split() {
     let first = support::new_database().await;
     let at = |setting: &str| Location::postgres(setting).unwrap();
@@ -308,7 +308,7 @@ async fn a_ledger_in_use_can_be_split() {
 }
 
 #[tokio::test]
-#[ignore = "needs PostgreSQL, which e2e/run starts"]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
 async fn tables_restored_under_an_open_connection_are_noticed() {
     let url = support::new_database().await;
     let ledger = opened(&Location::postgres(&url).unwrap()).await;

@@ -763,7 +763,7 @@ macro_rules! suite {
             }
 
             #[tokio::test]
-            #[ignore = "needs PostgreSQL, which e2e/run starts"]
+            #[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
             async fn postgres() {
                 super::$test(Subject::postgres().await).await;
             }
