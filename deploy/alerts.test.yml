@@ -25,6 +25,7 @@ tests:
       - {series: 'homing_dispatch_connected{instance="b"}', values: 1x1700}
       - {series: 'homing_dispatch_backends{instance="b"}', values: 2x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 5x1700}
+      - {series: 'homing_dispatch_event_wait_seconds{instance="b"}', values: 9x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 23x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 0x1700}
@@ -53,6 +54,7 @@ tests:
       - {series: 'homing_photos_total{instance="b",outcome="failed"}', values: 0+1x1700}
       - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 0+1x1700}
+      - {series: 'homing_dispatch_event_wait_seconds{instance="b"}', values: 0+60x1700}
       - {series: 'homing_dropped_packets_total{instance="b",reason="retired_secret"}', values: 0+1x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
@@ -84,3 +86,4 @@ tests:
           - {labels: '{alertname="HomingPhotosFail"}', value: 1}
           - {labels: '{alertname="HomingDispatchCutOff"}', value: 1}
           - {labels: '{alertname="HomingDispatchDropping"}', value: 1}
+          - {labels: '{alertname="HomingEventsWait"}', value: 1}

@@ -71,6 +71,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Dispatch is dropping messages: {{ $labels.kind }}"}
 
+      - alert: HomingEventsWait
+        expr: homing_dispatch_event_wait_seconds > 60
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has events that NATS or their stream has not taken"}
+
       - alert: HomingHandoversSlow
         expr: >
           1 - sum(rate(homing_handover_seconds_bucket{le="0.4"}[5m]))

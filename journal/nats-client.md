@@ -14,4 +14,8 @@ so one dispatcher's mistake cut every backend off in turn.
 Backends need only to publish, subscribe, log in and dial again, which takes about 800 lines in `homing-dispatch/src/nats`. The client keeps the library's timing, and its rules for TLS to announced servers.
 It differs in three ways. Nothing that is published outlives its connection. A server that was just left is tried last. Certificates are read as all of Homing's are, so a byte order mark is accepted.
 
+**Looked at again when events were rebuilt.** 0.53.0 is still the latest release, and still splits a line with `split_whitespace` (`connection.rs:265`) and demands UTF-8 of it.
+Events now need one more thing that it lacks: to write a batch and a `PING` to one named connection, and to learn which subjects the server denied before the `PONG`.
+The library reports errors to a callback, in no order with anything else, and carries unsent messages over to its next connection. So the client stays.
+
 The tests and the benchmark still use async-nats as the dispatcher, so the two check each other.

@@ -1,13 +1,12 @@
 """A stream's elections, at moments too short to aim at. The cases answer in JetStream's place."""
 
-import asyncio
 import json
 from collections.abc import Callable
+from queue import Empty
 
 from faults.cases.events import (
     PINGS,
-    connect,
-    follow,
+    Subscription,
     is_early,
     post,
     start_app,
@@ -24,27 +23,18 @@ NO_STREAM = {"total": 0, "streams": []}
 Trouble = Callable[[int, list[int]], list[object] | None]
 
 
-async def expect_order(pings: int, trouble: Trouble, listing: object = None) -> None:
+def expect_order(pings: int, trouble: Trouble, listing: object = None) -> None:
     """The stream must come to hold every ping, in order. Any listing of streams gets `listing`."""
     server = Nats().start()
-    client, events = await connect(server), await follow(server, PINGS)
-    questions = await client.subscribe("$JS.API.STREAM.LIST")
-    await client.flush()
-
-    async def mislead() -> None:
-        async for question in questions.messages:
-            if listing is not None:
-                await question.respond(json.dumps(listing).encode())
-
-    misleading = asyncio.create_task(mislead())
-    app = start_app(await asyncio.to_thread(start_fleet, backends=1, ping="E"))
-    await asyncio.to_thread(app.do, *(f"post {it + 1}" for it in range(pings)))
+    events = Subscription(server, PINGS)
+    Subscription(server, "$JS.API.STREAM.LIST").answer = listing
+    start_app(start_fleet(ping="E")).do(*(f"post {it + 1}" for it in range(pings)))
     seen: list[int] = []
     kept: list[int] = []
     while len(kept) < pings:
         try:
-            event = await events.next_msg(30)
-        except TimeoutError:
+            event = events.next_msg(30)
+        except Empty:
             expect(False, f"the stream misses a ping, and has {kept}")
         seen.append(size := len(event.data))
         if is_early(event):
@@ -53,8 +43,7 @@ async def expect_order(pings: int, trouble: Trouble, listing: object = None) -> 
             kept += [size] * (size not in kept)
             replies = [{"stream": "E", "seq": kept.index(size) + 1}]
         for reply in replies:
-            await client.publish(event.reply, json.dumps(reply).encode())
-    misleading.cancel()
+            events.call(event.respond(json.dumps(reply).encode()))
     expect(kept == sorted(kept), f"the stream keeps pings out of order: {kept}")
 
 
@@ -73,33 +62,33 @@ def first_try_of(missed: int | None, *replies: object) -> Trouble:
 def new_leader_reorders_a_batch(control: bool) -> None:
     """A stream is silent until three pings wait, and then misses the second once. In the control it does not miss it."""
     later = first_try_of(None if control else 2)
-    asyncio.run(expect_order(3, lambda it, seen: later(it, seen) if 3 in seen else []))
+    expect_order(3, lambda it, seen: later(it, seen) if 3 in seen else [])
 
 
 @case()
 def new_leader_lists_no_stream(control: bool) -> None:
     """A stream misses a ping, and JetStream lists no stream. In the control it misses none."""
-    asyncio.run(expect_order(1, first_try_of(None if control else 1), NO_STREAM))
+    expect_order(1, first_try_of(None if control else 1), NO_STREAM)
 
 
 @case()
 def new_leader_lists_no_stream_to_a_new_backend(control: bool) -> None:
     """The same, where JetStream answers that ping with an error."""
     trouble = first_try_of(None if control else 1, NO_LEADER)
-    asyncio.run(expect_order(1, trouble, NO_STREAM))
+    expect_order(1, trouble, NO_STREAM)
 
 
 @case()
 def new_backend_puts_pings_out_of_order(control: bool) -> None:
     """A stream misses a new backend's first ping, while JetStream gives only its name. In the control it misses none."""
     listing = {"total": 1, "missing": ["E"]}
-    asyncio.run(expect_order(2, first_try_of(None if control else 1), listing))
+    expect_order(2, first_try_of(None if control else 1), listing)
 
 
 @case()
 def unheard_stream_gets_pings_out_of_order(control: bool) -> None:
     """The same, where JetStream says nothing at all."""
-    asyncio.run(expect_order(2, first_try_of(None if control else 1)))
+    expect_order(2, first_try_of(None if control else 1))
 
 
 @case()
@@ -107,19 +96,15 @@ def other_streams_answer_reorders_pings(control: bool) -> None:
     """A stream is away until a second ping is seen, and another acknowledges the first. In the control no other does."""
     other: list[object] = [] if control else [{"stream": "F", "seq": 1}]
     listing = {"error": NO_LEADER["error"]}
-    asyncio.run(expect_order(2, lambda _, seen: None if 2 in seen else other, listing))
+    expect_order(2, lambda _, seen: None if 2 in seen else other, listing)
 
 
 @case()
 def away_photo_stream_holds_pings(control: bool) -> None:
     """The stream of photos' events never answers. In the control none is named."""
-
-    async def story() -> None:
-        pings = await follow(Nats().start(), PINGS)
-        app = start_app(start_fleet() if control else start_fleet(photo="E"))
-        app.do("upload 1")
-        seen = await post(app, pings, 1, 2)
-        is_held = any(map(is_early, seen)) or not app.does("ping 3", 30)
-        expect(not is_held, "pings wait for a stream of photos")
-
-    asyncio.run(story())
+    pings = Subscription(Nats().start(), PINGS)
+    app = start_app(start_fleet() if control else start_fleet(photo="E"))
+    app.do("upload 1")
+    seen = post(app, pings, 1, 2)
+    is_held = any(map(is_early, seen)) or not app.does("ping 3", 30)
+    expect(not is_held, "pings wait for a stream of photos")

@@ -3,30 +3,36 @@
 import asyncio
 import contextlib
 import json
+import threading
 import time
+from collections.abc import Coroutine
+from queue import Empty, Queue
+from typing import TypeVar
 
 import nats
-from nats.aio.client import Client
 from nats.aio.msg import Msg
-from nats.aio.subscription import Subscription
 
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, drain, wait_ready
 from rig.nats import Nats
 from rig.network import drop
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"
 QUEUED = "homing_dispatch_queued_bytes "
 PINGS = "homing.ping.*"
+T = TypeVar("T")
 
 
-def start_fleet(*more: str, backends: int = 1, **streams: str) -> Fleet:
+def start_fleet(
+    *more: str, backends: int = 1, ledger: Ledger | None = None, **streams: str
+) -> Fleet:
     """A fleet whose first backend has joined NATS. `streams` are those that its settings name."""
     settings = [f'dispatch.nats="nats://{BACKENDS_WAY}:4222"', *more]
     settings += [f"dispatch.streams.{kind}={name}" for kind, name in streams.items()]
-    fleet = Fleet().start(1, backends, PUBLIC, HOMING, settings)
+    fleet = Fleet(ledger=ledger).start(1, backends, PUBLIC, HOMING, settings)
     backend = fleet.backends[0]
     is_joined = until(lambda: backend.metric("homing_dispatch_connected "), 30)
     need(is_joined, "the backend did not join NATS")
@@ -47,33 +53,54 @@ def deny(right: str, subject: str) -> str:
 ALL_RIGHTS = deny("publish", "other")
 
 
-async def connect(server: Nats, login: str = "") -> Client:
-    return await nats.connect(server.url.replace("//", f"//{login}"))
+class Subscription:
+    """It has a thread of its own, since NATS drops a client that leaves its pings unanswered."""
 
+    # What it replies to each message, if anything.
+    answer: object = None
 
-async def follow(server: Nats, subject: str, login: str = "") -> Subscription:
-    client = await connect(server, login)
-    events = await client.subscribe(subject)
-    await client.flush()
-    return events
+    def __init__(self, server: Nats, subject: str, login: str = "") -> None:
+        self.loop, self.messages = asyncio.new_event_loop(), Queue[Msg]()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.client = self.call(nats.connect(server.url.replace("//", f"//{login}")))
+        self.call(self.client.subscribe(subject, cb=self.hear))
+        self.call(self.client.flush())
+
+    async def hear(self, message: Msg) -> None:
+        if self.answer is not None:
+            await message.respond(json.dumps(self.answer).encode())
+        self.messages.put(message)
+
+    def call(self, work: Coroutine[None, None, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(work, self.loop).result()
+
+    def next_msg(self, seconds: float) -> Msg:
+        """Raises `Empty` if none comes."""
+        return self.messages.get(timeout=seconds)
+
+    def is_answered(self, subject: str) -> bool:
+        with contextlib.suppress(nats.errors.Error):
+            return bool(self.call(self.client.request(subject, b"", 2)))
+        time.sleep(0.2)
+        return False
 
 
 def is_early(event: Msg) -> bool:
     return "Nats-Expected-Stream" in (event.headers or {})
 
 
-async def hear_up_to(pings: Subscription, size: int) -> list[Msg]:
+def hear_up_to(pings: Subscription, size: int) -> list[Msg]:
     """A probe's pings differ in their size. This gives what a subscriber sees, up to one of them."""
-    seen = [await pings.next_msg(60)]
+    seen = [pings.next_msg(60)]
     while len(seen[-1].data) < size:
-        seen.append(await pings.next_msg(60))
+        seen.append(pings.next_msg(60))
     return seen
 
 
-async def post(app: Probe, pings: Subscription, *sizes: int) -> list[Msg]:
+def post(app: Probe, pings: Subscription, *sizes: int) -> list[Msg]:
     """Sends pings with no wait for their outcomes, until a subscriber has seen the last."""
-    await asyncio.to_thread(app.do, *(f"post {it}" for it in sizes))
-    return await hear_up_to(pings, sizes[-1])
+    app.do(*(f"post {it}" for it in sizes))
+    return hear_up_to(pings, sizes[-1])
 
 
 def leaf_node(login: str = "", more: str = "") -> Nats:
@@ -84,80 +111,62 @@ def leaf_node(login: str = "", more: str = "") -> Nats:
 @case()
 def ping_over_nats_payload(control: bool) -> None:
     """NATS takes 64 KiB, and a ping of that size has headers too. In the control NATS has its default."""
-
-    async def story() -> None:
-        server = Nats(0, f"max_payload: {'1MB' if control else '64KB'}").start()
-        pings, app = await follow(server, PINGS), start_app(start_fleet())
-        answer = app.ask("ping 65536", 30)
-        expect(answer.startswith(("ok", "error")), "the app is never told")
-        app.do("ping")
-        is_published = len((await pings.next_msg(30)).data) == 65536
-        is_confirmed = answer.startswith("ok")
-        expect(is_published or not is_confirmed, "a confirmed ping is never published")
-        expect(is_confirmed or not control, "a ping that fits is refused")
-
-    asyncio.run(story())
+    server = Nats(0, f"max_payload: {'1MB' if control else '64KB'}").start()
+    pings, app = Subscription(server, PINGS), start_app(start_fleet())
+    answer = app.ask("ping 65536", 30)
+    expect(answer.startswith(("ok", "error")), "the app is never told")
+    app.do("ping")
+    is_published = len((pings.next_msg(30)).data) == 65536
+    is_confirmed = answer.startswith("ok")
+    expect(is_published or not is_confirmed, "a confirmed ping is never published")
+    expect(is_confirmed or not control, "a ping that fits is refused")
 
 
 @case()
 def denied_ping_is_lost(control: bool) -> None:
     """The backends' user may not publish Ann's pings, and is then given that right. In the control it always has it."""
-
-    async def story() -> None:
-        rights = ALL_RIGHTS if control else deny("publish", "homing.ping.ann")
-        server = Nats(0, rights).start()
-        pings = await follow(server, "homing.ping.ann")
-        others, fleet = await follow(server, "homing.ping.bob"), start_fleet()
-        app = start_app(fleet)
-        app.do("post 1")
-        if not control:
-            is_denied = until(lambda: "Publish Violation" in server.process.log(), 30)
-            need(is_denied, "NATS refuses nothing")
-            # A later batch shows that the backend has finished with the refused one.
-            Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping")
-            await others.next_msg(30)
-            server.reload(ALL_RIGHTS)
-        app.do("ping 2")
-        first = await pings.next_msg(30)
-        expect(len(first.data) == 1, "a ping that NATS refused is never published")
-
-    asyncio.run(story())
+    rights = ALL_RIGHTS if control else deny("publish", "homing.ping.ann")
+    server = Nats(0, rights).start()
+    pings = Subscription(server, "homing.ping.ann")
+    others, fleet = Subscription(server, "homing.ping.bob"), start_fleet()
+    app = start_app(fleet)
+    app.do("post 1")
+    if not control:
+        is_denied = until(lambda: "Publish Violation" in server.process.log(), 30)
+        need(is_denied, "NATS refuses nothing")
+        # A later batch shows that the backend has finished with the refused one.
+        Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping")
+        others.next_msg(30)
+        server.reload(ALL_RIGHTS)
+    app.do("ping 2")
+    first = pings.next_msg(30)
+    expect(len(first.data) == 1, "a ping that NATS refused is never published")
 
 
 @case()
 def mended_right_leaves_a_backend_deaf(control: bool) -> None:
     """The backends' user loses the right to subscribe, and gets it back. In the control it keeps it."""
-
-    async def story() -> None:
-        server = Nats(0, ALL_RIGHTS).start()
-        fleet, client = start_fleet(), await connect(server, "admin:any@")
-        pings = await follow(server, PINGS, "admin:any@")
-        if not control:
-            server.reload(deny("subscribe", "homing.>"))
-            log = fleet.backends[0].process.log
-            need(until(lambda: "for Subscription" in log(), 30), "nothing is refused")
-            # A first try to subscribe again is refused too.
-            until(lambda: "Subscription Violation" in server.process.log(), 5)
-        start_app(fleet).do("post 1")
-        server.reload(ALL_RIGHTS)
-        end = time.monotonic() + 30
-        while True:
-            try:
-                await client.request("homing.online", b"", 2)
-                break
-            except nats.errors.Error:
-                expect(time.monotonic() < end, "the backend hears no request")
-                await asyncio.sleep(0.2)
-        Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping 2")
-        await hear_up_to(pings, 2)
-
-    asyncio.run(story())
+    server = Nats(0, ALL_RIGHTS).start()
+    fleet = start_fleet()
+    pings = Subscription(server, PINGS, "admin:any@")
+    if not control:
+        server.reload(deny("subscribe", "homing.>"))
+        log = fleet.backends[0].process.log
+        need(until(lambda: "for Subscription" in log(), 30), "nothing is refused")
+        # A first try to subscribe again is refused too.
+        until(lambda: "Subscription Violation" in server.process.log(), 5)
+    start_app(fleet).do("post 1")
+    server.reload(ALL_RIGHTS)
+    is_heard = until(lambda: pings.is_answered("homing.online"), 30)
+    expect(is_heard, "the backend hears no request")
+    Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping 2")
+    hear_up_to(pings, 2)
 
 
-async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
+def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
     """A backend takes a ping while it is cut from NATS."""
     server = Nats().start()
-    pings, fleet = await follow(server, PINGS), start_fleet()
+    pings, fleet = Subscription(server, PINGS), start_fleet()
     backend, app = fleet.backends[0], start_app(fleet)
     app.do("ping 1")
     need(until(lambda: not backend.metric(QUEUED), 30), "events wait before the cut")
@@ -174,70 +183,62 @@ async def kill_with_a_ping(backend_dies: bool, app_dies: bool) -> None:
     mend()
     if is_confirmed or not (app_dies and backend_dies):
         try:
-            await hear_up_to(pings, 2)
-        except nats.errors.TimeoutError:
+            hear_up_to(pings, 2)
+        except Empty:
             expect(False, "a confirmed ping is never published")
 
 
 @case()
 def confirmed_ping_dies_with_a_node(control: bool) -> None:
     """A backend is killed with a ping that NATS has yet to take. In the control it lives."""
-    asyncio.run(kill_with_a_ping(not control, False))
+    kill_with_a_ping(not control, False)
 
 
 @case()
 def confirmed_ping_dies_with_its_app(control: bool) -> None:
     """The same, but the app is killed too, so it must not have been told. In the control only the app is killed."""
-    asyncio.run(kill_with_a_ping(not control, True))
+    kill_with_a_ping(not control, True)
 
 
 @case()
 def arrival_dies_with_a_link(control: bool) -> None:
     """A driver arrives, and the link to NATS breaks while that event is on its way. In the control it holds."""
-
-    async def story() -> None:
-        server = Nats().start()
-        arrivals, fleet = await follow(server, "homing.arrived.*"), start_fleet()
-        backend = fleet.backends[0]
-        # Only the event is large enough to be dropped, so the backend sees the link work just before.
-        large = f"ip daddr {BACKENDS_WAY} meta l4proto tcp meta length > 400"
-        mend = (lambda: None) if control else drop(large)
-        Probe("courier", PUBLIC, fleet.ca, fleet.token("~" * 64)).do("post 1")
-        if not control:
-            is_lost = until(lambda: "lost NATS" in backend.process.log(), 30)
-            need(is_lost, "the link did not break")
-        mend()
-        # A backend that regains its place announces its drivers again, which must not count.
-        with contextlib.suppress(nats.errors.TimeoutError):
-            while json.loads((await arrivals.next_msg(30)).data)["number"] != 1:
-                pass
-            return
-        expect(False, "an arrival is never published")
-
-    asyncio.run(story())
+    server = Nats().start()
+    arrivals, fleet = Subscription(server, "homing.arrived.*"), start_fleet()
+    backend = fleet.backends[0]
+    # Only the event is large enough to be dropped, so the backend sees the link work just before.
+    large = f"ip daddr {BACKENDS_WAY} meta l4proto tcp meta length > 400"
+    mend = (lambda: None) if control else drop(large)
+    Probe("courier", PUBLIC, fleet.ca, fleet.token("~" * 64)).do("post 1")
+    if not control:
+        is_lost = until(lambda: "lost NATS" in backend.process.log(), 30)
+        need(is_lost, "the link did not break")
+    mend()
+    # A backend that regains its place announces its drivers again, which must not count.
+    with contextlib.suppress(Empty):
+        while json.loads((arrivals.next_msg(30)).data)["number"] != 1:
+            pass
+        return
+    expect(False, "an arrival is never published")
 
 
 @case()
 def young_backends_drain_repeats_pings(control: bool) -> None:
     """A new backend is drained, on a server where JetStream's subjects go unanswered. In the control nobody listens there."""
-
-    async def story() -> None:
-        server = Nats().start()
-        pings = await follow(server, PINGS)
-        if not control:
-            await follow(server, "$JS.API.>")
-        fleet = start_fleet(backends=2)
-        backend, spare = fleet.backends
-        drain(spare)
-        app = start_app(fleet)
-        for size in range(1, 100, 10):
-            await post(app, pings, *range(size, size + 10))
-        wait_ready(spare.start())
-        drain(backend)
-        seen = [len(it.data) for it in await post(app, pings, 101)]
-        expect(1 not in seen, "a drain repeats an old ping")
-
-    asyncio.run(story())
+    server = Nats().start()
+    pings = Subscription(server, PINGS)
+    if not control:
+        Subscription(server, "$JS.API.>")
+    fleet = start_fleet(backends=2)
+    backend, spare = fleet.backends
+    drain(spare)
+    app = start_app(fleet)
+    for size in range(1, 100, 10):
+        post(app, pings, *range(size, size + 10))
+    wait_ready(spare.start())
+    drain(backend)
+    seen = [len(it.data) for it in post(app, pings, 101)]
+    expect(1 not in seen, "a drain repeats an old ping")
 
 
 def start_hub(has_leaf: bool) -> Nats:
@@ -268,51 +269,37 @@ def api_as(server: Nats, login: str, call: str, **body: object) -> dict[str, int
 @case()
 def unanswered_listing_keeps_events(control: bool) -> None:
     """JetStream is off for the backend's account, which has a leaf node, so NATS never answers for it. In the control it has none."""
-
-    async def story() -> None:
-        pings, fleet = await follow(start_hub(not control), PINGS), start_fleet()
-        await post(start_app(fleet), pings, 1)
-        is_rid = until(lambda: not fleet.backends[0].metric(QUEUED), 60)
-        expect(is_rid, "events are kept for a stream that there is not")
-
-    asyncio.run(story())
+    pings, fleet = Subscription(start_hub(not control), PINGS), start_fleet()
+    post(start_app(fleet), pings, 1)
+    is_rid = until(lambda: not fleet.backends[0].metric(QUEUED), 60)
+    expect(is_rid, "events are kept for a stream that there is not")
 
 
 @case()
 def new_backend_starves_another_account(control: bool) -> None:
     """The same, where a stream in another account keeps the pings."""
-
-    async def story() -> None:
-        hub = start_hub(not control)
-        api_as(hub, "j:j@", "STREAM.CREATE.E", name="E", subjects=[PINGS])
-        pings, fleet = await follow(hub, PINGS), start_fleet()
-        await post(start_app(fleet), pings, 1, 2, 3)
-        fleet.backends[0].kill()
-        has_all = until(
-            lambda: api_as(hub, "j:j@", "STREAM.INFO.E")["messages"] == 3, 30
-        )
-        expect(has_all, "the stream lacks a ping")
-
-    asyncio.run(story())
+    hub = start_hub(not control)
+    api_as(hub, "j:j@", "STREAM.CREATE.E", name="E", subjects=[PINGS])
+    pings, fleet = Subscription(hub, PINGS), start_fleet()
+    post(start_app(fleet), pings, 1, 2, 3)
+    fleet.backends[0].kill()
+    has_all = until(lambda: api_as(hub, "j:j@", "STREAM.INFO.E")["messages"] == 3, 30)
+    expect(has_all, "the stream lacks a ping")
 
 
 @case()
 def gone_stream_repeats_a_stale_ping(control: bool) -> None:
     """A lone server with a stream that no setting names is restarted with JetStream off. In the control it stays on."""
-
-    async def story() -> None:
-        server = Nats(jetstream=True).start()
-        server.add_stream("E", PINGS)
-        pings, app = await follow(server, PINGS), start_app(start_fleet())
-        await post(app, pings, 1)
-        app.do("ping 1")
-        server.kill()
-        server.jetstream = control
-        server.configure("")
-        pings = await follow(server.start(), PINGS)
-        await post(app, pings, 2)
-        await asyncio.sleep(12)
-        seen = [len(it.data) for it in await post(app, pings, 3)]
-        expect(seen == [3], f"an old ping is published again: {seen}")
-
-    asyncio.run(story())
+    server = Nats(jetstream=True).start()
+    server.add_stream("E", PINGS)
+    pings, app = Subscription(server, PINGS), start_app(start_fleet())
+    post(app, pings, 1)
+    app.do("ping 1")
+    server.kill()
+    server.jetstream = control
+    server.configure("")
+    pings = Subscription(server.start(), PINGS)
+    post(app, pings, 2)
+    time.sleep(12)
+    seen = [len(it.data) for it in post(app, pings, 3)]
+    expect(seen == [3], f"an old ping is published again: {seen}")

@@ -1,20 +1,15 @@
 """Events that a named JetStream stream must keep, on real servers."""
 
-import asyncio
 import base64
-import contextlib
-import time
-
-import nats
+from queue import Empty
 
 from faults.cases.events import (
     ALL_RIGHTS,
     PINGS,
     QUEUED,
+    Subscription,
     api_as,
-    connect,
     deny,
-    follow,
     hear_up_to,
     leaf_node,
     post,
@@ -53,26 +48,28 @@ class Cluster:
         self.others[0].add_stream("E", f"homing.{kind}.*")
         self.holder = servers[self.others[0].leader("E")]
         streams = {kind: "E"} | ({"domain": domain} if domain else {})
-        self.fleet = start_fleet('backend.drain="2s"', backends=1, **streams)
+        self.fleet = start_fleet(
+            'backend.drain="2s"', backends=1, ledger=None, **streams
+        )
         self.backend = self.fleet.backends[0]
 
     def restart_backend(self) -> None:
         self.backend.kill()
         wait_ready(self.backend.start())
 
-    async def ping_thrice(self) -> None:
+    def ping_thrice(self) -> None:
         """Returns when subscribers have seen them all."""
-        await post(start_app(self.fleet), await follow(self.plain, PINGS), 1, 2, 3)
+        post(start_app(self.fleet), Subscription(self.plain, PINGS), 1, 2, 3)
 
 
-async def ping_in_an_outage(kind: str, is_away: bool, settings: str = "") -> bool:
+def ping_in_an_outage(kind: str, is_away: bool, settings: str = "") -> bool:
     """Whether the stream gets an event of Ann's, who arrives and pings while it may be away."""
     cluster = Cluster(kind, settings)
-    live = await follow(cluster.plain, f"homing.{kind}.*")
+    live = Subscription(cluster.plain, f"homing.{kind}.*")
     if is_away:
         cluster.holder.kill()
     start_app(cluster.fleet).do("post 1")
-    await live.next_msg(30)
+    live.next_msg(30)
     if is_away:
         cluster.holder.start()
     return until(lambda: count(cluster.holder), 30)
@@ -81,7 +78,7 @@ async def ping_in_an_outage(kind: str, is_away: bool, settings: str = "") -> boo
 @case()
 def stream_behind_a_plain_server(control: bool) -> None:
     """A ping comes while its stream is away. In the control the stream stays."""
-    is_kept = asyncio.run(ping_in_an_outage("ping", not control))
+    is_kept = ping_in_an_outage("ping", not control)
     expect(is_kept, "the stream misses a ping")
 
 
@@ -89,14 +86,14 @@ def stream_behind_a_plain_server(control: bool) -> None:
 def unlisted_stream_misses_events(control: bool) -> None:
     """The same, where the backend's user may not list streams. In the control it may."""
     settings = "" if control else deny("publish", "$JS.API.STREAM.LIST")
-    is_kept = asyncio.run(ping_in_an_outage("ping", True, settings))
+    is_kept = ping_in_an_outage("ping", True, settings)
     expect(is_kept, "the stream misses a ping")
 
 
 @case()
 def stream_misses_an_arrival(control: bool) -> None:
     """A driver arrives while the stream of arrivals is away. In the control it stays."""
-    is_kept = asyncio.run(ping_in_an_outage("arrived", not control))
+    is_kept = ping_in_an_outage("arrived", not control)
     expect(is_kept, "the stream misses an arrival")
 
 
@@ -132,59 +129,57 @@ def ping_is_saved_before_its_stream_has_it(control: bool) -> None:
     need(count(cluster.holder) == 2, "the stream lacks a saved ping")
 
 
-async def start_with_a_leaf(name: str, has_pings: bool, is_told: bool) -> Cluster:
+def start_with_a_leaf(name: str, has_pings: bool, is_told: bool) -> Cluster:
     """A leaf node has a stream of this name. `is_told` says that the plain server knows its own domain."""
     hub = 'leafnodes { listen: "127.0.0.1:7422" }\n'
     hub += "jetstream { enabled: false, domain: hub }" if is_told else ""
     cluster = Cluster("ping", hub, "hub")
     leaf = leaf_node(more="jetstream { store_dir: leaf, domain: leaf }")
     leaf.add_stream(name, "joined", *[PINGS] * has_pings)
-    client, end = await connect(cluster.plain), time.monotonic() + 60
-    while True:
-        with contextlib.suppress(nats.errors.Error):
-            await client.request("joined", b"", 2)
-            return cluster
-        need(time.monotonic() < end, "the leaf node has not joined")
-        await asyncio.sleep(0.2)
+    client = Subscription(cluster.plain, "nothing")
+    need(
+        until(lambda: client.is_answered("joined"), 60), "the leaf node has not joined"
+    )
+    return cluster
 
 
-async def ping_beside_a_leaf(
+def ping_beside_a_leaf(
     name: str, has_pings: bool, is_new: bool = False, is_told: bool = True
 ) -> None:
     """Pings come while their stream is away."""
-    cluster = await start_with_a_leaf(name, has_pings, is_told)
+    cluster = start_with_a_leaf(name, has_pings, is_told)
     cluster.holder.kill()
     if is_new:
         cluster.restart_backend()
-    await cluster.ping_thrice()
+    cluster.ping_thrice()
     expect_pings(cluster.holder.start(), 3)
 
 
 @case()
 def other_stream_answers_for_a_lost_one(control: bool) -> None:
     """A stream beyond a leaf node acknowledges the pings of one that is away. In the control it keeps none."""
-    asyncio.run(ping_beside_a_leaf("F", not control))
+    ping_beside_a_leaf("F", not control)
 
 
 @case()
 def namesake_answers_a_new_backend(control: bool) -> None:
     """The same, where both streams have one name, and the backend starts during the outage."""
-    asyncio.run(ping_beside_a_leaf("E", not control, is_new=True))
+    ping_beside_a_leaf("E", not control, is_new=True)
 
 
 @case()
 def namesake_answers_through_a_plain_server(control: bool) -> None:
     """Both streams have one name, and the backend's server does not know its domain. In the control it does."""
-    asyncio.run(ping_beside_a_leaf("E", True, is_told=control))
+    ping_beside_a_leaf("E", True, is_told=control)
 
 
-async def ping_without_jetstream(is_new: bool, seconds: float) -> None:
+def ping_without_jetstream(is_new: bool, seconds: float) -> None:
     cluster = Cluster("ping")
     for server in cluster.others:
         server.kill()
     if is_new:
         cluster.restart_backend()
-    await cluster.ping_thrice()
+    cluster.ping_thrice()
     until(lambda: not cluster.backend.metric(QUEUED), seconds)
     for server in cluster.others:
         server.start()
@@ -194,62 +189,52 @@ async def ping_without_jetstream(is_new: bool, seconds: float) -> None:
 @case()
 def new_backend_on_a_plain_server_loses_pings(control: bool) -> None:
     """A backend starts while every server with JetStream is away. In the control it ran before."""
-    asyncio.run(ping_without_jetstream(not control, 0))
+    ping_without_jetstream(not control, 0)
 
 
 @case()
 def new_backend_gives_jetstream_up(control: bool) -> None:
     """The same, where those servers stay away for 40 s. In the control they return at once."""
-    asyncio.run(ping_without_jetstream(True, 0 if control else 40))
+    ping_without_jetstream(True, 0 if control else 40)
 
 
 @case()
 def brief_refusal_unguards_a_stream(control: bool) -> None:
     """NATS refuses all pings for a moment, while a stream is away and lacks some. In the control it refuses nothing."""
-
-    async def story() -> None:
-        cluster = Cluster("ping", ALL_RIGHTS)
-        cluster.holder.kill()
-        await cluster.ping_thrice()
-        if not control:
-            cluster.plain.reload(deny("publish", PINGS))
-            log = cluster.plain.process.log
-            need(until(lambda: "Publish Violation" in log(), 30), "nothing is refused")
-            cluster.plain.reload(ALL_RIGHTS)
-        expect_pings(cluster.holder.start(), 3)
-
-    asyncio.run(story())
+    cluster = Cluster("ping", ALL_RIGHTS)
+    cluster.holder.kill()
+    cluster.ping_thrice()
+    if not control:
+        cluster.plain.reload(deny("publish", PINGS))
+        log = cluster.plain.process.log
+        need(until(lambda: "Publish Violation" in log(), 30), "nothing is refused")
+        cluster.plain.reload(ALL_RIGHTS)
+    expect_pings(cluster.holder.start(), 3)
 
 
 @case()
 def cut_nats_server_keeps_events(control: bool) -> None:
     """A ping goes to a NATS server that is cut from its cluster, which then heals. In the control there is no cut."""
-
-    async def story() -> None:
-        cluster = Cluster("ping")
-        near, far = [await follow(it, PINGS) for it in (cluster.plain, cluster.holder)]
-        app = start_app(cluster.fleet)
-        app.do("saved 1")
-        mend = None
-        if not control:
-            # The backend's server has no route left, whichever end dialled.
-            ports = ", ".join(
-                str(it.route_port) for it in (cluster.plain, *cluster.others)
-            )
-            mend = drop(f"tcp dport {{ {ports} }}", "reject with tcp reset")
-            log = cluster.plain.process.log
-            is_cut = until(lambda: log().count("Router connection closed") >= 3, 30)
-            need(is_cut, "the routes are not cut")
-        await post(app, near, 2)
-        if mend:
-            mend()
-        try:
-            await hear_up_to(far, 2)
-        except nats.errors.TimeoutError:
-            expect(False, "a ping reaches only one server's subscribers")
-        expect_pings(cluster.holder, 2)
-
-    asyncio.run(story())
+    cluster = Cluster("ping")
+    near, far = [Subscription(it, PINGS) for it in (cluster.plain, cluster.holder)]
+    app = start_app(cluster.fleet)
+    app.do("saved 1")
+    mend = None
+    if not control:
+        # The backend's server has no route left, whichever end dialled.
+        ports = ", ".join(str(it.route_port) for it in (cluster.plain, *cluster.others))
+        mend = drop(f"tcp dport {{ {ports} }}", "reject with tcp reset")
+        log = cluster.plain.process.log
+        is_cut = until(lambda: log().count("Router connection closed") >= 3, 30)
+        need(is_cut, "the routes are not cut")
+    post(app, near, 2)
+    if mend:
+        mend()
+    try:
+        hear_up_to(far, 2)
+    except Empty:
+        expect(False, "a ping reaches only one server's subscribers")
+    expect_pings(cluster.holder, 2)
 
 
 @case()
@@ -268,7 +253,7 @@ def stream_on_a_later_page(control: bool) -> None:
     expect_pings(server, 2)
 
 
-async def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
+def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
     """Two accounts each keep the pings. Says whether the other account's stream gets them promptly."""
     accounts = """no_auth_user: h
         accounts {
@@ -289,14 +274,14 @@ async def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
             lambda: api_as(near, "a:a@", "STREAM.INFO.E")["messages"] >= pings, seconds
         )
 
-    pings = await follow(near, PINGS)
-    app = start_app(start_fleet(backends=1, **streams))
+    pings = Subscription(near, PINGS)
+    app = start_app(start_fleet(backends=1, ledger=None, **streams))
     app.do("ping 1")
     if is_paused:
         far.pause()
-    await post(app, pings, 2)
+    post(app, pings, 2)
     need(other_holds(2, 30), "the first ping of the outage is held")
-    await post(app, pings, 3)
+    post(app, pings, 3)
     is_prompt = other_holds(3, 3 if is_paused else 30)
     far.resume()
     expect(other_holds(3, 60), "the other account's stream loses a ping")
@@ -308,11 +293,11 @@ async def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
 @case()
 def lost_stream_delays_another_account(control: bool) -> None:
     """The server of a stream that no setting names is paused. In the control it runs."""
-    is_prompt = asyncio.run(pause_one_accounts_stream(not control))
+    is_prompt = pause_one_accounts_stream(not control)
     expect(is_prompt, "another account's stream waits")
 
 
 @case()
 def named_stream_starves_another_account(control: bool) -> None:
     """The same with a named stream. The other then waits for it, and must lose nothing."""
-    asyncio.run(pause_one_accounts_stream(not control, ping="E"))
+    pause_one_accounts_stream(not control, ping="E")

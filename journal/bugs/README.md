@@ -9,7 +9,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
-- [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
@@ -33,9 +32,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
-- [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
-- [Draining a backend in its first 30 s can repeat all its pings](young-backend-drain-repeats-pings.md)
 
 ## Partly fixed
 
@@ -45,12 +42,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
-- [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
-- [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
@@ -59,17 +54,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
-- [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
-- [A backend that started on a server without JetStream kept nothing for a stream that was away](new-backend-on-a-plain-server-loses-pings.md)
-- [A backend that started while a stream was away gave it new pings before the missed ones](new-backend-puts-pings-out-of-order.md)
 - [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
-- [Another stream's answer settled the pings of a stream that was away](other-stream-answers-for-a-lost-one.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
-- [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)
 - [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
 - [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
@@ -82,13 +72,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Proven impossible to fix
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
-- [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
 - [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
+- [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
 - [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
 - [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
 - [While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift](old-backend-restamps-a-revocation.md)
@@ -112,6 +102,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
 - [Announced NATS servers delayed a redial, or were not used](announced-servers-delay-a-redial.md)
+- [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [A backend that started while the photos' stream was away repeated every ping](away-photo-stream-repeats-every-ping.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
@@ -151,6 +142,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
+- [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [32 photos of one byte took a backend from 82 to 1,000 MiB](conflicts-read-outside-the-budget.md)
 - [Stopping `homing connect` left the service's connections open for three minutes](connect-exit-leaves-connections.md)
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
@@ -172,6 +164,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A few seconds of dead Wi-Fi before a move lost the session, if the new network's first port was dead](dead-zone-then-move-strands-session.md)
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
+- [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
 - [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
@@ -185,6 +178,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A node that drained on SIGTERM dropped SIGHUP](draining-node-ignores-sighup.md)
 - [A handler that returned lost a stream finished through `with_connection`, and the codes of resets and stops](dropped-session-loses-last-frames.md)
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
+- [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
 - [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
 - [A front's error page gave false receipts and false conflicts, and then stopped the fleet's photos](error-page-gives-false-receipts.md)
@@ -274,6 +268,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend did not dial a living NATS server that had failed in an earlier outage](nats-redial-starves-a-living-server.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
 - [A backend with direct return that had served only a near client missed the loss of its default route](near-client-hides-a-backends-lost-route.md)
+- [A backend that started on a server without JetStream kept nothing for a stream that was away](new-backend-on-a-plain-server-loses-pings.md)
+- [A backend that started while a stream was away gave it new pings before the missed ones](new-backend-puts-pings-out-of-order.md)
 - [A new backend kept events from a stream in another account](new-backend-starves-another-accounts-stream.md)
 - [Balancers that returned at new addresses gave no verdict and rotated no key](new-balancer-addresses-never-whole.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
@@ -312,12 +308,14 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that returned from a pause or a cut went on serving a revoked driver's open session](open-session-outlives-revocation.md)
 - [An `openStream()` that waited for a stream stayed with the draining session, and failed with it](open-stream-waits-on-a-draining-session.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
+- [Another stream's answer settled the pings of a stream that was away](other-stream-answers-for-a-lost-one.md)
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
+- [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
@@ -418,6 +416,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [On Garage, one read that reached another bucket overwrote a confirmed photo](stray-read-overwrites-a-photo.md)
 - [`open_bi` waits for good with only 90 of 100 streams open](stream-credit-withheld.md)
 - [A planned change of a stream's leader put old pings after newer ones](stream-gets-pings-out-of-order.md)
+- [A JetStream stream that is away still misses some events](stream-misses-events.md)
 - [After one short outage, a stream went on losing pings for as long as the load lasted](stream-never-catches-up.md)
 - [After every balancer had drained, one at a new address ended living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
@@ -474,4 +473,5 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend on the wrong store could be ready, if it was asked just after its start](wrong-store-is-ready-at-its-start.md)
 - [A test of XDP failed now and then on a loaded machine](xdp-test-meets-its-own-port.md)
 - [A folder's last step was swept away once its backend had run for a year](year-old-trail-is-swept.md)
+- [Draining a backend in its first 30 s can repeat all its pings](young-backend-drain-repeats-pings.md)
 - [A copy that lacked the last few seconds got receipts when it was put behind running backends](young-copy-gets-receipts.md)

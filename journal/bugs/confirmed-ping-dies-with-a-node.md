@@ -1,6 +1,6 @@
 # A confirmed ping was lost if its backend or NATS server died
 
-Status: partly fixed
+Status: fixed
 
 The benchmark of dispatch lost 191 to 441 of 400,000 pings when it killed a NATS server. Those that the server had not yet taken [are sent again](events-lost-in-a-nats-cut.md).
 A ping was also lost if its backend died before publishing it.
@@ -20,3 +20,5 @@ A backend holds 64 bytes for each session whose phone is keeping pings.
 
 **What is left.** The ping is lost if the app ends too before its next session, which `faults/run confirmed-ping-dies-with-its-app` shows. Pings are kept in memory, and a write to the phone's disk for each has not been tried.
 No design over core NATS covers a server that dies between taking a ping and passing it on, since it acknowledges nothing on a subscriber's behalf. The sequence in `Nats-Msg-Id` shows such a gap.
+
+**The final fix.** A ping is now confirmed only as saved, by its stream, or as sent, by the NATS server. See [named streams](../events.md).

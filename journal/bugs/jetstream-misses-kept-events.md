@@ -14,6 +14,6 @@ which subjects the streams keep.
 **Cost.** Each event that a stream keeps gets an acknowledgement.
 
 **Regressions.** The first fix held all events until every stream had a leader, for up to 60 s. A healthy stream's acknowledgements began that time anew for a lost one, so one batch a minute got out.
-A backend also stopped with events held. [The present design](../streams.md) holds nothing back.
+A backend also stopped with events held. [The present design](../discovered-streams.md) holds nothing back.
 
 **Rejected.** Learning of a stream from its acknowledgements alone needs no permission. But a backend that starts during the outage would know of none, and a stream of one driver's pings would look like one that is down.

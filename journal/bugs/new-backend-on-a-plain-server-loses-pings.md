@@ -1,6 +1,6 @@
 # A backend that started on a server without JetStream kept nothing for a stream that was away
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the clients and connectors found it. The stream got none of the pings that came before the backend's first listing.
 
@@ -17,3 +17,5 @@ The independent test of the clients and connectors found it. The stream got none
 
 **Rejected.** With copies kept for ever, each phone of a fleet without JetStream would repeat 1,024 pings on every new session.
 Making events wait for their turn unless NATS says "no responders" was tried. A cluster of NATS 2.9 with no JetStream is silent too, so it repeated each backend's first pings and held up its drain.
+
+**The final fix.** With [named streams](../events.md), a backend waits for its stream however long JetStream is silent.

@@ -1,6 +1,6 @@
 # A backend that started while a stream was away gave it new pings before the missed ones
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the clients and connectors found it. The stream was back before JetStream had listed its subjects.
 
@@ -16,3 +16,5 @@ The independent test of the clients and connectors found it. The stream was back
 `faults/run other-streams-answer-reorders-pings` shows the first. `faults/run unheard-stream-gets-pings-out-of-order` shows the second, and [closing it](new-backend-on-a-plain-server-loses-pings.md) would cost every fleet without JetStream.
 
 **Rejected.** Holding everything until the listing would close the first gap. But it would starve streams that are well while JetStream has no leader, and they would lose photos' events with each backend that stops.
+
+**The final fix.** With [named streams](../events.md), a driver's next event goes only when the last is acknowledged, from a backend's first event on.

@@ -1,6 +1,6 @@
 # A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the clients found it. With `max_payload: 64KB`, a legal ping was confirmed and never published, and no counter moved. A stream that kept pings then waited for it, and other drivers' pings came up to 19 times.
 
@@ -13,3 +13,5 @@ The independent test of the clients found it. With `max_payload: 64KB`, a legal 
 **Cost.** `homing check`, and so a reload through systemd, fails until the server's limit is raised.
 
 **Test.** `a_ping_over_the_servers_limit_is_counted_and_holds_up_no_other`. The case `ping-over-nats-payload` shows what remains.
+
+**The final fix.** Such a ping is now refused, and the app gets an error. See [named streams](../events.md).

@@ -6,6 +6,6 @@ The independent test of the second fixes for JetStream found it. With a stream l
 
 **Cause.** The backend gave up on the stream only in its last second, and each batch takes a round trip.
 
-**Fix.** At first it gave up halfway through its drain. Now [no event waits for a stream](../streams.md).
+**Fix.** At first it gave up halfway through its drain. Now [no event waits for a stream](../discovered-streams.md).
 
 **Test.** `a_backend_that_stops_waits_for_a_stream_and_its_subscribers_do_not`.

@@ -1,6 +1,6 @@
 # A JetStream stream that is away still misses some events
 
-Status: open
+Status: fixed
 
 It is what remains of [the events that a stream missed](jetstream-misses-kept-events.md). Release 0.2 has all of it.
 
@@ -12,3 +12,5 @@ or come to them twice, or be missed by the stream. These events are promised onc
 Handing them to another backend would not cover a death, or the last backend. `faults/run stream-outlasts-a-drain` shows it.
 
 **A user that may not list streams.** Its backend cannot tell a stream that is away from none, and logs the permission that it needs. `faults/run unlisted-stream-misses-events` shows it.
+
+**The final fix.** With [named streams](../events.md), arrivals wait for their stream and may repeat, photos' events wait in the ledger, and no listing is needed.

@@ -120,7 +120,7 @@ impl Dispatch {
         let link = Link {
             courier: courier.clone(),
             deliveries: Deliveries::new(courier.clone()),
-            queries: Queries::new(membership.ledger),
+            queries: Queries::new(membership.ledger.clone()),
             shared: Arc::clone(&shared),
         };
         let dispatch = Self(Arc::clone(&shared));
@@ -140,6 +140,8 @@ impl Dispatch {
             let letters = publisher::letters(Arc::clone(&shared));
             tokio::spawn(unconstrained(letters));
             tokio::spawn(unconstrained(shared.events.clone().publish(has_spare)));
+            let (events, own) = (shared.events.clone(), Self(Arc::clone(&shared)));
+            tokio::spawn(events.relay_photos(membership.ledger, move || own.is_connected()));
             tokio::spawn(publisher::online(Arc::clone(&shared), courier, asked));
             switchboard.run(moves).await;
             shared.published().await;
@@ -231,7 +233,8 @@ impl Dispatch {
 
 impl Shared {
     async fn published(&self) {
-        while !self.events.is_empty() || self.outbox.bytes() > 0 {
+        self.events.finish().await;
+        while self.outbox.bytes() > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }

@@ -6,19 +6,22 @@
 mod allowance;
 mod check;
 mod message;
+mod photos;
 mod publisher;
 mod queue;
+#[cfg(test)]
+mod simulation;
 mod streams;
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use homing_courier::{
-    Activity, ActivityKind, Courier, Name, Ping, PingOutcome, PingOwner, PingTicket, Visit,
+    Activity, ActivityKind, Courier, Mark, Name, Ping, PingOutcome, PingOwner, PingTicket, Visit,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub use self::check::StreamReport;
@@ -37,8 +40,12 @@ pub struct Events {
     started: Instant,
     state: Mutex<State>,
     added: Notify,
-    /// A stream's answer has let another event go.
+    /// Events that had to wait for others may now go.
     unblocked: Notify,
+    /// This backend has given a receipt, so the ledger has an event.
+    receipted: Notify,
+    /// The backend is about to exit. A receiver is held until its relays have done.
+    finishing: watch::Sender<bool>,
 }
 
 struct State {
@@ -48,12 +55,18 @@ struct State {
     /// How many events have had each fate.
     fates: [u64; 3],
     declined_pings: u64,
+    /// The photos' events that have been settled, by part and number, until their relay takes them.
+    published: Vec<(usize, u64)>,
 }
 
 /// Who is told of an event's fate.
 enum Source {
     Phone(PingTicket),
     Backend,
+    /// A part of the ledger, and the event's number there.
+    Ledger(usize, u64),
+    #[cfg(test)]
+    Simulated(tokio::sync::oneshot::Sender<Fate>),
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +86,7 @@ impl Events {
             numbers: Default::default(),
             fates: Default::default(),
             declined_pings: 0,
+            published: Vec::new(),
         };
         Arc::new(Self {
             backend,
@@ -83,6 +97,8 @@ impl Events {
             state: Mutex::new(state),
             added: Notify::new(),
             unblocked: Notify::new(),
+            receipted: Notify::new(),
+            finishing: watch::Sender::new(false),
         })
     }
 
@@ -103,10 +119,7 @@ impl Events {
             ActivityKind::Departed { cause, .. } => {
                 (Kind::Departed, json!({"cause": cause.to_string()}))
             }
-            ActivityKind::Photo { delivery, bytes } => (
-                Kind::Photo,
-                json!({"delivery": delivery.as_str(), "bytes": bytes}),
-            ),
+            ActivityKind::Photo { .. } => return self.receipted.notify_waiters(),
             _ => return,
         };
         let state = &mut self.state.lock();
@@ -131,8 +144,7 @@ impl Events {
         let name = backend.to_string().parse().expect("an ID is a short name");
         let id = format_args!("{backend}-gone-{lease}");
         let message = Message::new(Kind::Gone, name, id, body.to_string().as_bytes().into());
-        (self.state.lock().queue).add(self.now(), message, Source::Backend);
-        self.added.notify_one();
+        self.add(message, Source::Backend);
     }
 
     /// The lock is held from the numbering to the queueing, which keeps the numbers in order.
@@ -152,7 +164,17 @@ impl Events {
 
     /// Whether every event so far has been settled.
     pub fn is_empty(&self) -> bool {
-        self.state.lock().queue.waiting_since().is_none()
+        self.state.lock().queue.oldest().is_none()
+    }
+
+    /// Waits until every event so far has been settled, however long that takes. Photos' events
+    /// are left to other backends from then on.
+    pub async fn finish(&self) {
+        self.finishing.send_replace(true);
+        self.finishing.closed().await;
+        while !self.is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 
     /// For a backend that is about to exit.
@@ -171,7 +193,7 @@ impl Events {
     pub fn stats(&self) -> EventStats {
         let state = self.state.lock();
         let (queue, [saved, sent, refused]) = (&state.queue, state.fates);
-        let since = queue.waiting_since();
+        let since = queue.oldest().map(|it| it.1);
         EventStats {
             queued_bytes: Class::ALL.map(|it| queue.bytes(it)).iter().sum(),
             oldest: since.map_or(Duration::ZERO, |it| self.now().saturating_sub(it)),
@@ -189,12 +211,61 @@ impl Events {
         self.started.elapsed()
     }
 
+    fn room(&self, class: Class) -> usize {
+        self.state.lock().queue.room(class)
+    }
+
+    fn add(&self, message: Message, source: Source) {
+        self.state.lock().queue.add(self.now(), message, source);
+        self.added.notify_one();
+    }
+
+    /// A ping that finds no room stays on its phone, which is asked for it later.
+    fn offer_ping(&self, driver: Name, mark: Option<Mark>, bytes: Arc<[u8]>, source: Source) {
+        let name = escape(driver.as_str());
+        let id = match mark {
+            Some(mark) => format!("{name}.{:x}.{}", mark.instance, mark.sequence),
+            None => format!(
+                "{}-ping-{}",
+                self.backend,
+                self.state.lock().next_number(Kind::Ping)
+            ),
+        };
+        let mut message = Message::new(Kind::Ping, driver.clone(), id, bytes);
+        message.headers.add("Homing-Time-Ms", unix_micros() / 1000);
+        let mut state = self.state.lock();
+        if state.queue.has_room_for(Class::Pings, &driver) {
+            state.queue.add(self.now(), message, source);
+            self.added.notify_one();
+        } else {
+            state.declined_pings += 1;
+        }
+    }
+
+    fn take_published(&self, part: usize) -> Vec<u64> {
+        let published = &mut self.state.lock().published;
+        Vec::from_iter(published.extract_if(.., |it| it.0 == part).map(|it| it.1))
+    }
+
+    /// Leaves a part's events to its next relay.
+    fn withdraw_photos(&self, part: usize) {
+        let mut state = self.state.lock();
+        (state.queue).withdraw(|source| matches!(source, Source::Ledger(own, _) if *own == part));
+        state.published.retain(|it| it.0 != part);
+    }
+
     /// Acts on the queue, and tells the sources of what that has settled.
     fn change<T>(&self, act: impl FnOnce(&mut Queue<Source>) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = act(&mut state.queue);
         let settled = state.queue.take_settled();
-        (settled.iter()).for_each(|&(_, fate)| state.fates[fate as usize] += 1);
+        for (source, fate) in &settled {
+            state.fates[*fate as usize] += 1;
+            if let &Source::Ledger(part, number) = source {
+                state.published.push((part, number));
+            }
+        }
+        // A ticket locks its session, which may be waiting to add a ping.
         drop(state);
         for (source, fate) in settled {
             match source {
@@ -203,7 +274,9 @@ impl Events {
                     Fate::Sent => PingOutcome::Sent,
                     Fate::Refused => PingOutcome::Refused,
                 }),
-                Source::Backend => {}
+                Source::Backend | Source::Ledger(..) => {}
+                #[cfg(test)]
+                Source::Simulated(phone) => drop(phone.send(fate)),
             }
         }
         outcome
@@ -211,30 +284,17 @@ impl Events {
 }
 
 impl PingOwner for Events {
-    /// A ping that finds no room stays on its phone, which is asked for it later.
     fn take(&self, ping: Ping) {
-        let (driver, mark) = (escape(ping.driver.as_str()), ping.mark);
-        let id = match mark {
-            Some(mark) => format!("{driver}.{:x}.{}", mark.instance, mark.sequence),
-            None => format!(
-                "{}-ping-{}",
-                self.backend,
-                self.state.lock().next_number(Kind::Ping)
-            ),
-        };
-        let mut message = Message::new(Kind::Ping, ping.driver.clone(), id, ping.bytes);
-        message.headers.add("Homing-Time-Ms", unix_micros() / 1000);
-        let mut state = self.state.lock();
-        if state.queue.has_room_for(Class::Pings, &message.driver) {
-            (state.queue).add(self.now(), message, Source::Phone(ping.ticket));
-            self.added.notify_one();
-        } else {
-            state.declined_pings += 1;
-        }
+        self.offer_ping(
+            ping.driver,
+            ping.mark,
+            ping.bytes,
+            Source::Phone(ping.ticket),
+        );
     }
 
     fn has_room(&self) -> bool {
-        self.state.lock().queue.room(Class::Pings) > Class::Pings.limit_bytes() / 2
+        self.room(Class::Pings) > Class::Pings.limit_bytes() / 2
     }
 }
 

@@ -27,8 +27,20 @@ impl Events {
         tokio::join!(
             biased;
             self.hear_streams(&inbox),
-            self.write_batches(&inbox, has_spare)
+            self.write_batches(&inbox, has_spare),
+            self.warn_of_waits()
         );
+    }
+
+    async fn warn_of_waits(&self) {
+        loop {
+            sleep(WARN_EVERY).await;
+            let oldest = self.state.lock().queue.oldest();
+            if let Some((kind, since)) = oldest.filter(|it| self.now() >= it.1 + WARN_EVERY) {
+                let (stream, seconds) = (self.streams.of(kind), (self.now() - since).as_secs());
+                tracing::warn!(kind = kind.name(), stream, seconds, "events are waiting");
+            }
+        }
     }
 
     async fn write_batches(&self, inbox: &str, has_spare: bool) {
@@ -66,6 +78,9 @@ impl Events {
             match (self.client.deliver(connection, &Vec::from_iter(messages))).await {
                 Some(denied) => {
                     let bytes = batch.iter().map(|it| it.0.weight()).sum();
+                    if bytes >= allowance.bytes {
+                        self.unblocked.notify_one();
+                    }
                     allowance.carried(bytes, began.elapsed());
                     let is_denied = |it: &Message| {
                         !denied.is_empty() && denied.contains(&it.subject(&self.prefix))
@@ -77,28 +92,23 @@ impl Events {
         }
     }
 
-    /// A backlog goes on at once. Only new events wait, until `paced_until`.
+    /// A backlog goes on at once. Anything else waits until `paced_until`.
     async fn until_due(&self, paced_until: Instant) {
-        loop {
-            let due_at = self.state.lock().queue.due_at();
-            let due_at = due_at.map(|it| self.started + it);
-            if due_at.is_some_and(|it| it <= Instant::now()) {
-                return;
-            }
-            let added = async {
-                sleep_until(paced_until).await;
-                self.added.notified().await;
-            };
-            let change = async {
-                tokio::select! {
-                    () = added => {}
-                    () = self.unblocked.notified() => {}
+        let due = async {
+            sleep_until(paced_until).await;
+            loop {
+                let due_at = self.state.lock().queue.due_at();
+                match due_at.map(|it| self.started + it) {
+                    Some(due_at) if due_at <= Instant::now() => return,
+                    Some(due_at) => drop(timeout_at(due_at, self.added.notified()).await),
+                    None => self.added.notified().await,
                 }
-            };
-            match due_at {
-                Some(due_at) => drop(timeout_at(due_at, change).await),
-                None => change.await,
             }
+        };
+        tokio::select! {
+            biased;
+            () = self.unblocked.notified() => {}
+            () = due => {}
         }
     }
 
@@ -134,7 +144,7 @@ impl Events {
                 Err(cause) if Instant::now() >= warn_at && self.now() > added_at + WARN_AFTER => {
                     warn_at = Instant::now() + WARN_EVERY;
                     let (kind, stream) = (kind.name(), self.streams.of(kind));
-                    tracing::warn!(kind, stream, cause, "events wait for their stream");
+                    tracing::warn!(kind, stream, cause, "an event is not acknowledged");
                 }
                 Err(_) => {}
             }

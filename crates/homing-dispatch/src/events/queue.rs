@@ -164,9 +164,9 @@ impl<S> Queue<S> {
         classes.filter(|&it| it == class).count()
     }
 
-    /// When the oldest event was added.
-    pub fn waiting_since(&self) -> Option<Duration> {
-        self.events.values().next().map(|it| it.added_at)
+    /// The oldest event's kind, and when it was added.
+    pub fn oldest(&self) -> Option<(Kind, Duration)> {
+        self.find(*self.events.keys().next()?)
     }
 
     pub fn add(&mut self, now: Duration, message: Message, source: S) {
@@ -195,7 +195,6 @@ impl<S> Queue<S> {
     }
 
     /// Forgets events that their source has taken back. That must be all of a line, or none.
-    #[allow(dead_code)]
     pub fn withdraw(&mut self, is_withdrawn: impl Fn(&S) -> bool) {
         let events = self.events.iter().filter(|it| is_withdrawn(&it.1.source));
         for serial in Vec::from_iter(events.map(|it| *it.0)) {
@@ -229,7 +228,8 @@ impl<S> Queue<S> {
             && let Some(&serial) = (self.ready.first().into_iter().chain(followers.first())).min()
         {
             let is_first = !followers.remove(&serial);
-            let message = Arc::clone(&self.events[&serial].message);
+            let event = &self.events[&serial];
+            let (message, was_denied) = (Arc::clone(&event.message), event.is_denied);
             if message.size() > max_payload {
                 if is_first {
                     self.note_try(now, serial);
@@ -245,7 +245,11 @@ impl<S> Queue<S> {
                 let (event, number) = (serial, self.last_try);
                 Manner::Awaited(Try { event, number })
             } else {
-                followers.extend(self.next_of_its_kind(serial));
+                // NATS logs each denial, so one event at a time tests a permission.
+                followers.extend(
+                    self.next_of_its_kind(serial)
+                        .filter(|_| !(is_first && was_denied)),
+                );
                 Manner::Plain
             };
             bytes += message.weight();

@@ -86,6 +86,18 @@ impl Client {
         cause
     }
 
+    /// Serves one connection to a simulated server.
+    #[cfg(test)]
+    pub async fn simulate(&self, socket: tokio::io::DuplexStream, info: Info) {
+        let connection = Connection {
+            socket: Box::new(socket),
+            unread: BytesMut::new(),
+            info,
+            has_tls: false,
+        };
+        self.serve(connection, |_| (), &|_| ()).await;
+    }
+
     fn begin(&self, info: Info) {
         let mut state = self.0.state.lock();
         state.info = Some(info);

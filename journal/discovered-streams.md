@@ -1,4 +1,6 @@
-# What a backend owes to JetStream's streams
+# The design that discovered JetStream's streams
+
+[Named streams](events.md) replaced it. Its code is `debts.rs`, `debts/` and `streams.rs` in `crates/homing-dispatch/src` at c18dcb62.
 
 A NATS server takes events, and drops them, while a stream has no leader. So a backend keeps a copy of each event until its stream acknowledges it (`homing-dispatch/src/debts.rs`).
 

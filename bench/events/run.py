@@ -1,0 +1,149 @@
+"""How late photos' events reach a subscriber, from a PostgreSQL ledger with a synchronous standby.
+
+Real backends watch the relay and take turns at it. pgbench commits the events in their place, a
+tenth of them for eight drivers. Halfway through, the relay is killed. Every event must come, and
+with no stream in order.
+
+    cargo build --release -p homing-cli
+    HOMING=target/release/homing rig/run bench/events/run.py --backends 400 --stream
+"""
+
+import argparse
+import json
+import os
+import socket
+import threading
+import time
+from pathlib import Path
+
+from rig import config, nats
+from rig.case import expect, need, until
+from rig.fleet import Fleet, Node
+from rig.postgres import Ledger, program
+from rig.process import HOMING, run
+
+COMMIT = r"""
+\set driver CASE WHEN random(1, 10) = 1 THEN random(1, 8) ELSE random(9, 2000000) END
+\set delivery random(1, 4000000000000000000)
+\set backend random(1, 400)
+INSERT INTO homing.pending (driver, delivery, digest, bytes, object, at_us, backend, note)
+VALUES (('driver-' || :driver)::bytea, :delivery::text::bytea, sha256(''), 250000,
+        ('v2/photos/driver-' || :driver || '/' || :delivery)::bytea,
+        extract(epoch FROM clock_timestamp()) * 1000000, :backend, '107c0081d1aed69e317d2b8aa080f5b85d');
+"""
+RELAYING = "publishing photos' events"
+
+
+class Subscriber:
+    """It only notes when bytes come, so that its own work adds no delay."""
+
+    def __init__(self, server: nats.Nats) -> None:
+        self.chunks: list[tuple[float, bytes]] = []
+        self.link = socket.create_connection((server.host, server.port))
+        self.link.sendall(b'CONNECT {"verbose": false}\r\nSUB homing.photo.* 1\r\n')
+        threading.Thread(target=self.listen, daemon=True).start()
+
+    def listen(self) -> None:
+        while chunk := self.link.recv(1 << 20):
+            self.chunks.append((time.time(), chunk))
+            if b"PING\r\n" in chunk:
+                self.link.sendall(b"PONG\r\n")
+
+    def events(self) -> list[tuple[int, float, float]]:
+        """Each one's number, when it was committed and when it came."""
+        events, rest = [], b""
+        for came, chunk in self.chunks[:]:
+            *lines, rest = (rest + chunk).split(b"\r\n")
+            bodies = (json.loads(it) for it in lines if it.startswith(b"{"))
+            events += [(it["seq"], it["time_ms"] / 1000, came) for it in bodies]
+        return events
+
+
+def cpu_seconds(node: Node) -> float:
+    stat = Path(f"/proc/{node.process.child.pid}/stat").read_text().rpartition(")")[2]
+    return sum(map(int, stat.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
+def start_backends(fleet: Fleet, count: int) -> list[Node]:
+    nodes = []
+    for n in range(count):
+        tunnel = f"127.0.1.{n % 200 + 1}:{5000 + n // 200}"
+        nodes.append(Node(fleet.home, f"backend{n}", tunnel, HOMING, "backend"))
+        nodes[-1].start()
+    for node in nodes:
+        need(until(lambda: "connected to NATS" in node.process.log(), 60), "no NATS")  # noqa: B023
+    return nodes
+
+
+def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
+    ledger, servers = Ledger(standby=True), nats.cluster(jetstream=has_stream)
+    for name, value in (
+        ("max_connections", 600),
+        ("shared_buffers", "2GB"),
+        ("max_wal_size", "4GB"),
+    ):
+        for server in ledger.servers:
+            server.sql(f"ALTER SYSTEM SET {name} = '{value}'")
+    for server in ledger.standby, ledger.primary:
+        server.stop()
+        server.start()
+    fleet = Fleet(ledger=ledger)
+    config.put(fleet.config, "dispatch.nats", [it.url for it in servers])
+    if has_stream:
+        servers[0].add_stream("E", "homing.photo.*", replicas=3)
+        config.put(fleet.config, "dispatch.streams.photo", "E")
+    fleet.balancer().start()
+    nodes, subscriber = start_backends(fleet, backends), Subscriber(servers[0])
+
+    def relay() -> Node:
+        turns = [
+            (at[14:41], it)
+            for it in nodes
+            for at in it.process.log().splitlines()
+            if RELAYING in at
+        ]
+        return max(turns, key=lambda it: it[0])[1]
+
+    need(
+        until(lambda: any(RELAYING in it.process.log() for it in nodes), 60), "no relay"
+    )
+    Path("commit.sql").write_text(COMMIT)
+    pace = "-n", "-f", "commit.sql", "-c", 64, "-j", 4, "-R", rate, "-T", seconds
+    load = threading.Thread(target=run, args=(program("pgbench"), *pace, ledger.url()))
+    first, began = relay(), time.time()
+    used = cpu_seconds(first)
+    load.start()
+    time.sleep(seconds / 2)
+    cores, killed = (cpu_seconds(first) - used) / (time.time() - began), time.time()
+    relay().kill()
+    load.join()
+
+    unpublished = "SELECT (SELECT count(*) FROM homing.pending) + numbered - published FROM homing.relay"
+    expect(until(lambda: ledger.sql(unpublished) == "0", 120), "events still wait")
+    total = int(ledger.sql("SELECT numbered FROM homing.relay"))
+    until(lambda: len({it[0] for it in subscriber.events()}) == total, 10)
+    events, firsts = subscriber.events(), dict[int, tuple[float, float]]()
+    for seq, committed, came in events:
+        firsts.setdefault(seq, (committed, came - committed))
+    expect(sorted(firsts) == [*range(1, total + 1)], f"{len(firsts)} of {total} came")
+    if has_stream:
+        kept = servers[0].api("STREAM.INFO.E")["state"]["messages"]
+        expect(kept == total, f"the stream has {kept} of {total}")
+    else:
+        expect([*firsts] == sorted(firsts), "events are out of order")
+    steady = sorted(wait for at, wait in firsts.values() if began + 2 < at < killed - 1)
+    p50, p99 = (1000 * steady[int(len(steady) * it)] for it in (0.5, 0.99))
+    print(
+        f"{backends} backends, {'a stream' if has_stream else 'no stream'}: {total / seconds:.0f} events/s,",
+        f"p50 {p50:.0f} ms, p99 {p99:.0f} ms, the relay's backend {cores:.2f} cores;",
+        f"its death: {max(it[1] for it in firsts.values()):.1f} s, {len(events) - total} repeats",
+    )
+
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--backends", type=int, default=8)
+parser.add_argument("--rate", type=int, default=8300)
+parser.add_argument("--seconds", type=int, default=30)
+parser.add_argument("--stream", action="store_true", help="of three replicas")
+options = parser.parse_args()
+measure(options.backends, options.rate, options.seconds, options.stream)

@@ -1,0 +1,184 @@
+//! What a relay leaves in the ledger, and when another backend takes its place. It does no I/O.
+//!
+//! Two relays at once cause only repeats, so none needs a lease. One that makes no progress while
+//! events wait is replaced, whether it is dead, paused or cut from its stream.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use homing_ledger::{EventCursor, MarkRelay};
+use serde::{Deserialize, Serialize};
+
+use crate::message::BackendId;
+
+/// How long events may wait with no progress before a relay is replaced. It doubles with each
+/// replacement that brings none, since a new relay publishes them all again.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u8 = 4;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub relay: Option<BackendId>,
+    /// How often the relay has been replaced since an event was last published.
+    idle_turns: u8,
+    /// The first and last numbers of each run of unpublished events. The last run has no end.
+    /// So one driver whose events are stuck neither holds up the others' nor has them repeated.
+    unpublished: BTreeMap<u64, u64>,
+}
+
+impl Mark {
+    /// If the note is absent or is another release's, only the cursor's own count is used.
+    pub fn of(cursor: &EventCursor) -> Self {
+        let noted = postcard::from_bytes::<Self>(&cursor.note).ok();
+        let fits = |it: &Self| it.published() == cursor.published;
+        noted.filter(fits).unwrap_or_else(|| Self {
+            relay: None,
+            idle_turns: 0,
+            unpublished: [(cursor.published + 1, u64::MAX)].into(),
+        })
+    }
+
+    /// The operation that puts this in place of what the cursor showed.
+    pub fn replace(&self, cursor: &EventCursor) -> MarkRelay {
+        MarkRelay {
+            epoch: cursor.epoch,
+            version: cursor.version,
+            published: self.published(),
+            note: postcard::to_allocvec(self).expect("a Vec takes any write"),
+        }
+    }
+
+    pub fn take_over(&mut self, relay: BackendId) {
+        if self.relay.replace(relay).is_some_and(|it| it != relay) {
+            self.idle_turns = self.idle_turns.saturating_add(1);
+        }
+    }
+
+    /// Every event up to this one has been published.
+    pub fn published(&self) -> u64 {
+        let first = self.unpublished.keys().next();
+        first.map_or(u64::MAX, |it| it.saturating_sub(1))
+    }
+
+    pub fn is_published(&self, number: u64) -> bool {
+        self.run_of(number).is_none()
+    }
+
+    /// The number that comes just before the first unpublished event above `number`.
+    pub fn skip_published(&self, number: u64) -> u64 {
+        let later = self.unpublished.range(number + 1..).next();
+        match later {
+            Some((first, _)) if self.is_published(number + 1) => first - 1,
+            _ => number,
+        }
+    }
+
+    pub fn publish(&mut self, number: u64) {
+        let Some((first, last)) = self.run_of(number) else {
+            return;
+        };
+        self.idle_turns = 0;
+        self.unpublished.remove(&first);
+        (self.unpublished).extend((first < number).then(|| (first, number - 1)));
+        (self.unpublished).extend((number < last).then(|| (number + 1, last)));
+    }
+
+    fn run_of(&self, number: u64) -> Option<(u64, u64)> {
+        let (&first, &last) = self.unpublished.range(..=number).next_back()?;
+        (number <= last).then_some((first, last))
+    }
+}
+
+pub fn has_work(cursor: &EventCursor) -> bool {
+    cursor.pending || cursor.published < cursor.numbered
+}
+
+/// One backend's view of a part that it does not relay.
+#[derive(Default)]
+pub struct Watch {
+    /// The cursor's version, and since when events have waited under it.
+    waiting: Option<(u64, Duration)>,
+}
+
+impl Watch {
+    /// Says whether backend `own` should take over, given what it has just read.
+    pub fn sees(&mut self, now: Duration, cursor: &EventCursor, own: BackendId) -> bool {
+        let mark = Mark::of(cursor);
+        let same = self.waiting.filter(|it| it.0 == cursor.version);
+        self.waiting = has_work(cursor).then(|| same.unwrap_or((cursor.version, now)));
+        let patience = PATIENCE * (1 << mark.idle_turns.min(MOST_DOUBLINGS));
+        mark.relay.is_none_or(|it| it == own)
+            || (self.waiting).is_some_and(|(_, since)| now >= since + patience)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn commit(cursor: &mut EventCursor, mark: &Mark) {
+        let operation = mark.replace(cursor);
+        (cursor.published, cursor.note) = (operation.published, operation.note);
+        cursor.version += 1;
+    }
+
+    #[test]
+    fn a_mark_remembers_exactly_what_was_published_in_any_order() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            let (mut cursor, mut published) = (EventCursor::default(), BTreeSet::new());
+            for _ in 0..60 {
+                let (mut mark, number) = (Mark::of(&cursor), rng.u64(1..30));
+                mark.publish(number);
+                published.insert(number);
+                commit(&mut cursor, &mark);
+                let before_next = |from| (from..).find(|it| !published.contains(&(it + 1)));
+                assert_eq!(Some(cursor.published), before_next(0));
+                for number in 1..31 {
+                    assert_eq!(mark.is_published(number), published.contains(&number));
+                    assert_eq!(Some(mark.skip_published(number)), before_next(number));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_note_of_any_bytes_leaves_the_cursors_own_count() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let cursor = EventCursor {
+                published: rng.u64(..3),
+                note: (0..rng.usize(..10)).map(|_| rng.u8(..4)).collect(),
+                ..EventCursor::default()
+            };
+            assert_eq!(Mark::of(&cursor).published(), cursor.published);
+        }
+    }
+
+    #[test]
+    fn a_relay_is_replaced_only_while_events_wait_and_ever_more_slowly_if_that_does_not_help() {
+        let (mut cursor, mut now) = (EventCursor::default(), Duration::ZERO);
+        let mut wait_for_turn = |cursor: &mut EventCursor, own| {
+            let mut watch = Watch::default();
+            let seconds = (0..100).find(|_| {
+                now += Duration::from_secs(1);
+                watch.sees(now, cursor, BackendId(own))
+            })?;
+            let mut mark = Mark::of(cursor);
+            mark.take_over(BackendId(own));
+            commit(cursor, &mark);
+            Some(seconds)
+        };
+        assert_eq!(wait_for_turn(&mut cursor, 1), Some(0));
+        assert_eq!(wait_for_turn(&mut cursor, 2), None);
+        cursor.numbered = 2;
+        let turns = [2, 3, 4, 5, 6, 7].map(|own| wait_for_turn(&mut cursor, own).unwrap());
+        assert_eq!(turns, [2, 4, 8, 16, 32, 32]);
+        let mut mark = Mark::of(&cursor);
+        mark.publish(2);
+        commit(&mut cursor, &mark);
+        assert_eq!(wait_for_turn(&mut cursor, 8), Some(2));
+    }
+}

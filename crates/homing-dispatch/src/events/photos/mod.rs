@@ -1,0 +1,99 @@
+//! Photos' events, which are committed in the ledger with their receipts.
+
+mod fetch;
+mod mark;
+mod relay;
+
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use futures_util::future::join_all;
+use homing_ledger::{Error, Event, Ledger, Operation};
+use serde::Serialize;
+
+#[cfg(test)]
+pub use self::fetch::answer;
+use super::Events;
+use super::message::{Kind, Message};
+use crate::message::BackendId;
+
+/// A ledger, which may be split into parts, or a simulator's model of one.
+pub trait Parts {
+    fn parts(&self) -> usize;
+
+    fn run_on<T: Operation<Output: Send> + Sync>(
+        &self,
+        part: usize,
+        operation: &T,
+    ) -> impl Future<Output = Result<T::Output, Error>> + Send;
+}
+
+impl Parts for Ledger {
+    fn parts(&self) -> usize {
+        self.parts()
+    }
+
+    fn run_on<T: Operation<Output: Send> + Sync>(
+        &self,
+        part: usize,
+        operation: &T,
+    ) -> impl Future<Output = Result<T::Output, Error>> + Send {
+        self.run_on(part, operation)
+    }
+}
+
+impl Events {
+    /// Takes this backend's turns at publishing photos' events, and answers requests for old ones.
+    ///
+    /// `is_joined` says whether NATS is likely to join this backend to most subscribers.
+    pub async fn relay_photos(self: Arc<Self>, ledger: impl Parts, is_joined: impl Fn() -> bool) {
+        let relay = async {
+            let _unfinished = self.finishing.subscribe();
+            let parts = 0..ledger.parts();
+            join_all(parts.map(|part| relay::run(&self, &ledger, part, &is_joined))).await;
+        };
+        tokio::join!(biased; relay, fetch::serve(&self, &ledger));
+    }
+}
+
+#[derive(Serialize)]
+struct Body<'a> {
+    driver: &'a str,
+    session: std::borrow::Cow<'a, str>,
+    backend: String,
+    time_ms: u64,
+    number: u64,
+    delivery: &'a str,
+    bytes: u64,
+    key: &'a str,
+    sha256: Option<String>,
+    part: usize,
+    epoch: u64,
+    seq: u64,
+}
+
+fn body(part: usize, event: &Event) -> Body<'_> {
+    Body {
+        driver: &event.driver,
+        session: String::from_utf8_lossy(&event.origin.note),
+        backend: BackendId(event.origin.backend).to_string(),
+        time_ms: event.at_us / 1000,
+        number: event.backend_number,
+        delivery: &event.delivery,
+        bytes: event.bytes,
+        key: &event.key,
+        sha256: event.digest.map(hex::encode),
+        part,
+        epoch: event.epoch,
+        seq: event.number,
+    }
+}
+
+/// It gives `None` if the ledger's text is no driver's name.
+fn message(part: usize, event: &Event) -> Option<Message> {
+    // A restored ledger gives its numbers again, but no two photos ever have one key.
+    let id = hex::encode(&digest(&SHA256, event.key.as_bytes()).as_ref()[..16]);
+    let body = serde_json::to_vec(&body(part, event)).expect("text and numbers are JSON");
+    let driver = event.driver.parse().ok()?;
+    Some(Message::new(Kind::Photo, driver, id, body.into()))
+}
