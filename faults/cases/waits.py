@@ -24,18 +24,18 @@ HUNG_PORTS = """table inet router {
 
 
 class NarrowLink(Request):
-    """It carries a photo in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
+    """Once it is narrow, it carries a photo or a trial in 3 s. Photos share it equally or take turns, and one that is given up leaves it."""
 
     carrying: list["NarrowLink"]
     takes_turns: bool
     # A proxy has taken each photo whole, and passes it on even if it is given up.
     has_buffers = False
+    is_narrow = False
     is_open = threading.Event()
 
     def serve(self) -> None:
-        is_photo = "/v2/photos/" in self.path
         has_body = int(self.headers.get("content-length", 0)) > 0
-        if not (is_photo and has_body) or self.carry():
+        if not (self.is_narrow and has_body) or self.carry():
             super().serve()
 
     def carry(self) -> bool:
@@ -61,6 +61,7 @@ def burst_on_a_narrow_link(takes_turns: bool, is_sent_twice: bool = True) -> Non
     NarrowLink.carrying, NarrowLink.takes_turns = [], takes_turns
     service.RequestHandlerClass = NarrowLink
     fleet = running_fleet()
+    NarrowLink.is_narrow = True
     apps = [upload(fleet, f"driver{n}", "parcel", 5000) for n in range(PHOTOS)]
     until(lambda: len(NarrowLink.carrying) == PHOTOS, 5)
     say(len(NarrowLink.carrying), "photos are on the link")

@@ -166,7 +166,7 @@ impl Watch {
                 continue;
             };
             let Some(outcome) = self.try_unless_lost(store, patience).await else {
-                patience *= 2;
+                patience *= 4;
                 continue;
             };
             patience = STALL;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A write that takes this long is slow.
 pub(crate) const SLOW: Duration = Duration::from_secs(4);
 /// The window of a backend that has been idle.
-const INITIAL: f32 = 4.0;
+const INITIAL: f32 = 3.0;
 /// The window is cut down to twice what was used in the last period of this length.
 const PERIOD: Duration = Duration::from_secs(2);
 /// The store is jammed if it finishes no write for this long.
@@ -186,7 +186,7 @@ mod tests {
         let start = Instant::now();
         let mut grown = Window::new(start);
         let times = burst(&mut grown, start, 1000, [TICK, Duration::ZERO, SECOND]);
-        assert!(times[999] <= 9 * TICK, "{:?}", times[999]);
+        assert!(times[999] <= 10 * TICK, "{:?}", times[999]);
         [(Window::new(start), start), (grown, start + times[999])]
     }
 
