@@ -231,7 +231,7 @@ def overlay_store_is_refused(control: bool) -> None:
     fleet = Fleet()
     if not control:
         layers = "lowerdir=layers/l,upperdir=layers/u,workdir=layers/w"
-        sh(f"umount fleet/photos; mount -t overlay -o {layers} none fleet/photos")
+        sh(f"umount -l fleet/photos; mount -t overlay -o {layers} none fleet/photos")
     wait_for_store(*fleet.start(1, 1, PUBLIC, HOMING).backends)
     for delivery in "first", "second":
         app = upload(fleet, "ann", delivery, 5000)

@@ -1,5 +1,6 @@
 """Stores that earlier releases wrote. `crates/homing-store/e2e/upgrade.py` made the fixtures, with those releases."""
 
+import hashlib
 import json
 import time
 from pathlib import Path
@@ -114,7 +115,8 @@ def old_hidden_photo_is_not_listed(control: bool) -> None:
     for delivery in [] if control else ["old", "older"]:
         url = f"{fleet.minio.endpoint}/photos/v1/photos/{driver}/{delivery}"
         kind = "-H", "content-type: application/octet-stream"
-        run("curl", "-fsS", *login, *kind, "-X", "PUT", "-d", "a door", url)
+        digest = "-H", f"x-amz-content-sha256: {hashlib.sha256(b'a door').hexdigest()}"
+        run("curl", "-fsS", *login, *kind, *digest, "-X", "PUT", "-d", "a door", url)
     fleet.start(1, 1, PUBLIC, HOMING)
     need("is stored" in send(fleet, driver, "new", "a gate"), "no receipt")
     expect('"new"' in fleet.homing("photos", "list").stdout, "a photo is not listed")
