@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_ledger::{Claim, Digest, Import, Operation, Origin, Photo, PhotoKey};
+use homing_ledger::{Claim, Digest, Import, Origin, Photo, PhotoKey};
 use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::sleep;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::layout::{self, NAMED};
-use crate::rules::{self, Answer, Services};
+use crate::rules::{self, Answer, Request, Services};
 use crate::store::Inner;
 use crate::tools::hidden_photo;
 use crate::{StoreError, shelf};
@@ -38,7 +38,7 @@ pub struct Sender {
 }
 
 impl Services for Inner {
-    async fn run<T: Operation + Sync>(&self, operation: &T) -> io::Result<T::Output> {
+    async fn run<T: Request>(&self, operation: &T) -> io::Result<T::Output> {
         Ok(self.ledger.run(operation).await.map_err(Trouble::from)?)
     }
 

@@ -7,7 +7,7 @@
 use std::io;
 
 use homing_ledger::{
-    Bar, Claim, Claimed, Digest, Operation, Origin, Photo, PhotoKey, ReplaceKey, SetDigest, State,
+    Bar, Claim, Claimed, Digest, Operation, Photo, PhotoKey, ReplaceKey, SetDigest, State,
 };
 
 use crate::label::Mismatch;
@@ -15,12 +15,14 @@ use crate::label::Mismatch;
 /// A claim is made again only after this or another backend has changed the delivery's row.
 const ROUNDS: usize = 4;
 
+/// An operation that a simulation can keep, to deliver it late.
+pub trait Request: Operation<Output: Send> + Clone + Send + Sync + 'static {}
+
+impl<T: Operation<Output: Send> + Clone + Send + Sync + 'static> Request for T {}
+
 /// A ledger and a store. An error means that the request may or may not have taken effect.
 pub trait Services {
-    fn run<T: Operation + Sync>(
-        &self,
-        operation: &T,
-    ) -> impl Future<Output = io::Result<T::Output>> + Send;
+    fn run<T: Request>(&self, operation: &T) -> impl Future<Output = io::Result<T::Output>> + Send;
     /// Reads an object, and gives `None` if the store says that it has none.
     fn digest(&self, key: &str) -> impl Future<Output = io::Result<Option<Digest>>> + Send;
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
@@ -101,11 +103,12 @@ pub async fn learn_digest(
     let Some(digest) = services.digest(&photo.key).await? else {
         return Ok(None);
     };
-    let origin = |claim: &Claim| -> Origin { claim.origin.clone() };
     let set = SetDigest {
         photo: photo.photo_key(),
         digest,
-        announce: claim.filter(|it| it.digest == digest).map(origin),
+        announce: claim
+            .filter(|it| it.digest == digest)
+            .map(|it| it.origin.clone()),
     };
     services.run(&set).await.map(|()| Some(digest))
 }

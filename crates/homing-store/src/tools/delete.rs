@@ -3,9 +3,9 @@
 use std::io;
 
 use futures_util::{TryStreamExt, future};
-use homing_ledger::{Erase, Photo};
+use homing_ledger::{Erase, Photo, TrimEvents};
 
-use super::{AT_ONCE, Selection, earlier};
+use super::{AT_ONCE, Selection, earlier, micros};
 use crate::PhotoStore;
 use crate::layout::{self, NAMED, PHOTOS};
 use crate::rules::{self, Services};
@@ -13,14 +13,32 @@ use crate::store::Inner;
 
 impl PhotoStore {
     /// Erases photos, and says how many. Each delivery keeps its photo's digest, and so takes no
-    /// other photo, unless told to `forget`. It finishes what an earlier call began.
+    /// other photo, unless told to `forget`. It finishes what an earlier call began. Erasing all by age
+    /// also drops their published events.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
         let store = &self.0;
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
         let erased = store.rows(selection).map_ok(|it| store.erase(it, forget));
         let add = |count, was_whole| future::ok(count + u64::from(was_whole));
-        erased.try_buffer_unordered(AT_ONCE).try_fold(0, add).await
+        let erased = erased
+            .try_buffer_unordered(AT_ONCE)
+            .try_fold(0, add)
+            .await?;
+        if let (Some(before), None) = (selection.before, &selection.driver) {
+            let trim = TrimEvents {
+                before_us: micros(before),
+                limit: 10_000,
+            };
+            while store
+                .ledger
+                .run_everywhere(&trim)
+                .await?
+                .iter()
+                .any(|&it| it > 0)
+            {}
+        }
+        Ok(erased)
     }
 }
 
