@@ -19,6 +19,8 @@ mod publisher;
 mod queries;
 mod request;
 mod service;
+#[cfg(test)]
+mod simulation;
 mod subject;
 mod switchboard;
 

@@ -1,0 +1,162 @@
+//! A simulated backend: a real agent, in a host that only notes what the agent asks of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use homing_ledger::Revocation;
+
+use super::Planted;
+use crate::agent::{Agent, Host};
+use crate::lease::{Lapse, Outcome, Query};
+use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
+use crate::request::RevokeRequest;
+
+/// Every token expires then, so a revocation with an earlier limit refuses nothing.
+pub const TOKEN_EXPIRY_S: u64 = 1000;
+
+pub struct Backend {
+    pub id: BackendId,
+    pub agent: Agent<SimulatedHost>,
+    pub started_at: Duration,
+    pub due_at: Duration,
+    pub inbox: VecDeque<Input>,
+    /// Since when it has been paused, and until when.
+    pub pause: Option<(Duration, Duration)>,
+    /// Which part of a split NATS it is in. Dispatchers are in part 0.
+    pub nats_part: u8,
+    pub has_ledger: bool,
+    /// What NATS has written to it during its pause, and when that filled its socket.
+    pub unread_bytes: usize,
+    pub stalled_at: Option<Duration>,
+}
+
+pub enum Input {
+    Mail(Vec<u8>),
+    NoResponders(BackendId),
+    Update(Push),
+    Revoke(RevokeRequest),
+    Delivered(Push, Verdict),
+    /// With the time at which the ledger ran the query.
+    Outcome(Outcome, Duration),
+}
+
+pub enum Output {
+    Send(Option<BackendId>, Message),
+    Answer(String, Answer),
+    Deliver(Push),
+    Query(Query),
+    AnnounceAgain,
+    AnnounceLapse(Lapse),
+}
+
+#[derive(Clone, Copy)]
+pub struct Session {
+    pub phone: usize,
+    pub since: Since,
+    /// When `arrived` was last published for it.
+    pub announced_at: Duration,
+}
+
+#[derive(Default)]
+pub struct SimulatedHost {
+    pub sessions: BTreeMap<String, Session>,
+    pub revoked: BTreeMap<String, u64>,
+    pub is_connected: bool,
+    pub unix_micros: u64,
+    pub outputs: Vec<Output>,
+    pub planted: Option<Planted>,
+}
+
+impl Backend {
+    /// The agent's own time.
+    pub fn clock(&self, now: Duration) -> Duration {
+        let is_fast = self.agent.host.planted == Some(Planted::FastClock) && self.id.0 % 2 == 0;
+        (now - self.started_at) * if is_fast { 3 } else { 1 }
+    }
+
+    pub fn is_serving(&self, now: Duration) -> bool {
+        self.pause.is_none() && self.clock(now) < self.agent.serves_until()
+    }
+
+    pub fn take(&mut self, now: Duration, input: Input) {
+        let now = self.clock(now);
+        match input {
+            Input::Mail(bytes) => {
+                let (from, message) = Message::decode(&bytes).expect("an agent wrote it");
+                self.agent.hear(now, from, message);
+            }
+            Input::NoResponders(backend) => self.agent.unreachable(backend),
+            Input::Update(push) if push.direct => self.agent.deliver(now, push),
+            Input::Update(push) => self.agent.push(now, push),
+            Input::Revoke(request) => self.agent.revoke(now, request),
+            Input::Delivered(push, verdict) => self.agent.delivered(now, push, verdict),
+            Input::Outcome(outcome, _) => self.agent.outcome(now, outcome),
+        }
+    }
+}
+
+impl SimulatedHost {
+    pub fn refuses(&self, driver: &str) -> bool {
+        self.revoked.get(driver) >= Some(&TOKEN_EXPIRY_S)
+    }
+}
+
+impl Host for SimulatedHost {
+    fn session(&self, driver: &str) -> Option<Since> {
+        let is_hidden = self.planted == Some(Planted::DeniesADriver) && driver == "d0";
+        self.sessions
+            .get(driver)
+            .filter(|_| !is_hidden)
+            .map(|it| it.since)
+    }
+
+    fn sessions(&self) -> Vec<(String, Since)> {
+        let sessions = self.sessions.iter();
+        sessions
+            .map(|(driver, it)| (driver.clone(), it.since))
+            .collect()
+    }
+
+    fn unix_micros(&self) -> u64 {
+        self.unix_micros
+    }
+
+    fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
+    fn send(&mut self, to: Option<BackendId>, message: &Message) {
+        self.outputs.push(Output::Send(to, message.clone()));
+    }
+
+    fn answer(&mut self, reply: Option<&str>, answer: Answer) {
+        let reply = reply.expect("every request has a subject for its answer");
+        self.outputs.push(Output::Answer(reply.to_owned(), answer));
+    }
+
+    fn deliver(&mut self, push: Push) {
+        self.outputs.push(Output::Deliver(push));
+    }
+
+    fn query(&mut self, query: Query) {
+        self.outputs.push(Output::Query(query));
+    }
+
+    fn enforce(&mut self, revocation: &Revocation) {
+        self.revoked
+            .insert(revocation.driver.clone(), revocation.until_s);
+        if self.refuses(&revocation.driver) && self.planted != Some(Planted::ClosesNoSession) {
+            self.sessions.remove(&revocation.driver);
+        }
+    }
+
+    fn announce_again(&mut self) {
+        if self.planted != Some(Planted::NeverAnnouncesAgain) {
+            self.outputs.push(Output::AnnounceAgain);
+        }
+    }
+
+    fn announce_lapse(&mut self, lapse: &Lapse) {
+        self.outputs.push(Output::AnnounceLapse(lapse.clone()));
+    }
+}

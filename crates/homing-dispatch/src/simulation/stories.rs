@@ -1,0 +1,388 @@
+//! Scripted runs, for what is promised beyond the truth of each answer.
+
+use std::time::Duration;
+
+use super::checker::standing;
+use super::world::World;
+use crate::message::{BackendId, Verdict};
+
+const LONG: Duration = Duration::from_secs(3600);
+
+impl World {
+    /// Waits for a request's answer, and checks that no rule is broken.
+    fn verdict(&mut self, request: usize) -> Option<Verdict> {
+        for _ in 0..700 {
+            if self.checker.requests[request].answer.is_none() {
+                self.step();
+            }
+        }
+        assert_eq!(self.checker.violations, [].into());
+        self.checker.requests[request].verdict()
+    }
+
+    fn ask(&mut self, driver: &str) -> Option<Verdict> {
+        let fresh = self.checker.requests.len() as u64 + 1;
+        let request = self.push(driver, fresh, Some(fresh), None);
+        self.verdict(request)
+    }
+
+    fn ask_to_revoke(
+        &mut self,
+        driver: &str,
+        until_s: u64,
+        sequence: Option<u64>,
+    ) -> Option<Verdict> {
+        let request = self.revoke(driver, until_s, sequence);
+        self.verdict(request)
+    }
+
+    fn named(&self) -> &[BackendId] {
+        let answer = self
+            .checker
+            .requests
+            .last()
+            .and_then(|it| it.answer.as_ref());
+        &answer.unwrap().lapsed
+    }
+
+    fn roll_calls(&self) -> u64 {
+        let backends = self.backends.values();
+        backends
+            .map(|it| it.agent.figures(it.clock(self.now)).roll_calls)
+            .sum()
+    }
+
+    fn left_out(&self) -> Vec<BackendId> {
+        let backends = self.backends.values();
+        let left_out = backends.filter(|it| it.agent.figures(it.clock(self.now)).is_left_out);
+        left_out.map(|it| it.id).collect()
+    }
+}
+
+fn drivers(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("driver{number}")).collect()
+}
+
+#[test]
+fn a_ten_minute_outage_of_the_ledger_stops_no_update_and_a_newcomer_admits_drivers() {
+    let mut world = World::new(1, 3, None);
+    assert_eq!(
+        world.ask_to_revoke("eve", u64::MAX, None),
+        Some(Verdict::Revoked)
+    );
+    world.is_ledger_up = false;
+    assert_eq!(
+        world.ask_to_revoke("mal", u64::MAX, None),
+        Some(Verdict::Unknown)
+    );
+    // Every backend is replaced, so the last ones have the revocations at third hand.
+    for driver in drivers(10) {
+        let (old, new) = (world.ids()[0], world.start());
+        world.run(5);
+        world.stop(old);
+        assert!(!world.connect("eve", 0, new) && !world.connect("mal", 0, new));
+        assert!(world.connect(&driver, 0, new));
+        assert_eq!(world.ask(&driver), Some(Verdict::Read));
+        assert_eq!(world.ask("absent"), Some(Verdict::Unknown));
+        world.run(55);
+    }
+    world.is_ledger_up = true;
+    world.run(15);
+    assert_eq!(world.ask("absent"), Some(Verdict::Offline));
+    assert_eq!(
+        Vec::from_iter(standing(&mut world.ledger).into_keys()),
+        ["eve", "mal"]
+    );
+    assert!(
+        world
+            .ids()
+            .iter()
+            .all(|it| !world.checker.lapses.contains(it))
+    );
+}
+
+#[test]
+fn a_backend_that_nobody_can_tell_who_is_revoked_admits_no_driver() {
+    let mut world = World::new(2, 0, None);
+    world.is_ledger_up = false;
+    let ids = [world.start(), world.start()];
+    world.run(30);
+    assert!(!ids.iter().any(|&id| world.connect("ann", 0, id)));
+    world.is_ledger_up = true;
+    world.run(2);
+    assert!(ids.iter().all(|&id| world.connect("ann", 0, id)));
+}
+
+#[test]
+fn a_lost_backend_is_announced_and_named_and_one_that_says_goodbye_is_neither() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 5, None);
+        let [lost, drained, ..] = world.ids()[..] else {
+            unreachable!()
+        };
+        world.stop(drained);
+        assert_eq!(world.ask("absent"), Some(Verdict::Offline));
+        world.backends.remove(&lost);
+        world.start();
+        assert_eq!(world.ask("absent"), Some(Verdict::Unknown));
+        world.run(12);
+        assert_eq!(world.ask("absent"), Some(Verdict::Offline));
+        assert_eq!(
+            world.ask_to_revoke("ann", u64::MAX, None),
+            Some(Verdict::Revoked)
+        );
+        assert_eq!(world.named(), [lost]);
+        assert_eq!(world.checker.announced_lapses, [lost].into());
+    }
+}
+
+#[test]
+fn a_backend_that_has_lost_only_the_ledger_still_gets_updates_and_revocations() {
+    let mut world = World::new(3, 3, None);
+    let cut = world.ids()[0];
+    world.backend(cut).has_ledger = false;
+    world.run(20);
+    assert!(world.checker.lapses.contains(&cut) && world.connect("ann", 0, cut));
+    assert_eq!(world.ask("ann"), Some(Verdict::Read));
+    while world.ask_to_revoke("ann", u64::MAX, Some(1)) != Some(Verdict::Revoked) {}
+    assert!(world.named().is_empty() && world.backend(cut).agent.host.sessions.is_empty());
+}
+
+#[test]
+fn a_backend_without_nats_confirms_revocations_and_makes_offline_unknown() {
+    let mut world = World::new(4, 4, None);
+    let cut = world.ids()[0];
+    world.backend(cut).agent.host.is_connected = false;
+    assert!(world.connect("ann", 0, cut));
+    world.run(120);
+    assert_eq!(world.ask("ann"), Some(Verdict::Unknown));
+    assert_eq!(
+        world.ask_to_revoke("ann", u64::MAX, None),
+        Some(Verdict::Revoked)
+    );
+    assert!(world.named().is_empty() && world.backend(cut).agent.host.sessions.is_empty());
+}
+
+#[test]
+fn a_backend_that_wakes_without_its_lease_serves_nobody_until_it_has_tried_the_ledger() {
+    let mut world = World::new(5, 2, None);
+    let paused = world.ids()[0];
+    world.pause(paused, Duration::from_secs(30));
+    world.run(15);
+    assert_eq!(
+        world.ask_to_revoke("ann", u64::MAX, None),
+        Some(Verdict::Revoked)
+    );
+    for _ in 0..2000 {
+        assert!(!world.connect("ann", 0, paused));
+        world.step();
+    }
+    assert!(world.connect("bob", 0, paused));
+}
+
+#[test]
+fn hung_backends_take_no_request_after_ten_seconds() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 6, None);
+        let mut ids = world.ids();
+        world.rng.shuffle(&mut ids);
+        assert!(world.connect("ann", 0, ids[0]));
+        ids[4..].iter().for_each(|&id| world.pause(id, LONG));
+        world.run(10);
+        (0..50).for_each(|_| assert_eq!(world.ask("ann"), Some(Verdict::Read)));
+    }
+}
+
+#[test]
+fn only_a_sequence_lets_a_request_refuse_less() {
+    let mut world = World::new(6, 3, None);
+    for (until_s, sequence, verdict) in [
+        (5000, None, Verdict::Revoked),
+        (u64::MAX, None, Verdict::Revoked),
+        (5000, None, Verdict::Superseded),
+        (0, Some(1), Verdict::Superseded),
+        (0, Some(1 << 60), Verdict::Revoked),
+        (5000, None, Verdict::Revoked),
+    ] {
+        assert_eq!(world.ask_to_revoke("ann", until_s, sequence), Some(verdict));
+    }
+    assert_eq!(standing(&mut world.ledger)["ann"].until_s, 5000);
+}
+
+#[test]
+fn a_restored_ledger_gets_back_what_the_backends_know() {
+    let mut world = World::new(7, 3, None);
+    assert_eq!(
+        world.ask_to_revoke("ann", u64::MAX, Some(1)),
+        Some(Verdict::Revoked)
+    );
+    let backup = world.ledger.clone();
+    assert_eq!(
+        world.ask_to_revoke("ann", 0, Some(2)),
+        Some(Verdict::Revoked)
+    );
+    for driver in drivers(200) {
+        world.revoke(&driver, u64::MAX, None);
+    }
+    world.run(3);
+    let before = standing(&mut world.ledger);
+    world.ledger = backup;
+    world.run(5);
+    assert_eq!((before.len(), standing(&mut world.ledger)), (201, before));
+}
+
+#[test]
+fn backends_are_left_out_only_if_half_of_the_others_do_better_for_ten_seconds() {
+    for (backends, cut_off, are_left_out) in [
+        (2, 1, true),
+        (6, 2, true),
+        (5, 3, true),
+        (6, 5, false),
+        (3, 3, false),
+    ] {
+        let mut world = World::new(8, backends, None);
+        world.run(12);
+        let cut = &world.ids()[..cut_off];
+        cut.iter()
+            .for_each(|&id| world.backend(id).agent.host.is_connected = false);
+        world.run(9);
+        assert_eq!(world.left_out(), []);
+        world.run(3);
+        assert_eq!(world.left_out(), if are_left_out { cut } else { &[] });
+    }
+}
+
+#[test]
+fn the_survivors_of_a_large_loss_are_not_left_out() {
+    let mut world = World::new(9, 7, None);
+    world.run(12);
+    world.ids()[2..]
+        .iter()
+        .for_each(|it| _ = world.backends.remove(it));
+    for _ in 0..3000 {
+        world.step();
+        assert_eq!(world.left_out(), []);
+    }
+}
+
+#[test]
+fn the_directory_is_rebuilt_after_a_death_without_a_roll_call() {
+    let mut world = World::new(10, 4, None);
+    let (ids, drivers) = (world.ids(), drivers(200));
+    for (&id, driver) in ids[1..].iter().cycle().zip(&drivers) {
+        assert!(world.connect(driver, 0, id));
+    }
+    world.run(1);
+    assert!(
+        world
+            .backends
+            .remove(&ids[0])
+            .unwrap()
+            .agent
+            .figures(world.now)
+            .hints
+            > 0
+    );
+    world.run(6);
+    drivers
+        .iter()
+        .for_each(|it| assert_eq!(world.ask(it), Some(Verdict::Read)));
+    assert_eq!(world.roll_calls(), 0);
+}
+
+#[test]
+fn a_flood_of_updates_for_absent_drivers_shares_few_roll_calls() {
+    let mut world = World::new(11, 3, None);
+    drivers(20_000)
+        .iter()
+        .for_each(|it| _ = world.push(it, 1, Some(1), None));
+    world.run(1);
+    assert!(
+        world
+            .checker
+            .requests
+            .iter()
+            .all(|it| it.verdict() == Some(Verdict::Offline))
+    );
+    assert!(world.roll_calls() < 60, "{}", world.roll_calls());
+}
+
+#[test]
+fn a_driver_who_moves_while_the_roll_is_called_is_never_offline() {
+    for seed in 0..300 {
+        let mut world = World::new(seed, 3, None);
+        let ids = world.ids();
+        // No keeper is told of her sessions, so only the calls can find her.
+        assert!(world.connect("ann", 0, ids[0]));
+        let session = world
+            .backend(ids[0])
+            .agent
+            .host
+            .sessions
+            .remove("ann")
+            .unwrap();
+        world.backend(ids[0]).agent.moved("ann".into());
+        world.run(1);
+        world
+            .backend(ids[0])
+            .agent
+            .host
+            .sessions
+            .insert("ann".into(), session);
+        let request = world.push("ann", 1, Some(1), None);
+        (0..seed % 15).for_each(|_| world.step());
+        world.backend(ids[0]).agent.host.sessions.clear();
+        world
+            .backend(ids[1])
+            .agent
+            .host
+            .sessions
+            .insert("ann".into(), session);
+        assert_eq!(world.verdict(request), Some(Verdict::Read), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_update_goes_to_the_newest_session_by_any_way_and_after_its_keeper_has_left() {
+    let mut world = World::new(12, 3, None);
+    let ([leaver, old, new], drivers) = (world.ids().try_into().unwrap(), drivers(20));
+    for (phone, id) in [old, new].into_iter().enumerate() {
+        drivers
+            .iter()
+            .for_each(|it| assert!(world.connect(it, phone, id)));
+        world.run(1);
+    }
+    // Only the new phones have read this, so only they call what follows superseded.
+    drivers
+        .iter()
+        .for_each(|it| _ = world.push(it, 9, Some(9), Some(new)));
+    world.run(1);
+    world.stop(leaver);
+    (0..20).for_each(|_| world.step());
+    for via in [None, Some(old)].repeat(3) {
+        for driver in &drivers {
+            let request = world.push(driver, 1, Some(1), via);
+            assert_eq!(world.verdict(request), Some(Verdict::Superseded));
+        }
+    }
+    world.backends.remove(&new);
+    world.run(20);
+    let request = world.push(&drivers[0], 1, Some(1), Some(old));
+    assert_eq!(world.verdict(request), Some(Verdict::Read));
+}
+
+#[test]
+fn the_subjects_of_backends_that_have_gone_are_answered_after_a_rolling_restart() {
+    let mut world = World::new(13, 3, None);
+    let first = world.ids();
+    let gone =
+        |world: &mut World| Vec::from_iter(world.backends.values_mut().map(|it| it.agent.gone()));
+    for id in &first {
+        gone(&mut world);
+        world.backends.remove(id);
+        world.run(6);
+        world.start();
+        world.run(2);
+    }
+    assert_eq!(gone(&mut world), vec![first; 3]);
+}

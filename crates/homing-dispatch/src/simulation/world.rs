@@ -1,0 +1,464 @@
+//! Backends, NATS, the ledger and phones on one virtual clock.
+//!
+//! NATS keeps the order of what it gives one backend, and loses what crosses a split. The ledger runs
+//! its real rules, and a query may be lost, run late or have its answer lost. Phones have their real memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use homing_courier::UpdateOutcome;
+use homing_courier::protocol::Memory;
+use homing_ledger::{Goodbye, Lapse, LedgerId, Model, Revoke};
+
+use super::Planted;
+use super::backend::{Backend, Input, Output, Session, SimulatedHost};
+use super::checker::{Checker, Request};
+use crate::agent::Agent;
+use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
+use crate::message::{BackendId, Message, Push, Since, Verdict};
+use crate::request::RevokeRequest;
+
+pub const STEP: Duration = Duration::from_millis(10);
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// NATS drops a client once its socket has held this much for this long.
+const SOCKET_BYTES: usize = 6 << 20;
+const WRITE_DEADLINE: Duration = Duration::from_secs(2);
+
+pub struct World {
+    pub now: Duration,
+    pub rng: Rng,
+    pub backends: BTreeMap<BackendId, Backend>,
+    pub ledger: Model,
+    pub is_ledger_up: bool,
+    /// The share of messages, queries and updates that are lost or late.
+    pub loss: f64,
+    pub checker: Checker,
+    planted: Option<Planted>,
+    /// What each phone of each driver remembers.
+    phones: BTreeMap<(String, usize), Memory>,
+    /// By time, and then in order.
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    /// When NATS's latest message to each backend arrives.
+    mail_at: BTreeMap<BackendId, Duration>,
+}
+
+enum Event {
+    Input(BackendId, Input),
+    /// A dispatcher's request reaches NATS.
+    Request(Input, Option<BackendId>),
+    /// A query reaches the ledger, and its backend may still be waiting.
+    Query(BackendId, Query, bool),
+    /// An update reaches a phone, and its backend may still be waiting.
+    Show(BackendId, usize, Push, bool),
+}
+
+impl World {
+    pub fn new(seed: u64, backends: usize, planted: Option<Planted>) -> Self {
+        let mut world = Self {
+            now: Duration::ZERO,
+            rng: Rng::with_seed(seed),
+            backends: BTreeMap::new(),
+            ledger: Model::open(LedgerId([1; 16]), "label"),
+            is_ledger_up: true,
+            loss: 0.0,
+            checker: Checker::default(),
+            planted,
+            phones: BTreeMap::new(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            mail_at: BTreeMap::new(),
+        };
+        (0..backends).for_each(|_| _ = world.start());
+        world.run(2);
+        world
+    }
+
+    /// Starts a backend whose wall clock is wrong by up to a day.
+    pub fn start(&mut self) -> BackendId {
+        let id = BackendId(self.rng.u64(..));
+        let host = SimulatedHost {
+            is_connected: true,
+            unix_micros: 1_800_000_000_000_000 + self.rng.u64(..86_400_000_000),
+            planted: self.planted,
+            ..SimulatedHost::default()
+        };
+        let backend = Backend {
+            id,
+            agent: Agent::new(id, id.to_string(), host),
+            started_at: self.now,
+            due_at: Duration::ZERO,
+            inbox: Default::default(),
+            pause: None,
+            nats_part: 0,
+            has_ledger: true,
+            unread_bytes: 0,
+            stalled_at: None,
+        };
+        self.backends.insert(id, backend);
+        id
+    }
+
+    /// Ends a backend as a drain does.
+    pub fn stop(&mut self, id: BackendId) {
+        let backend = self.backend(id);
+        backend.agent.host.sessions.clear();
+        backend.agent.leave();
+        backend.due_at = Duration::ZERO;
+        if backend.has_ledger && self.is_ledger_up {
+            self.ledger
+                .run(self.now.as_micros() as u64, &Goodbye { backend: id.0 });
+        }
+        self.step();
+        self.backends.remove(&id);
+    }
+
+    pub fn backend(&mut self, id: BackendId) -> &mut Backend {
+        self.backends.get_mut(&id).expect("it runs")
+    }
+
+    pub fn ids(&self) -> Vec<BackendId> {
+        self.backends.keys().copied().collect()
+    }
+
+    pub fn pause(&mut self, id: BackendId, time: Duration) {
+        let now = self.now;
+        self.backend(id).pause.get_or_insert((now, now + time));
+    }
+
+    /// Says whether the backend admits the driver.
+    pub fn connect(&mut self, driver: &str, phone: usize, id: BackendId) -> bool {
+        let now = self.now;
+        let backend = self.backend(id);
+        if !backend.is_serving(now) || backend.agent.host.refuses(driver) {
+            return false;
+        }
+        let session = Session {
+            phone,
+            since: Since {
+                micros: now.as_micros() as u64,
+                origin: None,
+            },
+            announced_at: now,
+        };
+        backend.agent.host.sessions.insert(driver.into(), session);
+        backend.agent.moved(driver.into());
+        backend.due_at = Duration::ZERO;
+        true
+    }
+
+    pub fn disconnect(&mut self, driver: &str, id: BackendId) {
+        let backend = self.backend(id);
+        if backend.pause.is_none() && backend.agent.host.sessions.remove(driver).is_some() {
+            backend.agent.moved(driver.into());
+            backend.due_at = Duration::ZERO;
+        }
+    }
+
+    /// Requests an update, and gives the request's number. Tries of one `update` have one body.
+    pub fn push(
+        &mut self,
+        driver: &str,
+        update: u64,
+        sequence: Option<u64>,
+        via: Option<BackendId>,
+    ) -> usize {
+        let push = Push {
+            driver: driver.into(),
+            sequence,
+            body: update.to_string().into(),
+            reply: Some(self.checker.requests.len().to_string()),
+            direct: via.is_some(),
+            ..Push::default()
+        };
+        self.request(Request::update(self.now, &push), Input::Update(push), via)
+    }
+
+    pub fn revoke(&mut self, driver: &str, until_s: u64, sequence: Option<u64>) -> usize {
+        let request = RevokeRequest {
+            driver: driver.into(),
+            until_s,
+            sequence,
+            reply: Some(self.checker.requests.len().to_string()),
+        };
+        self.request(
+            Request::revoke(self.now, &request),
+            Input::Revoke(request),
+            None,
+        )
+    }
+
+    pub fn run(&mut self, seconds: u32) {
+        (0..seconds * 100).for_each(|_| self.step());
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        while let Some(first) = self
+            .events
+            .first_entry()
+            .filter(|it| it.key().0 <= self.now)
+        {
+            let event = first.remove();
+            self.happen(event);
+        }
+        for id in self.ids() {
+            self.run_backend(id);
+        }
+        self.checker
+            .look(self.now, self.is_ledger_up, &self.backends);
+    }
+
+    fn request(&mut self, record: Request, input: Input, via: Option<BackendId>) -> usize {
+        self.checker.requests.push(record);
+        let delay = self.delay(Duration::from_secs(20));
+        self.schedule(delay, Event::Request(input, via));
+        self.checker.requests.len() - 1
+    }
+
+    fn run_backend(&mut self, id: BackendId) {
+        let now = self.now;
+        let backend = self.backends.get_mut(&id).expect("it runs");
+        backend.agent.host.unix_micros += STEP.as_micros() as u64;
+        if backend
+            .stalled_at
+            .is_some_and(|at| now >= at + WRITE_DEADLINE)
+        {
+            backend.agent.host.is_connected = false;
+        }
+        if backend.pause.is_some_and(|(_, until)| now < until) {
+            return;
+        }
+        if backend.pause.take().is_some() {
+            backend.unread_bytes = 0;
+            if backend.stalled_at.take().is_some() {
+                backend.agent.host.is_connected = true;
+                backend.agent.reconnected();
+            }
+        }
+        if backend.inbox.is_empty() && backend.clock(now) < backend.due_at {
+            return;
+        }
+        while let Some(input) = backend.inbox.pop_front() {
+            if let Input::Outcome(Outcome::Renewed(Some(_)), ran_at) = input {
+                self.checker.hears_ledger(id, ran_at);
+            }
+            backend.take(now, input);
+        }
+        backend.due_at = backend.agent.poll(backend.clock(now));
+        for output in std::mem::take(&mut backend.agent.host.outputs) {
+            self.output(id, output);
+        }
+    }
+
+    fn output(&mut self, from: BackendId, output: Output) {
+        let now = self.now;
+        match output {
+            Output::Send(to, message) => self.send(from, to, &message),
+            Output::Answer(reply, answer) => {
+                let request = reply.parse().expect("it is a request's number");
+                (self.checker).answered(now, request, answer, &mut self.ledger);
+            }
+            Output::Deliver(push) => self.deliver(from, push),
+            Output::Query(query) => {
+                let is_reached = self.backend(from).has_ledger;
+                let delay = self.delay(2 * RENEWAL_LIMIT);
+                let is_awaited = is_reached && delay < RENEWAL_LIMIT && !self.is_unlucky();
+                if !is_awaited {
+                    let failure = Input::Outcome(failure(query.clone()), now);
+                    self.schedule(RENEWAL_LIMIT, Event::Input(from, failure));
+                }
+                if is_reached {
+                    self.schedule(delay, Event::Query(from, query, is_awaited));
+                }
+            }
+            Output::AnnounceAgain => {
+                let sessions = self.backend(from).agent.host.sessions.values_mut();
+                sessions.for_each(|it| it.announced_at = now);
+            }
+            Output::AnnounceLapse(lapse) => _ = self.checker.announced_lapses.insert(lapse.backend),
+        }
+    }
+
+    fn send(&mut self, from: BackendId, to: Option<BackendId>, message: &Message) {
+        let sender = &self.backends[&from];
+        if !sender.agent.host.is_connected {
+            return;
+        }
+        let listeners = self.listeners(sender.nats_part);
+        if let Some(absent) = to.filter(|it| !listeners.contains(it)) {
+            return self.post(from, Input::NoResponders(absent), 0);
+        }
+        let (bytes, weight) = match message {
+            Message::Filler(filler) => (Message::Filler([0][..].into()).encode(from), filler.len()),
+            _ => (message.encode(from), 0),
+        };
+        for id in to.map_or(listeners, |to| vec![to]) {
+            if !self.is_unlucky() {
+                self.post(id, Input::Mail(bytes.clone()), weight);
+            }
+        }
+    }
+
+    fn listeners(&self, part: u8) -> Vec<BackendId> {
+        let listens = |it: &&Backend| it.agent.host.is_connected && it.nats_part == part;
+        self.backends
+            .values()
+            .filter(listens)
+            .map(|it| it.id)
+            .collect()
+    }
+
+    fn post(&mut self, to: BackendId, input: Input, bytes: usize) {
+        let (now, delay) = (self.now, STEP * self.rng.u32(0..4));
+        let backend = self.backend(to);
+        backend.unread_bytes += bytes * usize::from(backend.pause.is_some());
+        if backend.unread_bytes > SOCKET_BYTES {
+            backend.stalled_at.get_or_insert(now);
+        }
+        let at = self.mail_at.entry(to).or_default();
+        *at = (now + delay).max(*at);
+        let delay = *at - now;
+        self.schedule(delay, Event::Input(to, input));
+    }
+
+    fn deliver(&mut self, from: BackendId, push: Push) {
+        let backend = &self.backends[&from];
+        let session = backend.agent.host.sessions.get(&push.driver);
+        let Some(phone) = session.filter(|_| push.id().is_some()).map(|it| it.phone) else {
+            return self.settle(STEP, from, push, Verdict::Offline);
+        };
+        if !backend.is_serving(self.now) {
+            return self.settle(STEP, from, push, Verdict::BackedUp);
+        }
+        self.checker.sent(self.now, &push);
+        let delay = self.delay(2 * READ_PATIENCE);
+        let is_awaited = delay < READ_PATIENCE && !self.is_unlucky();
+        if !is_awaited {
+            let verdict = match self.planted {
+                Some(Planted::TimerSaysRead) => Verdict::Read,
+                Some(Planted::SilenceSaysBackedUp) => Verdict::BackedUp,
+                _ => Verdict::Unknown,
+            };
+            self.settle(READ_PATIENCE, from, push.clone(), verdict);
+        }
+        self.schedule(delay, Event::Show(from, phone, push, is_awaited));
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Input(to, input) => {
+                if let Some(backend) = self.backends.get_mut(&to) {
+                    backend.inbox.push_back(input);
+                }
+            }
+            Event::Request(input, via) => {
+                let mut takers = self.listeners(0);
+                takers.retain(|&id| via.is_none_or(|via| via == id));
+                if let Some(taker) = self.rng.choice(takers) {
+                    self.checker.taken(self.now, &input, &self.backends[&taker]);
+                    self.post(taker, input, 0);
+                }
+            }
+            Event::Query(from, query, is_awaited) => {
+                let outcome = match self.is_ledger_up {
+                    true => self.run_query(query),
+                    false => failure(query),
+                };
+                if is_awaited {
+                    self.schedule(STEP, Event::Input(from, Input::Outcome(outcome, self.now)));
+                }
+            }
+            Event::Show(from, phone, push, is_awaited) => {
+                let verdict = self.show(phone, &push);
+                if is_awaited {
+                    self.settle(STEP, from, push, verdict);
+                }
+            }
+        }
+    }
+
+    fn run_query(&mut self, query: Query) -> Outcome {
+        let now_us = self.now.as_micros() as u64;
+        match query {
+            Query::Renew(renew) => {
+                self.checker.renewed(BackendId(renew.backend));
+                let mut renewed = self.ledger.run(now_us, &renew);
+                match self.planted {
+                    Some(Planted::StaleRoll) if renew.roll_version > 0 => renewed.roll = None,
+                    Some(Planted::HidesLapses) => {
+                        renewed.roll.iter_mut().for_each(|it| it.lapsed.clear())
+                    }
+                    Some(Planted::ConfirmsForAll) => renewed.least_applied = u64::MAX,
+                    _ => {}
+                }
+                Outcome::Renewed(Some(renewed))
+            }
+            Query::Lapse(quiet) => {
+                if self.ledger.run(now_us, &Lapse(quiet)) {
+                    self.checker.lapsed(self.now, BackendId(quiet.backend));
+                }
+                Outcome::Lapsed
+            }
+            Query::Revoke(revocation, request) => {
+                let revoke = Revoke::from(revocation);
+                let revoked = match self.planted {
+                    Some(Planted::RevocationIsNotKept) => self.ledger.clone().run(now_us, &revoke),
+                    _ => self.ledger.run(now_us, &revoke),
+                };
+                Outcome::Revoked(Some(revoked), request)
+            }
+        }
+    }
+
+    fn show(&mut self, phone: usize, push: &Push) -> Verdict {
+        let mut id = push.id().expect("it has been given a sequence");
+        if self.planted == Some(Planted::OrdersPickedSequences) {
+            id.sender = push.sender;
+        }
+        let memory = self.phones.entry((push.driver.clone(), phone)).or_default();
+        match memory
+            .recall(id)
+            .filter(|_| self.planted != Some(Planted::PhoneForgets))
+        {
+            Some(UpdateOutcome::Read) => Verdict::Read,
+            Some(UpdateOutcome::Overtaken) => Verdict::Superseded,
+            Some(UpdateOutcome::Unknown) => Verdict::Unknown,
+            None => {
+                memory.remember(id);
+                self.checker.shown(self.now, phone, push);
+                Verdict::Read
+            }
+        }
+    }
+
+    fn settle(&mut self, delay: Duration, at: BackendId, push: Push, verdict: Verdict) {
+        self.schedule(delay, Event::Input(at, Input::Delivered(push, verdict)));
+    }
+
+    fn is_unlucky(&mut self) -> bool {
+        self.rng.f64() < self.loss
+    }
+
+    fn delay(&mut self, longest: Duration) -> Duration {
+        match self.is_unlucky() {
+            true => longest.mul_f64(self.rng.f64().powi(2)),
+            false => STEP * self.rng.u32(0..3),
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events
+            .insert((self.now + delay, self.scheduled), event);
+    }
+}
+
+fn failure(query: Query) -> Outcome {
+    match query {
+        Query::Renew(_) => Outcome::Renewed(None),
+        Query::Lapse(_) => Outcome::Lapsed,
+        Query::Revoke(_, request) => Outcome::Revoked(None, request),
+    }
+}
