@@ -12,9 +12,9 @@ from pathlib import Path
 import nats
 from nats.aio.client import Client
 
-from rig.case import case, expect, need, until
+from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
-from rig.process import HOMING, Probe, Process
+from rig.process import HOMING, ROOT, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"
@@ -224,26 +224,23 @@ def copy_outlives_its_backend(control: bool) -> None:
         new.do("ping")
         new.tell("update")
         need(await push(2) == "read", "the new phone has not read its update")
-        # The answer is `unknown` until the fleet has settled, so the dispatcher retries.
-        for _ in range(15):
-            if (result := await push(1)) != "unknown":
-                break
-            await asyncio.sleep(1)
+        new.tell("update")
+        expect(await push(1) == "superseded", "the new phone takes an older update")
         old.child.send_signal(signal.SIGCONT)
-        is_shown = old.does("update", 10)
-        expect(
-            not (result == "superseded" and is_shown), "a superseded update is shown"
-        )
+        # Each phone has its own order, so the old one may show it. The one that answered never does.
+        need(new.line(10), "the new phone does not answer")
+        expect(not new.line(10), "a superseded update is shown")
 
     asyncio.run(story())
 
 
 @case()
 def hung_backend_swallows_requests(control: bool) -> None:
-    """Forty requests are sent while one of two backends is paused. In the control both run."""
+    """One of two backends is paused under a trickle of requests, and forty are sent 15 s later. In the control both run."""
 
     async def story() -> None:
-        fleet, dispatcher = await start(backends=2)
+        settings = str(ROOT / "deploy/nats.conf")
+        fleet, dispatcher = await start("-c", settings, backends=2)
         # A malformed request is answered by whichever backend takes it.
         headers = {"Homing-Sequence": "none"}
         answered = 'homing_dispatch_answers_total{result="invalid"}'
@@ -254,12 +251,21 @@ def hung_backend_swallows_requests(control: bool) -> None:
                 await dispatcher.request("homing.update.ann", b"", 10, headers=headers)
         if not control:
             pause(fleet.backends[1].process)
+        # NATS 2.9 pings no client that it is sending to.
+        paused, trickle = time.monotonic(), {}
+        while (elapsed := time.monotonic() - paused) < 15:
+            request = dispatcher.request("homing.update.ann", b"", 5, headers=headers)
+            trickle[elapsed] = asyncio.create_task(request)
+            await asyncio.sleep(0.1)
         requests = [
             dispatcher.request("homing.update.ann", b"", 10, headers=headers)
             for _ in range(40)
         ]
         answers = await asyncio.gather(*requests, return_exceptions=True)
         lost = sum(isinstance(it, nats.errors.TimeoutError) for it in answers)
+        await asyncio.wait(trickle.values())
+        swallowed = [sent for sent, it in trickle.items() if it.exception()]
+        say(f"requests were swallowed for {max(swallowed, default=0):.1f} s")
         expect(not lost, f"{lost} of 40 requests get no answer")
 
     asyncio.run(story())

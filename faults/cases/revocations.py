@@ -113,7 +113,7 @@ def unreadable_store_admits_nobody(control: bool) -> None:
 
 @case()
 def restamped_lift_supersedes_a_revocation(control: bool) -> None:
-    """A lift loses its sequence at a backend whose clock is ahead, as in release 0.2, and a revocation follows. In the control it keeps it."""
+    """A lift with no sequence goes to a backend whose clock is ahead, and a revocation follows. In the control it has one."""
 
     async def story() -> None:
         fleet, dispatcher = await start()
@@ -133,7 +133,8 @@ def restamped_lift_supersedes_a_revocation(control: bool) -> None:
                 await asyncio.sleep(0.5)
             return str(result)
 
-        need(await ask(b"0", control) == "revoked", "the lift is not confirmed")
+        result = await ask(b"0", control)
+        expect(result == ("revoked" if control else "invalid"), f"the lift is {result}")
         result = await ask(b"", True)
         expect(result != "superseded", "an earlier lift supersedes a revocation")
         need(result == "revoked", f"the revocation is {result}")
@@ -183,9 +184,9 @@ async def ask_across_a_cut(starts_later: bool, is_cut: bool) -> None:
             await ask("homing.update.ann") != "offline",
             "a driver who is served is offline",
         )
-    expect(
-        await ask("homing.revoke.ann") != "revoked", "a driver who is served is revoked"
-    )
+    # The far backend still reaches the ledger, and confirms through that.
+    await revoke(dispatcher)
+    expect(not app.does("ping", 10), "a driver who is served is revoked")
 
 
 @case()

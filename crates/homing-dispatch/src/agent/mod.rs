@@ -333,7 +333,6 @@ impl<H: Host> Agent<H> {
         let heartbeat = self.heartbeat(now);
         self.roster.hear(now, self.id, &heartbeat);
         self.host.send(None, &Message::Heartbeat(heartbeat));
-        self.roster.expire(now);
         self.tell_new_keepers();
         self.review_ranks(now);
         if now >= self.sweep_at {
@@ -347,6 +346,8 @@ impl<H: Host> Agent<H> {
     fn review(&mut self, now: Duration) {
         self.review_at = now + REVIEW;
         self.expire_revocations(now);
+        self.roster.expire(now);
+        self.tell_new_keepers();
         let is_connected = self.host.is_connected();
         (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());
         // NATS gives a hung backend its share of all requests until a write to it stalls. So one of
