@@ -170,7 +170,7 @@ def cut_off_backend_is_named_and_catches_up(control: bool) -> None:
         revoked = await comes(dispatcher, "revoke.eve", "revoked", 60)
         expect(revoked, "the revocation is not confirmed")
         named = dict(revoked or {}).get("lapsed", [])
-        expect(named == [far] * len(mends), f"`revoked` names {named}")
+        expect(named == ([] if control else [far]), f"`revoked` names {named}")
         if not control:
             need(await comes(dispatcher, "update.ann", "offline", 30), "ann is reached")
             for mend in mends:

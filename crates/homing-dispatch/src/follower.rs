@@ -45,14 +45,13 @@ impl Follower {
                     () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
                     else => return,
                 };
-                if let Outcome::Renewed(renewed) = outcome {
-                    let news = lease.renewed(started.elapsed(), renewed);
-                    news.to_enforce.iter().for_each(|it| enforce(&courier, it));
-                } else if let Outcome::Revoked(revoked, _) = outcome
-                    && let Some(news) = lease.revoked(started.elapsed(), revoked.as_ref(), true)
-                {
-                    enforce(&courier, &news);
-                }
+                let now = started.elapsed();
+                let news = match outcome {
+                    Outcome::Renewed(renewed) => lease.renewed(now, renewed).to_enforce,
+                    Outcome::Mended(revoked) => Vec::from_iter(lease.mended(now, revoked)),
+                    Outcome::Lapsed | Outcome::Revoked(..) => Vec::new(),
+                };
+                news.iter().for_each(|it| enforce(&courier, it));
                 courier.serve_until((hold != Hold::Never).then(|| started + lease.serves_until()));
             }
         });

@@ -70,8 +70,8 @@ impl Queries {
                 self.is_failing = false;
                 tracing::info!("this backend's lease is renewed again");
             }
-            (Outcome::Revoked(_, Some(request)), Some(error)) => {
-                tracing::error!(%error, driver = request.driver, "cannot commit a revocation");
+            (Outcome::Revoked(..), Some(error)) => {
+                tracing::error!(%error, "cannot commit a revocation");
             }
             _ => {}
         }
@@ -93,10 +93,19 @@ async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
             (Outcome::Renewed(renewed.ok()), error)
         }
         Query::Lapse(quiet) => (Outcome::Lapsed, ledger.run(&Lapse(quiet)).await.err()),
-        Query::Revoke(revocation, request) => {
+        Query::Mend(revocation) => {
             let revoked = ledger.revoke(&revocation.into()).await;
-            let error = revoked.as_ref().err().cloned();
-            (Outcome::Revoked(revoked.ok(), request), error)
+            (
+                Outcome::Mended(revoked.as_ref().ok().cloned()),
+                revoked.err(),
+            )
+        }
+        Query::Revoke(revoke, reply) => {
+            let revoked = ledger.revoke(&revoke).await;
+            (
+                Outcome::Revoked(revoked.as_ref().ok().cloned(), reply),
+                revoked.err(),
+            )
         }
     }
 }

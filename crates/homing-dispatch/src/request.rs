@@ -1,5 +1,7 @@
 //! Reads what a dispatcher asks for.
 
+use homing_ledger::Revoke;
+
 use crate::message::{Push, hash};
 use crate::nats::Message;
 use crate::subject::unescape;
@@ -28,17 +30,7 @@ pub fn update(name: &str, message: &Message) -> Result<Push, String> {
     })
 }
 
-/// A request to refuse the driver's tokens that expire by `until_s`. 0 lifts a revocation.
-#[derive(Clone, Debug)]
-pub struct RevokeRequest {
-    pub driver: String,
-    pub until_s: u64,
-    pub sequence: Option<u64>,
-    /// The subject that the dispatcher awaits its answer on.
-    pub reply: Option<String>,
-}
-
-pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<RevokeRequest, String> {
+pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<Revoke, String> {
     let until_s = match String::from_utf8_lossy(&message.payload).trim() {
         "" => u64::MAX,
         text => (text.parse().ok())
@@ -57,11 +49,10 @@ pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<RevokeReq
             "{remedy}, so that a late one cannot undo a later revocation"
         ));
     }
-    Ok(RevokeRequest {
+    Ok(Revoke {
         driver: unescape(name)?.as_str().to_owned(),
         until_s,
         sequence,
-        reply: message.reply.as_deref().map(str::to_owned),
     })
 }
 

@@ -137,7 +137,8 @@ impl Switchboard {
             Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
                 .map(|request| {
                     tracing::info!(request.driver, request.until_s, "revoking a driver");
-                    self.agent.revoke(self.started.elapsed(), request);
+                    self.agent
+                        .revoke(self.started.elapsed(), request, reply.map(str::to_owned));
                 }),
             _ => {
                 if let Some(reply) = reply {

@@ -524,7 +524,10 @@ async fn the_greatest_revocation_stands(mut ledger: Subject) {
             }
         );
     }
-    assert!(ledger.run(revoke(None, 0)).await.standing.sequence > 1_700_000_000_000_000);
+    assert!(ledger.run(revoke(None, 0)).await.superseded);
+    let picked = ledger.run(revoke(None, u64::MAX)).await.standing.sequence;
+    assert!(picked > 1_700_000_000_000_000);
+    ledger.run(revoke(Some(picked + 1), 0)).await;
     assert!(matches!(
         ledger
             .run(Claim {

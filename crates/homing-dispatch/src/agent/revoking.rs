@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use homing_ledger::{Renewed, Revocation, Revoked};
+use homing_ledger::{Renewed, Revocation, Revoke, Revoked};
 
 use super::{Agent, Host};
 use crate::lease::{Outcome, Query};
 use crate::message::{Answer, BackendId, Message, Verdict};
-use crate::request::RevokeRequest;
 
 /// Time for a backend that NATS does not reach to read a revocation, and to say so to the ledger.
 const CONFIRM_LIMIT: Duration = Duration::from_millis(3500);
@@ -36,31 +35,25 @@ struct Committed {
 
 impl<H: Host> Agent<H> {
     /// Takes a dispatcher's request to revoke or to lift.
-    pub fn revoke(&mut self, now: Duration, request: RevokeRequest) {
+    pub fn revoke(&mut self, now: Duration, revoke: Revoke, reply: Option<String>) {
         if self.revoking.committing + self.revoking.committed.len() >= MAX_OPEN {
-            return (self.host).answer(request.reply.as_deref(), Verdict::BackedUp.into());
+            return (self.host).answer(reply.as_deref(), Verdict::BackedUp.into());
         }
-        let standing = self.lease.revocations.get(&request.driver);
-        let (passed, refused_until_s) = standing.map_or((0, 1), |it| (it.sequence, it.until_s));
-        let refuses_less = request.until_s < refused_until_s.max(1);
-        // A request may have been held up for any time, so only a sequence lets it refuse less.
-        let picked = match refuses_less {
-            true => 0,
-            false => self.host.unix_micros().max(passed.saturating_add(1)),
-        };
-        let revocation = Revocation {
-            driver: request.driver.clone(),
-            sequence: request.sequence.unwrap_or(picked),
-            until_s: request.until_s,
-        };
-        if !refuses_less {
-            // It takes effect even while the ledger is away, and some backend commits it later.
-            self.merge(now, std::slice::from_ref(&revocation));
-            let news = Message::Revocations(vec![revocation.clone()]);
-            self.host.send(None, &news);
+        // One that refuses more takes effect at once, even while the ledger is away, and some backend
+        // commits it later. Without a sequence it ties with the one that stands, and wins by its limit.
+        let standing = self.lease.revocations.get(&revoke.driver);
+        let (sequence, until_s) = standing.map_or((0, 0), |it| (it.sequence, it.until_s));
+        if revoke.until_s > until_s {
+            let revocations = vec![Revocation {
+                driver: revoke.driver.clone(),
+                sequence: revoke.sequence.unwrap_or(sequence),
+                until_s: revoke.until_s,
+            }];
+            self.merge(now, &revocations);
+            self.host.send(None, &Message::Revocations(revocations));
         }
         self.revoking.committing += 1;
-        self.host.query(Query::Revoke(revocation, Some(request)));
+        self.host.query(Query::Revoke(revoke, reply));
     }
 
     /// Takes what came of a [`Host::query`].
@@ -68,15 +61,11 @@ impl<H: Host> Agent<H> {
         match outcome {
             Outcome::Renewed(renewed) => self.renewed(now, renewed),
             Outcome::Lapsed => self.lease.renew_soon(),
-            Outcome::Revoked(revoked, request) => {
-                if let Some(news) = self.lease.revoked(now, revoked.as_ref(), request.is_none()) {
-                    self.host.enforce(&news);
-                }
-                if let Some(request) = request {
-                    self.revoking.committing -= 1;
-                    self.committed(now, request, revoked);
-                }
+            Outcome::Mended(revoked) => {
+                let news = self.lease.mended(now, revoked);
+                news.iter().for_each(|it| self.host.enforce(it));
             }
+            Outcome::Revoked(revoked, reply) => self.committed(now, revoked, reply),
         }
     }
 
@@ -127,8 +116,8 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    fn committed(&mut self, now: Duration, request: RevokeRequest, revoked: Option<Revoked>) {
-        let reply = request.reply.as_deref();
+    fn committed(&mut self, now: Duration, revoked: Option<Revoked>, reply: Option<String>) {
+        self.revoking.committing -= 1;
         let Some(Revoked {
             standing,
             revision,
@@ -136,24 +125,24 @@ impl<H: Host> Agent<H> {
             ..
         }) = revoked
         else {
-            return self.host.answer(reply, Verdict::Unknown.into());
+            return self.host.answer(reply.as_deref(), Verdict::Unknown.into());
         };
-        let has_its_effect = request.sequence.is_none() && standing.until_s == request.until_s;
-        if superseded && !has_its_effect {
+        if self.lease.revocations.merge_saved(now, &standing) {
+            self.host.enforce(&standing);
+        }
+        if superseded {
             let answer = Answer::numbered(Verdict::Superseded, Some(standing.sequence));
-            return self.host.answer(reply, answer);
+            return self.host.answer(reply.as_deref(), answer);
         }
         let call = self.calls.spread(now, standing.clone());
         self.lease.renew_soon();
-        self.revoking
-            .committed
-            .extend(request.reply.map(|reply| Committed {
-                reply,
-                revocation: standing,
-                revision,
-                at: now,
-                call,
-            }));
+        self.revoking.committed.extend(reply.map(|reply| Committed {
+            reply,
+            revocation: standing,
+            revision,
+            at: now,
+            call,
+        }));
     }
 
     fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {

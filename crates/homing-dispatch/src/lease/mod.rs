@@ -10,14 +10,13 @@ mod watch;
 
 use std::time::Duration;
 
-use homing_ledger::{Quiet, Renew, Renewed, Revocation, Revoked, Roll, State};
+use homing_ledger::{Quiet, Renew, Renewed, Revocation, Revoke, Revoked, Roll, State};
 
 pub use self::reach::Reach;
 use self::reach::ReachHistory;
 pub use self::revocations::Revocations;
 use self::watch::Watch;
 use crate::message::BackendId;
-use crate::request::RevokeRequest;
 
 /// A lease lapses once another backend has watched it go unrenewed for this long.
 pub const TERM: Duration = Duration::from_secs(8);
@@ -38,8 +37,10 @@ const MAX_MENDING: usize = 16;
 pub enum Query {
     Renew(Renew),
     Lapse(Quiet),
-    /// With the dispatcher's request, unless the ledger was found to lack this revocation.
-    Revoke(Revocation, Option<RevokeRequest>),
+    /// A revocation that the ledger was found to lack.
+    Mend(Revocation),
+    /// A dispatcher's request, and the subject that awaits its answer.
+    Revoke(Revoke, Option<String>),
 }
 
 /// What came of a [`Query`]. `None` means that the ledger did not answer.
@@ -47,7 +48,8 @@ pub enum Query {
 pub enum Outcome {
     Renewed(Option<Renewed>),
     Lapsed,
-    Revoked(Option<Revoked>, Option<RevokeRequest>),
+    Mended(Option<Revoked>),
+    Revoked(Option<Revoked>, Option<String>),
 }
 
 /// What a renewal obliges the backend to do, before it next calls [`Lease::poll`].
@@ -191,17 +193,12 @@ impl Lease {
         news
     }
 
-    /// Takes the outcome of a [`Query::Revoke`], and gives the revocation to enforce, if it is news.
-    pub fn revoked(
-        &mut self,
-        now: Duration,
-        revoked: Option<&Revoked>,
-        is_mending: bool,
-    ) -> Option<Revocation> {
-        self.mending -= usize::from(is_mending);
-        let standing = &revoked?.standing;
-        self.is_urgent |= is_mending && self.is_leader;
-        (self.revocations.merge_saved(now, standing)).then(|| standing.clone())
+    /// Gives the revocation that stands in the ledger, if that is news, to be enforced.
+    pub fn mended(&mut self, now: Duration, revoked: Option<Revoked>) -> Option<Revocation> {
+        self.mending -= 1;
+        let standing = revoked?.standing;
+        self.is_urgent |= self.is_leader;
+        (self.revocations.merge_saved(now, &standing)).then_some(standing)
     }
 
     /// Another backend that is caught up has no revocation that this one lacks.
@@ -294,7 +291,7 @@ impl Lease {
             return;
         };
         for revocation in self.revocations.unsaved(learnt_by).take(count) {
-            self.due.push(Query::Revoke(revocation, None));
+            self.due.push(Query::Mend(revocation));
             self.mending += 1;
         }
     }

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_ledger::Revocation;
+use homing_ledger::{Revocation, Revoke};
 
 use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Lapse, Outcome, Query};
 use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
-use crate::request::RevokeRequest;
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
 pub const TOKEN_EXPIRY_S: u64 = 1000;
@@ -34,7 +33,7 @@ pub enum Input {
     Mail(Vec<u8>),
     NoResponders(BackendId),
     Update(Push),
-    Revoke(RevokeRequest),
+    Revoke(Revoke, String),
     Delivered(Push, Verdict),
     /// With the time at which the ledger ran the query.
     Outcome(Outcome, Duration),
@@ -88,7 +87,7 @@ impl Backend {
             Input::NoResponders(backend) => self.agent.unreachable(backend),
             Input::Update(push) if push.direct => self.agent.deliver(now, push),
             Input::Update(push) => self.agent.push(now, push),
-            Input::Revoke(request) => self.agent.revoke(now, request),
+            Input::Revoke(revoke, reply) => self.agent.revoke(now, revoke, Some(reply)),
             Input::Delivered(push, verdict) => self.agent.delivered(now, push, verdict),
             Input::Outcome(outcome, _) => self.agent.outcome(now, outcome),
         }

@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_ledger::{Model, ReadRevocations, Revocation};
+use homing_ledger::{Model, ReadRevocations, Revocation, Revoke};
 
 use super::backend::{Backend, Input, TOKEN_EXPIRY_S};
 use crate::message::{Answer, BackendId, Push, Verdict};
-use crate::request::RevokeRequest;
 
 type Backends = BTreeMap<BackendId, Backend>;
 
@@ -92,7 +91,7 @@ impl Request {
         )
     }
 
-    pub fn revoke(at: Duration, request: &RevokeRequest) -> Self {
+    pub fn revoke(at: Duration, request: &Revoke) -> Self {
         let until_s = request.until_s;
         Self::new(
             at,

@@ -386,3 +386,29 @@ fn the_subjects_of_backends_that_have_gone_are_answered_after_a_rolling_restart(
     }
     assert_eq!(gone(&mut world), vec![first; 3]);
 }
+
+#[test]
+fn a_request_without_a_sequence_refuses_no_less_at_a_backend_that_has_missed_a_revocation() {
+    let mut world = World::new(14, 2, None);
+    let [informed, cut] = world.ids().try_into().unwrap();
+    (world.backend(cut).nats_part, world.backend(cut).has_ledger) = (1, false);
+    world.run(15);
+    assert_eq!(
+        world.ask_to_revoke("ann", u64::MAX, None),
+        Some(Verdict::Revoked)
+    );
+    (
+        world.backend(cut).nats_part,
+        world.backend(informed).nats_part,
+    ) = (0, 1);
+    assert_eq!(
+        world.ask_to_revoke("ann", 5000, None),
+        Some(Verdict::Unknown)
+    );
+    (
+        world.backend(informed).nats_part,
+        world.backend(cut).has_ledger,
+    ) = (0, true);
+    world.run(10);
+    assert_eq!(standing(&mut world.ledger)["ann"].until_s, u64::MAX);
+}

@@ -17,7 +17,6 @@ use super::checker::{Checker, Request};
 use crate::agent::Agent;
 use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
 use crate::message::{BackendId, Message, Push, Since, Verdict};
-use crate::request::RevokeRequest;
 
 pub const STEP: Duration = Duration::from_millis(10);
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -176,15 +175,15 @@ impl World {
     }
 
     pub fn revoke(&mut self, driver: &str, until_s: u64, sequence: Option<u64>) -> usize {
-        let request = RevokeRequest {
+        let request = Revoke {
             driver: driver.into(),
             until_s,
             sequence,
-            reply: Some(self.checker.requests.len().to_string()),
         };
+        let reply = self.checker.requests.len().to_string();
         self.request(
             Request::revoke(self.now, &request),
-            Input::Revoke(request),
+            Input::Revoke(request, reply),
             None,
         )
     }
@@ -401,13 +400,16 @@ impl World {
                 }
                 Outcome::Lapsed
             }
-            Query::Revoke(revocation, request) => {
-                let revoke = Revoke::from(revocation);
+            Query::Mend(_) if self.planted == Some(Planted::RevocationIsNotKept) => failure(query),
+            Query::Mend(revocation) => {
+                Outcome::Mended(Some(self.ledger.run(now_us, &Revoke::from(revocation))))
+            }
+            Query::Revoke(revoke, reply) => {
                 let revoked = match self.planted {
                     Some(Planted::RevocationIsNotKept) => self.ledger.clone().run(now_us, &revoke),
                     _ => self.ledger.run(now_us, &revoke),
                 };
-                Outcome::Revoked(Some(revoked), request)
+                Outcome::Revoked(Some(revoked), reply)
             }
         }
     }
@@ -459,6 +461,7 @@ fn failure(query: Query) -> Outcome {
     match query {
         Query::Renew(_) => Outcome::Renewed(None),
         Query::Lapse(_) => Outcome::Lapsed,
-        Query::Revoke(_, request) => Outcome::Revoked(None, request),
+        Query::Mend(_) => Outcome::Mended(None),
+        Query::Revoke(_, reply) => Outcome::Revoked(None, reply),
     }
 }

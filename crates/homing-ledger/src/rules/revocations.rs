@@ -21,7 +21,8 @@ pub struct Revocation {
 pub struct Revoke {
     pub driver: String,
     /// Without one, the ledger takes its clock in microseconds, or one more than the standing
-    /// sequence if that is higher. Such a request overrides whatever came between its tries.
+    /// sequence if that is higher. Such a request may have been held up for any time, so it is
+    /// superseded if it would refuse less.
     pub sequence: Option<u64>,
     pub until_s: u64,
 }
@@ -66,8 +67,8 @@ impl Operation for Revoke {
              ON CONFLICT (driver) DO UPDATE SET until_s = excluded.until_s, revision = excluded.revision,
                  sequence = CASE WHEN :pick = 1 AND revocations.sequence >= excluded.sequence
                             THEN revocations.sequence + 1 ELSE excluded.sequence END
-             WHERE (:pick = 1 AND revocations.sequence < :highest)
-                OR (excluded.sequence, excluded.until_s) > (revocations.sequence, revocations.until_s)",
+             WHERE (:pick = 1 AND revocations.sequence < :highest AND excluded.until_s >= revocations.until_s)
+                OR (:pick = 0 AND (excluded.sequence, excluded.until_s) > (revocations.sequence, revocations.until_s))",
             driver = &self.driver,
             pick = self.sequence.is_none(),
             zero = wide(0),
