@@ -61,7 +61,7 @@ groups:
         annotations: {summary: "The photo store keeps refusing photos from {{ $labels.instance }}"}
 
       - alert: HomingDispatchCutOff
-        expr: homing_dispatch_connected == 0 or homing_dispatch_backends < scalar(max(homing_dispatch_backends))
+        expr: homing_dispatch_connected == 0 or homing_dispatch_backends < scalar(max(homing_dispatch_backends)) or homing_dispatch_backends < homing_dispatch_roll
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not hear every backend over NATS"}

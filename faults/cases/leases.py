@@ -137,12 +137,13 @@ def replaced_machines_need_no_command(control: bool) -> None:
         balancer.kill()
         fleet.balancer().launch()
         asked = [("revoke.ann", "revoked"), ("update.bob", "offline")]
-        waits = [comes(dispatcher, *it, EXACT_WITHIN_S) for it in asked]
-        revoked, offline, _ = await asyncio.gather(
-            *waits, asyncio.to_thread(add_backend, fleet)
+        waits = asyncio.gather(
+            *(comes(dispatcher, *it, EXACT_WITHIN_S) for it in asked)
         )
+        await asyncio.to_thread(add_backend, fleet)
+        revoked, offline = await waits
         expect(revoked and offline, f"answers are not exact in {EXACT_WITHIN_S} s")
-        named = dict(revoked or {}).get("lapsed", [])
+        named = (revoked or {}).get("lapsed", [])
         if control:
             expect(not named, "a backend that said goodbye is named")
         else:
@@ -169,7 +170,7 @@ def cut_off_backend_is_named_and_catches_up(control: bool) -> None:
         mends = [] if control else [ledger.cut_off(1), cut_tcp([4222], "127.0.2.1")]
         revoked = await comes(dispatcher, "revoke.eve", "revoked", 60)
         expect(revoked, "the revocation is not confirmed")
-        named = dict(revoked or {}).get("lapsed", [])
+        named = (revoked or {}).get("lapsed", [])
         expect(named == ([] if control else [far]), f"`revoked` names {named}")
         if not control:
             need(await comes(dispatcher, "update.ann", "offline", 30), "ann is reached")

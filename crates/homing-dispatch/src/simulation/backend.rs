@@ -69,7 +69,8 @@ pub struct SimulatedHost {
 impl Backend {
     /// The agent's own time.
     pub fn clock(&self, now: Duration) -> Duration {
-        let is_fast = self.agent.host.planted == Some(Planted::FastClock) && self.id.0 % 2 == 0;
+        let is_fast =
+            self.agent.host.planted == Some(Planted::FastClock) && self.id.0.is_multiple_of(2);
         (now - self.started_at) * if is_fast { 3 } else { 1 }
     }
 
