@@ -22,6 +22,7 @@ agreement at all, provided that `offline` never comes from it.
 A roll call cannot count answers against the backends that NATS hears, because a backend that has lost NATS looks
 dead while it serves its phones. A timeout would only delay that wrong answer. The balancers hear every backend that
 can have a phone, so their count is the one to meet. Each answer carries it, and the caller takes the highest.
+That count was a guess too, and [leases](leases.md) have replaced it, along with the store's part in revocations below.
 
 Calls are batched, and spaced by 1 ms for each backend. With at most 64 keepers, that bounds the answers at 64,000 a
 second whatever the fleet's size. The price is that `offline` takes up to 400 ms at 400 backends.

@@ -1,5 +1,7 @@
 # The order of revocations
 
+This design has been replaced by [leases](leases.md#the-order-of-revocations).
+
 The rule is that the last revocation or lift that was answered `revoked` is the one in force. Four things make it true.
 
 **A request may carry its order.** `Homing-Sequence` becomes the stamp, so it does not matter where or how long a request waits.

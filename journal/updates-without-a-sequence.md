@@ -15,3 +15,20 @@ We rejected a random sequence that is its own sender. It gives no order, so an u
 
 Two things remain. A request that is held up in the dispatcher's client or in NATS looks exactly like a new one, so only the dispatcher's own sequence can order it.
 And two backends could pick the same microsecond if both hand an update to the same phone in that instant, which takes two sessions and keepers that disagree.
+
+## Why that was given up
+
+Everything above is the earlier design. It grew to five modules and a vote in the phone's memory, and two of its bugs stayed open: a clock that had been ahead made new updates `superseded`, and a stray update overtook a sender's own.
+Each fix guessed at an order that only the sender knows. So the rejected option is now the rule: **an update without a sequence has no order.** It can no longer be refused for another's sake, or cause another to be.
+
+- The phone's backend picks a number from its wall clock, in a range of its own, so that a retry is known for what it is. On the wire it is its own sender, so phones need no change.
+- Random numbers would need no clock. But JavaScript leaves 50 bits, and against a phone's 5,120 remembered IDs a fleet of the target's size would give a false `read` about once a week.
+  Two clocks collide only if two backends read the same microsecond for one driver.
+- Mixing the body into the ID would remove even that, but a retry need not have the same body.
+
+The costs are the ones foreseen. An update that was given up on can be shown after a later one, if it comes late on an old session. And 5,120 such updates push every other sender out of the phone's memory.
+One guard is kept, since it is local and cheap: a backend that wakes from a pause answers `unknown` to the unordered updates that waited for it.
+
+A middle way was not built. The picked number could be tried as an order first, and the update sent again without one if the phone refuses it while the request is open. That would drop most late ones, but it brings back a second mechanism and its corners.
+
+`superseded` was simplified for the same reason. It took a roll call, and ten minutes' memory of every unanswered copy, to make it speak for all of a driver's phones, and a restart still made it false. It is now one phone's word, and the manual says so.

@@ -1,6 +1,6 @@
 # A crashed balancer is passed on to later successors, so answers and verdicts stop
 
-Status: open
+Status: fixed
 
 The independent test of the counts found this regression of [an earlier fix](crashed-balancer-leaves-answers-unknown.md), in three runs of three.
 A balancer is killed, the others are replaced by ones that do not list it, a backend's machine vanishes, and every balancer is then restarted or replaced.
@@ -18,3 +18,5 @@ That is a wrong answer, and so worse than `unknown`. Undoing the earlier fix wou
 **Not tried.** Only the first balancers saw the port closed. They could hand their successors the address, which needs a rule for when that is forgotten.
 
 **Test.** The case `crashed-balancer-is-passed-on` is expected to fail. `successors_miss_a_backend_that_follows_an_unknown_balancer_beyond_a_cut` fails with the attempt above.
+
+**Since then.** Dispatch no longer reads the balancers' count. Its roll is the backends that hold [a lease](../leases.md) in the ledger, so no balancer's history can make an answer `unknown`. Verdicts rest on the stated quorum.

@@ -1,6 +1,6 @@
 # After a balancer's crash, replacing the survivor left dispatch `unknown`
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the core found this regression of [an earlier fix](draining-balancer-stands-in-for-a-backend.md), in four runs of four. No backend was lost, and nothing was cut.
 
@@ -17,3 +17,5 @@ So balancers that have lost their disks no longer [forget a zone](cut-off-zone-o
 If every balancer is restarted or replaced meanwhile, [verdicts can stop too, and `unknown` need never lapse](crashed-balancer-is-passed-on.md). `homing forget-absent` ends that.
 
 **What failed.** Passing the vote on as a backend's while a backend is absent. Random restarts during a cut then gave false counts in some runs that had had none.
+
+**Since then.** Dispatch no longer reads the balancers' count. Its roll is the backends that hold [a lease](../leases.md) in the ledger.

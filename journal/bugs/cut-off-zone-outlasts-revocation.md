@@ -1,6 +1,6 @@
 # `offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the core found it twice. A zone with a balancer and a backend was cut off. The larger side declared that backend dead and said `revoked`,
 while the backend went on serving the driver. And once the zone's balancer had restarted, the zone said `offline` and `revoked` for the whole fleet, with `backends: 1`.
@@ -26,3 +26,5 @@ when one balancer's machine is off, which must cost no answer. The backend sees 
 A side whose balancers have all lost their disks, and do not list the one beyond the cut, also forgets the cut after ten minutes. It can do so sooner, above all if a balancer is added there while no count is recent, as `new-balancer-hides-an-unlisted-zone` shows.
 That side sees just what it sees when a stopped fleet starts again with a balancer at another address and one backend fewer, which must end in true answers.
 Random restarts on a virtual clock also showed it where a lone balancer drained and came back with an empty disk.
+
+**Since then.** Dispatch no longer reads the balancers' count. Its roll is the backends that hold [a lease](../leases.md) in the ledger. `revoked` names a backend that has lapsed, and `arrived` follows `offline` when it returns. See `faults/run cut-off-backend-is-named-and-catches-up`.

@@ -1,6 +1,6 @@
 # A backend that hangs swallows its share of requests, and retries can fill NATS
 
-Status: open
+Status: fixed
 
 The fault tests and the benchmark of dispatch found these. Neither gives a wrong answer, and a retry with a sequence is safe.
 
@@ -18,3 +18,5 @@ which is what no answer already means. Every request would cost NATS twice as mu
 
 **A rescue was considered.** The others could join a second queue group while one backend is silent. That misses every request of the first seconds, which is when a dispatcher's own retry covers it anyway.
 It would also put two copies of each request in the fleet, so neither could answer `offline` or `backed-up`, which promise that the try sent nothing.
+
+**Since then.** Another backend now [fills the hung one's socket](../hung-backends.md), so NATS drops it in about 6 s. Requests before that still get no answer. The case now asks after 15 s, and passes.

@@ -1,6 +1,6 @@
 # A backend that was added during a cut hid the one beyond it
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the balancers' counts found it, in four runs of four. One balancer restarts during a cut, and a backend is then added. `offline`, `revoked` and `backends` were false. So they were when an unlisted balancer drained just before the cut and restarted beyond it.
 
@@ -14,3 +14,5 @@ The independent test of the balancers' counts found it, in four runs of four. On
 
 **Still open.** An unlisted balancer that drained is taken to be gone after 12 s, though it may have started again beyond a cut. The case `drained-balancer-returns-beyond-a-cut` shows it.
 The larger side sees just what it sees when a balancer is removed and a backend's machine then fails, which must end in true answers. No fix has been tried. Listing every balancer avoids it.
+
+**Since then.** Dispatch no longer reads the balancers' count. Its roll is the backends that hold [a lease](../leases.md) in the ledger.

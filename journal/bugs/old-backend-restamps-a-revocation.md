@@ -1,6 +1,6 @@
 # While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift
 
-Status: proven impossible
+Status: fixed
 
 The independent test of upgrades found it. The old backend's clock was 2 s ahead. It took a lift, and a revocation with a higher `Homing-Sequence` then got `superseded`.
 
@@ -11,3 +11,5 @@ or above it, and the right answers differ. Listening to every request would not 
 The answer gives the stamp that stands, so the dispatcher can override it.
 
 **Test.** `faults/run restamped-lift-supersedes-a-revocation` shows it. It leaves the header out of the lift, which is all that release 0.2 does differently.
+
+**Since then.** Backends of that release no longer share a fleet with this one, and no backend stamps a lift.

@@ -1,6 +1,6 @@
 # A retry with a picked sequence turned off renumbering for 16 s
 
-Status: partly fixed
+Status: fixed
 
 The independent test of dispatch's second fixes found it, on real processes. A backend whose clock was ten minutes ahead picked a sequence and answered `unknown`. It restarted with the right time, and the
 dispatcher retried with that sequence, as the manual says. The next eight updates without a sequence were `superseded` and never shown.
@@ -17,3 +17,5 @@ a lost first try, and the restart of every backend. `faults/run first-update-is-
 **Why it stays.** The phone and the backends have then seen one update with a sequence S, and one without. They see the same if S is the dispatcher's own, and S + 1 is to follow.
 Phones show updates in rising order, so showing the second costs S + 1, and one of the two dispatchers must get `superseded`. Only a mark in the number itself could tell them apart.
 A mark in its low bits makes two backends likelier to pick the same number, which gives a false `read`, and a dispatcher's numbers can bear it by chance. One in its high bits would overtake every sequence that release 0.2 picks.
+
+**Since then.** An update without a sequence now [has no order](../updates-without-a-sequence.md#why-that-was-given-up), so it neither supersedes nor is superseded.

@@ -1,6 +1,6 @@
 # An update was `superseded`, and a driver's older phone then showed it
 
-Status: partly fixed
+Status: fixed
 
 The independent test of dispatch's second fixes found it. Two phones of one driver, on two backends, lose coverage. Update 3 passes over the newer and
 is sent to the older. The newer returns and reads 4, so a retry of 3 is `superseded`. The older returns and shows 3.
@@ -26,3 +26,5 @@ but not two in use, and would leave a single phone's overtaken first update `unk
 **Two phones cannot share "at most once".** A phone that falls silent after it was sent an update has either shown it or died first, and the backends see the same in both cases.
 Withholding the retry from the other phone loses it in the second case, and sending it shows it twice in the first. So the promise holds for each phone, and `faults/run two-phones-show-one-update` shows the rest. For the same reason an older phone's `read` is the
 answer while the newest is silent: the alternative is no `read` for 180 s after each killed app.
+
+**Since then.** `superseded` is now defined as one phone's word, and the roll call for it is gone. A silent phone cannot be told to drop its copy, so the manual states that another phone may show it.

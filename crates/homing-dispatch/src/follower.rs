@@ -65,3 +65,51 @@ impl Follower {
         task.abort();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use homing_courier::{Config, TokenKey};
+    use homing_ledger::{Ledger, Location, Revoke, SetState, State};
+
+    use super::*;
+
+    async fn until(mut holds: impl AsyncFnMut() -> bool) {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn each_hold_ends_with_what_it_waits_for_and_a_follower_is_on_the_roll_until_it_stops() {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::new(Location::File(folder.path().join("ledger")));
+        let [never, tried, read] = [Hold::Never, Hold::UntilTried, Hold::UntilRead].map(|hold| {
+            let courier = Courier::new(Config::new(TokenKey::new(&[7; 32])), None);
+            let membership = Membership {
+                ledger: ledger.clone(),
+                backend: crate::BackendId(hold as u64),
+                name: format!("{hold:?}"),
+            };
+            (courier.clone(), Follower::start(courier, membership, hold))
+        });
+        let serving = || [&never, &tried, &read].map(|it| it.0.is_serving());
+        assert_eq!(serving(), [true, false, false]);
+        until(async || tried.0.is_serving()).await;
+        assert_eq!(serving(), [true, true, false]);
+
+        ledger.create().await.unwrap();
+        ledger.run(&SetState(State::Open)).await.unwrap();
+        until(async || read.0.is_serving()).await;
+        let revoke = Revoke {
+            driver: "ann".into(),
+            sequence: None,
+            until_s: 1,
+        };
+        let roll = async || ledger.revoke(&revoke).await.unwrap().roll.members.len();
+        until(async || roll().await == 3).await;
+        read.1.stop().await;
+        until(async || roll().await == 2).await;
+    }
+}

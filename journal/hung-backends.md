@@ -1,0 +1,17 @@
+# A hung backend's share of requests
+
+**The problem.** NATS gives each request to one member of a queue group, and only the server can drop a member. NATS 2.9 counts what it sends to a client as a sign of life, so it never pings
+a backend that gets heartbeats and requests. It drops one only when a write to its socket has stalled for `write_deadline`. At a modest rate the socket took 77 s to fill. The goal was 15 s.
+
+| Option | Outcome |
+|---|---|
+| Short server pings | Tried earlier. No effect on 2.9 |
+| Subscribe with a limit (`UNSUB sid max`), and keep raising it | A dead man's switch by count, not by time. A limit that is small enough for a quiet fleet runs out in a healthy backend's burst, and those requests get "no responders". Not built |
+| A second queue group | Doubles the cost of every request, and with two copies neither can say that nothing was sent. Not built |
+| Ask the server to drop the client | It needs NATS 2.10 and the system account. Not built |
+| **Fill the socket** | Chosen. Requests were swallowed for 5.0 s, with `deploy/nats.conf` |
+
+When a backend has missed three heartbeats, or its lease lapses, the next backend in order of ID sends it 480 KiB every 100 ms. That stops when NATS says that nobody listens, when the backend is heard again, or after 15 MiB.
+A backend that was killed costs one such message. One that was only slow reads the filler and drops it, so a wrong guess costs bytes and nothing else.
+
+With 400 backends, heartbeats are 3 s apart, so the filling starts after about 11 s and ends 3 s later. With NATS's default `write_deadline` of 10 s, add 8 s. Neither was measured.

@@ -1,0 +1,70 @@
+# Leases, and what `offline` and `revoked` rest on
+
+**The problem.** Both answers speak for every backend, so they need a list of them. The list was the balancers' count, which each balancer inferred from
+what it had heard and remembered. Every wrong inference gave a wrong answer or a lasting `unknown`, and each fix brought the next bug. Seven fault cases in `counts.py` record that.
+The last straw needed no cut at all: a balancer and a backend were lost and replaced, and answers stayed `unknown` until an operator ran a command, with no alert.
+
+So the list is now a table in the ledger. What was left to decide is how fresh a roll must be, who ends a lease, and what a backend does without one.
+
+## How fresh a roll must be
+
+| Option | Outcome |
+|---|---|
+| A roll under 2 s old will do. A backend that gains a lease announces its drivers again 2 s later | The first plan. Its truth rests on two clocks' rates. Every driver who connects in a backend's first 2 s arrives twice, or else a new backend must idle for 2 s |
+| **A roll that the ledger read after the request came** | Chosen. No answer depends on any timing, so the model needs no clock. A backend announces again at once, and a new one has nobody to announce |
+
+The price is a renewal for each batch of misses, at least 50 ms apart, and only at the 64 keepers. An update for a connected driver never touches the ledger.
+The second of an `offline`'s two roll calls reuses the first one's roll. A renewal is a write, so a deposed primary cannot answer it.
+
+The roll call also waits for backends that are heard over NATS and hold no lease, for its one second. So one that has lost only the ledger still gets its drivers' updates, and confirms revocations.
+
+## Who ends a lease
+
+The ledger's clock only points out leases that have been quiet for 2 s. A backend then watches the same count of renewals for 8 s by its own clock, and starts again whenever one of its own renewals
+fails or is late. So an outage or a failover lapses nobody. A term of 10 s on top of the 2 s would have left one second of the 15 that are promised.
+
+If all 400 backends watched alike, a lost zone would bring 53,000 requests to lapse at once. Two go first, and the others wait 2 s more. Those two also announce the lapse.
+If both die in that second, nobody does. `revoked` still names the backend.
+
+## A backend without a lease
+
+Fencing itself would make `revoked` absolute, and would let a database outage stop every route update. So it serves on, and `revoked` names it. One thing is cheap to keep:
+a backend serves for 8 s from the start of its last *finished* renewal, whether that worked or not. In an outage, renewals keep finishing. After a pause none has, so the backend asks before it serves.
+
+A backend that NATS does not reach used to make `revoked` unknown for as long as it ran. Each renewal now says which revision the backend has enforced, so it confirms within 3 s.
+The same row carries one byte for whether NATS works there, which used to travel in the balancers' heartbeats. A backend that has lost both NATS and the ledger therefore keeps its phones, since it cannot know that others do better.
+
+## The order of revocations
+
+[The earlier design](order-of-revocations.md) stamped a request without a sequence from a clock that the fleet agreed on, and refused it after a hang. That could not cover a request that was held up before NATS had it.
+Now a request without a sequence can only refuse more, so a late one fails safe, and a lift needs the header. That breaks programs that lifted without one, but loudly, with `invalid`.
+
+My first version let the backend stamp such a request with its own clock, if its own list showed that the request refused more. The simulation broke that in about one seed of 2,000:
+a backend that had missed a confirmed revocation overrode it with a narrower one. The ledger now decides. Until it has, the request ties with the sequence that stands, and wins only by its later limit.
+
+A request that refuses more spreads before it is committed, so that a stolen phone can be shut out during an outage. Any backend commits what the ledger still lacks a second later, which also mends a restored ledger.
+
+## The checks
+
+`crates/homing-dispatch/model/` has two Spin models, which were written before the code. With two backends and a third that answers:
+
+| Model | States | Planted faults, all caught |
+|---|--:|--:|
+| `answers.pml`: any lease may lapse at any step, and any step may wait for ever | 3,951,728 | 10 |
+| `leases.pml`: pauses, cuts, lost answers and outages, tick by tick | 172,520 | 4 |
+
+Two of the faults are traps for an implementer. A backend that joins must take the lock that a revocation takes, or each can miss the other. And an answer must carry the lease's number, since a flag for "you have just joined" can be lost.
+
+The first version of `answers.pml` held in 35 million states and was worthless. An `else` in a nested `if` could never run, so hardly any backend admitted a driver. Only a planted fault that went uncaught showed it, and that was after the code had been written.
+The mended model found nothing wrong with the rules. Three serving backends were not explored.
+
+The simulation in `src/simulation/` runs the real agent and lease, the ledger's real SQL and the phone's real memory, against a modelled NATS. It does not run the asynchronous shell, so the choice between a driver's sessions on one backend is tested only with real processes.
+
+## Figures
+
+On real processes with PostgreSQL, from `faults/run --verbose`:
+
+| | Before | Now |
+|---|--:|--:|
+| Exact answers after a balancer and a backend vanish | Never, without a command | 10.0 s |
+| The same after a drain | At once | At once |
