@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig import sandbox
-from rig.process import HOMING, ROOT, sh
+from rig.process import HOMING, ROOT, Word, sh
 
 LAST_RELEASE = "c18dcb62"
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute()
@@ -29,15 +29,20 @@ def build_bindings() -> None:
     os.environ["PYTHONPATH"] = str(built / "python")
 
 
-def build_released_phone() -> None:
-    sh(f"""mkdir -p {RELEASE}; git archive {LAST_RELEASE} | tar -x -C {RELEASE}
-        cargo build -q --release --manifest-path {RELEASE}/audit/phone/Cargo.toml --target-dir {RELEASE}/target""")
+def build_last_release() -> None:
+    sh(f"mkdir -p {RELEASE}; git archive {LAST_RELEASE} | tar -x -C {RELEASE}")
+    for folder in ["audit/phone", *["."] * ("RELEASED_HOMING" not in os.environ)]:
+        sh(
+            f"cd {RELEASE}/{folder}; cargo build -q --release --target-dir {RELEASE}/target"
+        )
 
 
 def audit(story: str, folder: Path, is_full: bool) -> bool:
     folder.mkdir(parents=True)
-    phones = HOMING.with_name("audit-phone"), RELEASE / "target/release/audit-phone"
-    recorder = "-m", "audit.record", "full" if is_full else "short", story, *phones
+    released = os.environ.get("RELEASED_HOMING", RELEASE / "target/release/homing")
+    programs: list[Word] = [HOMING, HOMING.with_name("audit-phone")]
+    programs += [Path(released).absolute(), RELEASE / "target/release/audit-phone"]
+    recorder = ["-m", "audit.record", "full" if is_full else "short", story, *programs]
     # Judging a record must not take the cores of the stories that still keep time.
     checker = "nice", "-n", "19", sys.executable, "-B", "-m", "audit.check", str(folder)
     with (folder / "report").open("a+") as report:
@@ -62,7 +67,7 @@ def main() -> int:
     if "depot" in names:
         build_bindings()
     if names & {"upgrade", "races"}:
-        build_released_phone()
+        build_last_release()
     root = (args.records or Path(tempfile.mkdtemp(prefix="homing-audit-"))).absolute()
     root.mkdir(parents=True, exist_ok=True)
     root.chmod(0o755)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from rig import bucket, nats, photos
 from rig.postgres import Ledger
+from rig.process import run
 
 from . import plan
 from .fleet import Fleet
@@ -38,8 +39,12 @@ class Store:
         ask, key = self.nodes[0].ask, bucket.KEY_ID
         ask("bucket", "create", "other")
         ask("bucket", "allow", "--read", "--write", "other", "--key", key)
-        ledger = f"--set=courier.ledger={Ledger().url()}"
-        fleet.files.homing("photos", "create", OTHER_BUCKET, ledger)
+        shutil.copytree("fleet", "other-fleet", ignore=shutil.ignore_patterns("photos"))
+        other = (
+            "--config=other-fleet/homing.toml",
+            f"--set=courier.ledger={Ledger().url()}",
+        )
+        run(fleet.binary, "photos", "create", OTHER_BUCKET, *other)
 
     async def lose_disk(self, node: int) -> None:
         async with outage("store", "a node and its disk were lost"):

@@ -17,6 +17,8 @@ from .shell import must, run
 
 SETTINGS = {
     "backend.drain": f"{plan.DRAIN_SECONDS}s",
+    # Beside a gateway, the courier runs only if it has a section.
+    "courier.discard": False,
     "forward.to": "{}:{}".format(*plan.ECHO_SERVICE),
     "forward.anonymous": True,
     "forward.proxy_protocol": True,

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from ..fleet import Fleet
-from ..node import CONFIG, Node, copy_old_state
+from ..node import Node, copy_old_state
 from ..notes import note
 from ..plan import Phone
 from ..shell import must, run
@@ -42,8 +42,9 @@ async def wrong_store(fleet: Fleet, flaw: str) -> str:
     if flaw == "missing":
         folder.mkdir()
     elif flaw == "empty":
-        setting = f"--set=courier.photos={folder}"
-        await must(fleet.binary, "photos", "create", "--config", CONFIG, setting)
+        # Made with the fleet's own settings, it would be the operator's word that this is the store.
+        await must(fleet.binary, "init", "--dir", str(folder))
+        folder /= "photos"
     else:
         # cp may fail on an upload that ends while it copies.
         await run("cp", "-a", STORE if flaw == "cloned" else "old-store", str(folder))
